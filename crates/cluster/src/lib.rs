@@ -20,12 +20,13 @@ pub mod overload;
 mod tuning;
 pub mod worker;
 
-pub use control::drain::{Drain, version_hash};
+pub use control::drain::Drain;
 pub use control::events::EventProgress;
 pub use control::intent::Intent;
 pub use control::lease::{Lease, Purpose};
 pub use control::placement::next_view;
 pub use control::restore::RestorePoint;
+pub use control::upgrade::{Refusal, Upgrade, version_hash};
 pub use control::view::{Member, View, ViewNumber};
 pub use control::{Checkpoint, CheckpointMetadata, ControlLog, ControlRecord, Cut, InputRecord};
 pub use exchange::{Frame, Hop, MessageBatch, Routes, StepId};

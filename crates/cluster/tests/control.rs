@@ -25,7 +25,12 @@ fn appends() -> impl Strategy<Value = Vec<(Append, usize)>> {
 /// `name` makes it differ from every other record.
 fn record(writer: &ControlLog, append: Append, name: u64) -> ControlRecord {
     let Some(view) = writer.view().filter(|_| !matches!(append, Append::View)) else {
-        let member = Member { name: "a".into(), incarnation: name, address: "a".into() };
+        let member = Member {
+            name: "a".into(),
+            incarnation: name,
+            address: "a".into(),
+            ..Member::default()
+        };
         return ControlRecord::View(next_view(writer.view(), vec![member], 4, Secret::PUBLIC));
     };
     let epoch = writer.last_cut().map_or(0, |cut| cut.epoch) + 1;
@@ -42,6 +47,7 @@ fn record(writer: &ControlLog, append: Append, name: u64) -> ControlRecord {
         application: 0,
         max_epochs: 0,
         busy_permille: 0,
+        draining: false,
         quiesced: false,
         events: Default::default(),
         checkpoint: announces.then(|| Checkpoint { epoch: epoch - 1, view: view.clone() }),

@@ -33,7 +33,12 @@ impl Readers {
     /// Starts a view, and returns its decision.
     fn view(&mut self, names: &[&str]) -> Option<QuarantineDecision> {
         let incarnation = 100 + self.offset;
-        let member = |name: &&str| Member { name: (*name).into(), incarnation, address: "".into() };
+        let member = |name: &&str| Member {
+            name: (*name).into(),
+            incarnation,
+            address: "".into(),
+            ..Member::default()
+        };
         let view = next_view(self.whole.view(), names.iter().map(member).collect(), 4, SECRET);
         self.append(&ControlRecord::View(view));
         self.decision(self.whole.last_cut().map_or(0, |cut| cut.epoch) + 1)
@@ -92,6 +97,7 @@ impl Readers {
             application: 0,
             max_epochs: 0,
             busy_permille: 0,
+            draining: false,
             quiesced: false,
             events: Default::default(),
             checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),

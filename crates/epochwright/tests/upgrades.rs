@@ -8,21 +8,27 @@ use std::sync::Arc;
 use epochwright::{Application, SortedMap, application, entity, functions, value};
 use epochwright_engine::{
     Action, Answer, Batch, BatchWriter, Call, Engine, GatewayId, Input, Lockstep, Placement, Reply,
-    Request, SchemaHistory, Unmonitored, check_schema,
+    Request, SchemaCheck, SchemaHistory, Unmonitored,
 };
 
 struct Cluster {
     engines: Lockstep,
     history: SchemaHistory,
     entity: String,
+    /// What a snapshot would hold.
+    stored: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl Cluster {
     /// Starts with one value stored.
     fn new(first: Application, value: &str) -> Self {
         let engines = Lockstep { engines: Vec::new(), epoch: 0, sent_bytes: 0 };
-        let mut cluster =
-            Self { engines, history: SchemaHistory::default(), entity: String::new() };
+        let mut cluster = Self {
+            engines,
+            history: SchemaHistory::default(),
+            entity: String::new(),
+            stored: BTreeMap::new(),
+        };
         cluster.upgrade(first).set(value);
         cluster
     }
@@ -30,11 +36,11 @@ impl Cluster {
     fn try_upgrade(&mut self, next: Application) -> Result<(), String> {
         let next: Arc<dyn epochwright_engine::Application> = Arc::new(next);
         // As workers do, it reads the state through only for another version.
-        let is_other = |engine: &&Engine| engine.application().version() != next.version();
-        let engines = self.engines.engines.iter().filter(is_other);
-        for partition in engines.flat_map(|engine| engine.partitions()) {
-            check_schema(&*next, &self.history, partition, || ())
-                .map_err(|error| error.to_string())?;
+        let is_other = |engine: &Engine| engine.application().version() != next.version();
+        if self.engines.engines.iter().any(is_other) {
+            let check = SchemaCheck::new(next.clone(), &self.history);
+            let checked = self.stored.iter().try_for_each(|(key, value)| check.check(key, value));
+            checked.map_err(|error| error.to_string())?;
         }
         let mut engines = Lockstep::new(&next, &Placement::even(8, 1), || Box::new(Unmonitored));
         for partition in self.engines.engines.iter_mut().flat_map(|engine| engine.leave()) {
@@ -42,7 +48,7 @@ impl Cluster {
         }
         engines.epoch = self.engines.epoch;
         let entity = next.functions()[0].entity.clone();
-        *self = Self { engines, history: self.history.with(&*next), entity };
+        (self.engines, self.history, self.entity) = (engines, self.history.with(&*next), entity);
         Ok(())
     }
 
@@ -64,6 +70,14 @@ impl Cluster {
         batch.push(&Request { ticket: 0, id: &self.engines.epoch.to_string(), action });
         let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
         let reports = self.engines.run(&Input { shards, ..Input::default() });
+        for (_, changes) in self.engines.engines[0].checkpoint(self.engines.epoch) {
+            for (key, value) in changes.iter() {
+                match value {
+                    Some(value) => self.stored.insert(key.into(), value.into()),
+                    None => self.stored.remove(key),
+                };
+            }
+        }
         match Reply::read_all(&reports[0].replies[0].1).next().unwrap().unwrap().answer {
             Answer::Committed { result, .. } => String::from_utf8(result.into()).unwrap(),
             other => panic!("{other:?}"),

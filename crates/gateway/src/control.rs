@@ -1,6 +1,7 @@
 //! Follows the control log, to learn the current workers and the newest epoch.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochwright_cluster::{ControlLog, ControlRecord, Member};
 use epochwright_engine::Epoch;
@@ -68,12 +69,27 @@ async fn read_from_start(
     }
 }
 
+/// Sets `seen` once the workers run this version of the application. Until then they would abort a
+/// call to a function that only this version has, and so use up its ID.
+pub(crate) async fn await_version(
+    mut control: watch::Receiver<ControlLog>,
+    version: u64,
+    seen: Arc<AtomicBool>,
+) {
+    if control.wait_for(|control| control.version() == Some(version)).await.is_ok() {
+        seen.store(true, Ordering::Relaxed);
+    }
+    std::future::pending().await
+}
+
 /// The body of `/v1/status`.
 #[derive(Serialize)]
 pub(crate) struct Status {
     pub(crate) epoch: Epoch,
     pub(crate) checkpoint_epoch: Epoch,
     pub(crate) view: u64,
+    /// A hash of the application's version that ran the last epoch.
+    version: Option<String>,
     partitions: usize,
     max_epochs_to_finish: u32,
     pub(crate) busy_workers: f64,
@@ -99,6 +115,7 @@ impl Status {
             epoch: cut.map_or(0, |cut| cut.epoch),
             checkpoint_epoch: control.checkpoint().map_or(0, |checkpoint| checkpoint.epoch),
             view: control.view_number(),
+            version: control.version().map(|version| format!("{version:016x}")),
             partitions: view.map_or(0, |view| view.placement.owners.len()),
             max_epochs_to_finish: cut.map_or(0, |cut| cut.max_epochs),
             busy_workers: cut.map_or(0.0, |cut| f64::from(cut.busy_permille) / 1000.0),

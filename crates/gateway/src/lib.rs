@@ -55,6 +55,7 @@ mod validate;
 
 use std::sync::Arc;
 
+use epochwright_cluster::version_hash;
 use epochwright_engine::{Application, GatewayId};
 use epochwright_link::Links;
 use epochwright_log::Log;
@@ -111,6 +112,8 @@ async fn serve_on(
     let openapi = bytes::Bytes::from(openapi(&*application));
 
     let mut tasks = JoinSet::new();
+    let (has_seen_version, version) = (Arc::default(), version_hash(application.version()));
+    tasks.spawn(control::await_version(control.clone(), version, Arc::clone(&has_seen_version)));
     let frontends = Vec::from_iter(threads.into_iter().map(|thread| {
         let (batcher, work) = http::Batcher::open(backpressure.clone(), submit.clone());
         tasks.spawn_on(work, &thread);
@@ -123,6 +126,7 @@ async fn serve_on(
             backpressure: backpressure.clone(),
             metrics: metrics.clone(),
             control: control.clone(),
+            has_seen_version: has_seen_version.clone(),
             console: console.clone(),
             browser: browser.clone(),
             events: events.clone(),

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::ensure;
-use nix::sys::signal::{Signal, kill};
+pub use nix::sys::signal::Signal;
+use nix::sys::signal::kill;
 use nix::unistd::Pid;
 
 use crate::readiness::wait_until;
@@ -45,8 +46,19 @@ pub(crate) fn writes_to(pid: u32, log_file: &Path) -> bool {
 
 /// The main process of the node with this log file, as opposed to a tool that the node is running.
 pub fn node_process(log_file: &Path) -> Option<u32> {
+    node_process_except(log_file, &[])
+}
+
+/// The same during an upgrade, when two workers write to one file.
+pub(crate) fn node_process_except(log_file: &Path, others: &[u32]) -> Option<u32> {
     let all = writers(log_file);
-    all.iter().copied().find(|&pid| parent_of(pid).is_some_and(|parent| !all.contains(&parent)))
+    let is_main = |pid: &u32| parent_of(*pid).is_some_and(|parent| !all.contains(&parent));
+    all.iter().copied().filter(|pid| !others.contains(pid)).find(is_main)
+}
+
+/// Waits for a process that has been killed, and is not a child of this one.
+pub(crate) fn await_exit(pid: u32) {
+    wait_until(TUNING.supervisor.exit_timeout, || !has_threads(pid));
 }
 
 /// Sends a signal to a process that may have exited already.

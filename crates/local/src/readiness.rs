@@ -19,7 +19,8 @@ pub(crate) struct Check {
 #[derive(Deserialize)]
 pub(crate) struct Status {
     pub epoch: u64,
-    pub view: u64,
+    /// The hash of the version that ran it.
+    pub version: Option<String>,
     pub partitions: usize,
     pub busy_workers: f64,
     pub workers: Vec<Owner>,

@@ -1,95 +1,117 @@
-//! The part of an upgrade that `up` performs: it restarts its nodes from another program once the
-//! workers have quiesced.
+//! The part of an upgrade that `up` performs: it starts and stops processes, as an operator would.
 //!
-//! All workers change at once, because two versions cannot share an epoch. If a new worker stops
-//! before the new version has run an epoch, all workers go back to the old version. The gateways
-//! follow one at a time, afterwards, so that none accepts a call that the workers do not know. The
-//! other nodes run no application code, and change when they next start.
+//! Each worker gets a *successor*, which runs the new program beside it under the same name. The
+//! cluster hands over by itself. `up` then stops the old workers, and restarts the gateways one at
+//! a time. They come last, so that none accepts a call that the workers do not know. The other
+//! nodes run no application code, and change when they next start.
+//!
+//! If a successor fails, or the command ends, the successors are stopped instead.
 
 use std::path::Path;
 
-use anyhow::bail;
+use anyhow::{anyhow, bail};
 use tracing::info;
 
-use crate::readiness::{Check, Status, StatusClient};
-use crate::requests::Request;
+use crate::readiness::{Check, Status, wait_until};
+use crate::requests::{Caller, Request};
 use crate::supervisor::Supervisor;
+use crate::topology::WorkerFactory;
 use crate::tuning::TUNING;
-use crate::{Interrupt, Program, Role, folder};
+use crate::{Interrupt, Process, Program, Role, folder};
 
-/// Asks the `up` in `dir` to switch to this process's program, and waits until it has.
-pub fn request(dir: &Path) -> anyhow::Result<()> {
-    Request::Upgrade(Program::own()?).make(dir)
+/// Asks the `up` in `dir` to switch to this process's program, whose version has this hash, and
+/// waits until it has.
+pub fn request(dir: &Path, version: u64) -> anyhow::Result<()> {
+    Request::Upgrade(Program::own()?, version).make(dir)
 }
 
-pub(crate) struct Relaunch<'a> {
+pub(crate) struct Relaunch<'a, 'b> {
     pub(crate) supervisor: &'a mut Supervisor,
+    pub(crate) worker_factory: &'a mut WorkerFactory<'b>,
     pub(crate) gateways: &'a [String],
-    pub(crate) status_client: StatusClient,
     pub(crate) interrupt: &'a Interrupt,
-    pub(crate) workers: Vec<String>,
+    pub(crate) restart: bool,
 }
 
-impl Relaunch<'_> {
-    /// Switches to `next`. On return, `program` is the program that the nodes run.
-    pub(crate) fn run(&mut self, program: &mut Program, next: Program) -> anyhow::Result<()> {
+impl Relaunch<'_, '_> {
+    pub(crate) fn run(
+        &mut self,
+        next: Program,
+        version: u64,
+        caller: &Caller,
+    ) -> anyhow::Result<()> {
         info!("changing to {}", next.words().join(" "));
-        if let Some(failure) = self.change_workers(program, &next)? {
-            if let Some(again) = self.change_workers(&next, program)? {
-                bail!("{failure}\nThe previous program does not run either: {again}");
+        let version = Some(format!("{version:016x}"));
+        let has_taken_over = |this: &Self| this.status().is_some_and(|it| it.version == version);
+        let outcome = self.start_successors(&next).and_then(|()| {
+            while !has_taken_over(self) {
+                if let Some(failed) = self.supervisor.failed_successor() {
+                    return Err(failure(failed));
+                }
+                if !caller.is_connected() {
+                    bail!("the upgrade command has ended");
+                }
+                // Only a gateway can tell `up` that the new version has taken over.
+                self.tick(self.restart || self.status().is_none())?;
             }
-            bail!("the workers have gone back to the previous program, because {failure}");
+            Ok(())
+        });
+        if let Err(error) = outcome {
+            // The successors may take over before they stop. Then only they can replay their epochs.
+            self.stop_successors();
+            if !has_taken_over(self) {
+                self.supervisor.forget_successors();
+                bail!("the cluster has gone back to the previous program, because {error:#}");
+            }
         }
-        *program = next;
+        let previous = std::mem::replace(self.worker_factory.program(), next.clone());
+        self.supervisor.change_program(&previous, &next);
+        self.supervisor.promote_successors();
 
         for (name, url) in self.supervisor.serving(Role::Gateway).into_iter().zip(self.gateways) {
-            let ready = Check::ready(&self.status_client, &name, url);
-            let gateway = [name];
-            self.supervisor.relaunch(&gateway);
-            if let Some(failure) = self.await_nodes(&gateway, |_| ready.holds())? {
-                bail!("the workers run the new program, but {failure}");
+            let ready = Check::ready(self.worker_factory.status_client(), &name, url);
+            self.supervisor.relaunch(&name);
+            while !ready.holds() {
+                if let Some(failed) = self.supervisor.failed(&name) {
+                    bail!("the workers run the new program, but {}", failure(failed));
+                }
+                self.tick(true)?;
             }
         }
         Ok(())
     }
 
-    /// Restarts the workers and waits until they have run an epoch. Returns the failure if one
-    /// stops.
-    fn change_workers(&mut self, from: &Program, to: &Program) -> anyhow::Result<Option<String>> {
-        let view = self.status().map_or(0, |status| status.view);
-        self.supervisor.change_program(from, to);
-        self.supervisor.relaunch(&self.workers);
-        let mut first_seen = None;
-        self.await_nodes(&self.workers.clone(), |this| {
-            let status = this.status().filter(|status| status.view > view);
-            status.is_some_and(|now| now.epoch > *first_seen.get_or_insert(now.epoch))
-        })
+    fn start_successors(&mut self, next: &Program) -> anyhow::Result<()> {
+        let names = self.supervisor.workers(self.restart);
+        let workers = self.supervisor.processes().into_iter().filter(|it| names.contains(&it.name));
+        for worker in workers {
+            self.supervisor.start_successor(self.worker_factory.successor(&worker, next)?)?;
+        }
+        Ok(())
+    }
+
+    /// Returns once the gateways show which version made the last cut that a successor could make.
+    fn stop_successors(&mut self) {
+        self.supervisor.kill_successors();
+        let epoch = || self.status().map(|status| status.epoch);
+        let before = epoch();
+        wait_until(TUNING.supervisor.abandon_timeout, || epoch() > before);
     }
 
     fn status(&self) -> Option<Status> {
-        self.gateways.iter().find_map(|url| self.status_client.status(url))
+        self.gateways.iter().find_map(|url| self.worker_factory.status_client().status(url))
     }
 
-    /// Waits until the nodes are ready, or returns the failure of one. There is no deadline,
-    /// because the workers may have much to load.
-    fn await_nodes(
-        &mut self,
-        names: &[String],
-        mut are_ready: impl FnMut(&Self) -> bool,
-    ) -> anyhow::Result<Option<String>> {
-        while !are_ready(self) {
-            if let Some(node) = self.supervisor.first_failed(names) {
-                return Ok(Some(format!(
-                    "{} stopped; {}",
-                    node.name,
-                    folder::tail(&node.log_file)
-                )));
-            }
-            if self.interrupt.comes_within(TUNING.supervisor.upgrade_tick) {
-                bail!("the cluster is stopping");
-            }
-            self.supervisor.poll(true);
+    /// There is no deadline, because the workers may have much to load.
+    fn tick(&mut self, restart: bool) -> anyhow::Result<()> {
+        if self.interrupt.comes_within(TUNING.supervisor.tick) {
+            bail!("the cluster is stopping");
         }
-        Ok(None)
+        self.supervisor.poll(restart);
+        Ok(())
     }
+}
+
+fn failure(node: &Process) -> anyhow::Error {
+    anyhow!("the new {} stopped; {}", node.name, folder::tail(&node.log_file))
 }

@@ -18,7 +18,8 @@ use crate::tuning::TUNING;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Scale(u16),
-    Upgrade(Program),
+    /// With the hash of the program's version.
+    Upgrade(Program, u64),
 }
 
 impl Request {

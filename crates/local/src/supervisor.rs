@@ -15,6 +15,8 @@ use crate::{Program, folder, processes};
 pub(crate) struct Supervisor {
     logs: PathBuf,
     nodes: Vec<Node>,
+    /// During an upgrade, the new workers. Each has the name and the log file of an old one.
+    successors: Vec<Node>,
 }
 
 struct Node {
@@ -58,29 +60,22 @@ impl Supervisor {
             info!("stopping {leftovers} processes left by an earlier run");
             processes::kill_all(&logs)?;
         }
-        Ok(Self { logs, nodes: Vec::new() })
+        Ok(Self { logs, nodes: Vec::new(), successors: Vec::new() })
     }
 
-    pub(crate) fn start(&mut self, mut process: Process) -> anyhow::Result<()> {
-        let child = process.spawn()?;
-        process.pid = child.id();
-        let state = State::Child { child, since: Instant::now() };
-        self.nodes.push(Node {
-            process,
-            state,
-            early_deaths: 0,
-            gave_up: false,
-            lifecycle: Lifecycle::Serving,
-        });
+    pub(crate) fn start(&mut self, process: Process) -> anyhow::Result<()> {
+        self.nodes.push(Node::start(process)?);
         Ok(())
     }
 
     /// Detects nodes that have died or come back. With `restart`, also restarts the dead nodes that
-    /// are due.
+    /// are due. Successors are always restarted, since nobody else knows their commands.
     pub(crate) fn poll(&mut self, restart: bool) {
-        for node in &mut self.nodes {
-            node.poll(restart);
-        }
+        let pids = |nodes: &[Node]| Vec::from_iter(nodes.iter().map(|node| node.process.pid));
+        let successors = pids(&self.successors);
+        self.nodes.iter_mut().for_each(|node| node.poll(restart, &successors));
+        let others = pids(&self.nodes);
+        self.successors.iter_mut().for_each(|node| node.poll(true, &others));
     }
 
     /// Describes a node that keeps dying, with the end of its log.
@@ -129,26 +124,47 @@ impl Supervisor {
         }
     }
 
-    /// Kills all these nodes, and then starts them again.
-    pub(crate) fn relaunch(&mut self, names: &[String]) {
-        let named = |node: &&mut Node| names.contains(&node.process.name);
-        let mut nodes = Vec::from_iter(self.nodes.iter_mut().filter(named));
-        nodes.iter_mut().for_each(|node| node.signal(Signal::SIGKILL));
-        nodes.iter_mut().for_each(|node| node.await_exit());
-        for node in nodes {
+    /// Kills a node, and starts it again.
+    pub(crate) fn relaunch(&mut self, name: &str) {
+        for node in self.nodes.iter_mut().filter(|node| node.process.name == name) {
+            node.kill();
             node.early_deaths = 0;
             node.restart();
         }
     }
 
-    /// The first of these nodes that could not be started or exited by itself. Being killed is not
-    /// a failure.
-    pub(crate) fn first_failed(&self, names: &[String]) -> Option<&Process> {
-        let failed = self
-            .nodes
-            .iter()
-            .filter(|node| node.gave_up || node.early_deaths >= TUNING.supervisor.max_early_deaths);
-        failed.map(|node| &node.process).find(|process| names.contains(&process.name))
+    pub(crate) fn failed(&self, name: &str) -> Option<&Process> {
+        let failed = self.nodes.iter().find(|node| node.process.name == name && node.has_failed());
+        failed.map(|node| &node.process)
+    }
+
+    pub(crate) fn start_successor(&mut self, process: Process) -> anyhow::Result<()> {
+        self.successors.push(Node::start(process)?);
+        Ok(())
+    }
+
+    pub(crate) fn failed_successor(&self) -> Option<&Process> {
+        self.successors.iter().find(|node| node.has_failed()).map(|node| &node.process)
+    }
+
+    pub(crate) fn kill_successors(&mut self) {
+        self.successors.iter_mut().for_each(Node::kill);
+    }
+
+    pub(crate) fn forget_successors(&mut self) {
+        self.successors.clear();
+    }
+
+    /// Kills the workers that have successors, which take their places.
+    pub(crate) fn promote_successors(&mut self) {
+        for mut successor in std::mem::take(&mut self.successors) {
+            let name = &successor.process.name;
+            if let Some(node) = self.nodes.iter_mut().find(|node| node.process.name == *name) {
+                node.kill();
+                successor.poll_now(true);
+                *node = successor;
+            }
+        }
     }
 
     pub(crate) fn is_anyone_leaving(&self) -> bool {
@@ -179,6 +195,7 @@ impl Supervisor {
 impl Drop for Supervisor {
     fn drop(&mut self) {
         // Kill the workers, because on SIGTERM they would wait for others to take their partitions.
+        self.kill_successors();
         for node in self.nodes.iter_mut().filter(|node| node.process.role == Role::Worker) {
             node.signal(Signal::SIGKILL);
         }
@@ -195,6 +212,18 @@ impl Drop for Supervisor {
 }
 
 impl Node {
+    fn start(mut process: Process) -> anyhow::Result<Self> {
+        let child = process.spawn()?;
+        process.pid = child.id();
+        let state = State::Child { child, since: Instant::now() };
+        Ok(Self { process, state, early_deaths: 0, gave_up: false, lifecycle: Lifecycle::Serving })
+    }
+
+    /// Whether it could not be started, or exited by itself. Being killed is not a failure.
+    fn has_failed(&self) -> bool {
+        self.gave_up || self.early_deaths >= TUNING.supervisor.max_early_deaths
+    }
+
     fn is_serving_worker(&self) -> bool {
         self.process.role == Role::Worker && self.lifecycle == Lifecycle::Serving
     }
@@ -212,11 +241,12 @@ impl Node {
         }
     }
 
-    fn await_exit(&mut self) {
-        if let State::Child { child, .. } = &mut self.state {
-            let _ = child.wait();
-        } else if let Err(error) = processes::kill_all(&self.process.log_file) {
-            warn!("{error:#}");
+    fn kill(&mut self) {
+        self.signal(Signal::SIGKILL);
+        match std::mem::replace(&mut self.state, State::Dead { until: Instant::now() }) {
+            State::Child { mut child, .. } => drop(child.wait()),
+            State::Adopted => processes::await_exit(self.process.pid),
+            State::Dead { .. } => {}
         }
     }
 
@@ -231,12 +261,13 @@ impl Node {
         if let State::Dead { until } = &mut self.state {
             *until = Instant::now();
         }
-        self.poll(restart);
+        self.poll(restart, &[]);
     }
 
-    fn poll(&mut self, restart: bool) {
+    /// `others` are processes that may write to its log file, but are not this node.
+    fn poll(&mut self, restart: bool, others: &[u32]) {
         match self.lifecycle {
-            Lifecycle::Serving | Lifecycle::Replaced => self.watch(restart),
+            Lifecycle::Serving | Lifecycle::Replaced => self.watch(restart, others),
             Lifecycle::Leaving => {
                 if !self.is_running() {
                     info!("{} has left", self.process.name);
@@ -248,7 +279,7 @@ impl Node {
         }
     }
 
-    fn watch(&mut self, restart: bool) {
+    fn watch(&mut self, restart: bool, others: &[u32]) {
         let Process { name, log_file, .. } = &self.process;
         match &mut self.state {
             State::Child { child, since } => {
@@ -266,7 +297,7 @@ impl Node {
                 }
             }
             State::Dead { until } if Instant::now() < *until => {}
-            State::Dead { until } => match processes::node_process(log_file) {
+            State::Dead { until } => match processes::node_process_except(log_file, others) {
                 Some(pid) => {
                     info!("{name} is back, as process {pid}");
                     self.process.pid = pid;

@@ -48,8 +48,9 @@ pub(crate) struct SupervisorTuning {
     pub(crate) exit_timeout: Duration,
     /// How often nodes are polled. It bounds the time to notice a death or a signal.
     pub(crate) tick: Duration,
-    /// The same during an upgrade. It is shorter, because calls are waiting.
-    pub(crate) upgrade_tick: Duration,
+    /// When an upgrade is abandoned, the wait for an epoch that shows which version runs. An idle
+    /// cluster has several a second.
+    pub(crate) abandon_timeout: Duration,
 }
 
 /// Starting a cluster, and requests to it.
@@ -90,7 +91,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         stop_grace: Duration::from_secs(2),
         exit_timeout: Duration::from_secs(30),
         tick: Duration::from_millis(50),
-        upgrade_tick: Duration::from_millis(10),
+        abandon_timeout: Duration::from_secs(2),
     },
     startup: StartupTuning {
         lock_timeout: Duration::from_secs(2),

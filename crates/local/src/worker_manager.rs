@@ -77,19 +77,18 @@ impl<'a> WorkerManager<'a> {
         } else if let Some((request, caller)) = self.requests.take() {
             match request {
                 Request::Scale(workers) => self.begin(supervisor, workers, Some(caller)),
-                // The workers stay quiesced only while the caller is running.
-                Request::Upgrade(_) if !caller.is_connected() => {}
-                Request::Upgrade(next) => {
-                    let (gateways, workers) = (&self.gateways, supervisor.workers(self.restart));
+                Request::Upgrade(..) if !caller.is_connected() => {}
+                Request::Upgrade(next, version) => {
+                    let Self { worker_factory, gateways, restart, .. } = self;
                     let mut relaunch = Relaunch {
-                        status_client: self.worker_factory.status_client().clone(),
                         supervisor,
+                        worker_factory,
                         gateways,
                         interrupt,
-                        workers,
+                        restart: *restart,
                     };
-                    self.upgraded =
-                        Some((caller, relaunch.run(self.worker_factory.program(), next)));
+                    let outcome = relaunch.run(next, version, &caller);
+                    self.upgraded = Some((caller, outcome));
                 }
             }
         } else if let Some(workers) = self.size_for_the_load(supervisor) {

@@ -46,6 +46,8 @@ enum Command<S: Subcommands> {
     Upgrade(crate::upgrade::Args),
     /// Print all entities of a type, from a running cluster's store
     Export(crate::export::Args),
+    /// Make calls wait and the workers take a last checkpoint, so that they can be stopped
+    Drain(crate::remote::ClusterArgs),
     /// Remove deleted and overwritten data from a running cluster's log and store
     Purge(crate::purge::Args),
     /// Back up a running cluster, or list or verify backups
@@ -144,8 +146,9 @@ fn run<S: Subcommands>(
                 crate::upgrade::drain_for_shutdown,
             )
         }
-        Command::Upgrade(args) => crate::upgrade::run(args, &*application),
         Command::Export(args) => crate::export::run(args, application),
+        Command::Upgrade(args) => crate::upgrade::run(args, &application),
+        Command::Drain(args) => crate::upgrade::drain(args),
         Command::Purge(args) => crate::purge::run(args),
         Command::Backup(args) => crate::backup::run(args),
         Command::Restore(args) => crate::backup::restore::run(args, &*application),

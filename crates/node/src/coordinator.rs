@@ -33,6 +33,9 @@ pub(crate) struct Args {
     /// Wait briefly for this many workers after a start, so that partitions are loaded only once
     #[arg(long, value_name = "N")]
     expect_workers: Option<usize>,
+    /// For `up`: start a stopped cluster with whichever version its workers run
+    #[arg(long, hide = true)]
+    any_version: bool,
     #[command(flatten)]
     security: SecurityArgs,
 }
@@ -48,8 +51,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         })?;
         let log = epochwright_log::connect_over(&links, &args.log).await?;
         let secret = Secret::new(rand::random());
-        let settings =
-            Settings { partitions: args.partitions, secret, expected_workers: args.expect_workers };
+        let settings = Settings {
+            partitions: args.partitions,
+            secret,
+            expected_workers: args.expect_workers,
+            starts_any_version: args.any_version,
+        };
         serve(listener, links, log, settings).await
     })
 }

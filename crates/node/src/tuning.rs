@@ -285,20 +285,21 @@ pub(crate) struct BackupTuning {
     pub(crate) parallel_moves: usize,
 }
 
-/// The `upgrade` command, and draining when `up` stops.
+/// Upgrades, and draining.
 pub(crate) struct UpgradeTuning {
     /// The wait for the workers to quiesce. Calls are delayed meanwhile.
     pub(crate) timeout: Duration,
     /// The same when `up` is stopping, which must not hang on an unhealthy cluster.
     pub(crate) stop_timeout: Duration,
-    /// The wait for the latest calls to reach a checkpoint. An idle cluster already has them there,
-    /// and takes no new checkpoint.
-    pub(crate) checkpoint_wait: Duration,
-    /// The state is checked in parts of this many partitions. Each is read from the newest
-    /// checkpoint, so that clean-up does not overtake the check.
+    /// A cluster that makes no cut for this long has been stopped. An idle one makes several a second.
+    pub(crate) stopped_after: Duration,
+    /// `--check` takes this many partitions at a time, which bounds what a retry repeats.
     pub(crate) part_partitions: usize,
-    /// How often a part is tried, because clean-up can still overtake one attempt.
-    pub(crate) attempts: u32,
+    /// How long a worker that refuses to take over tries to tell the log why.
+    pub(crate) refusal_timeout: Duration,
+    /// The stack of a thread that may check fields, which runs the application's decoders. It is
+    /// only reserved.
+    pub(crate) check_stack_bytes: usize,
 }
 
 /// Statistics for the console and the latency breakdown.
@@ -462,9 +463,10 @@ pub(crate) const TUNING: Tuning = Tuning {
     upgrade: UpgradeTuning {
         timeout: Duration::from_secs(15),
         stop_timeout: Duration::from_secs(3),
-        checkpoint_wait: Duration::from_secs(1),
+        stopped_after: Duration::from_secs(3),
         part_partitions: 32,
-        attempts: 5,
+        refusal_timeout: Duration::from_secs(2),
+        check_stack_bytes: 64 << 20,
     },
     stats: StatsTuning {
         window: Duration::from_secs(2),

@@ -28,16 +28,7 @@ impl Snapshots {
         checkpoints: &[Checkpoint],
         partitions: &[PartitionId],
     ) -> Result<Delta, Error> {
-        let manifests = checkpoints.iter().map(|checkpoint| self.inherit(checkpoint, partitions));
-        let mut stacks: BTreeMap<StackId, Vec<Segment>> = BTreeMap::new();
-        for (checkpoint, manifest) in checkpoints.iter().zip(try_join_all(manifests).await?) {
-            let origin = Origin::Checkpoint { epoch: checkpoint.epoch };
-            let is_own = |name: ObjectName| name.origin == origin;
-            for (id, stack) in manifest.stacks().filter(|(id, _)| id.kind != kind::FIELD) {
-                let own = stack.iter().filter(|segment| is_own(segment.object));
-                own.for_each(|segment| stacks.entry(id).or_default().push(*segment));
-            }
-        }
+        let stacks = self.changed_stacks(checkpoints, partitions, |it| it != kind::FIELD).await?;
         let ids = Vec::from_iter(stacks.keys());
         let slices = self
             .batches(stacks.values().map(Vec::as_slice).collect(), self.tuning.slice_bytes)
@@ -48,6 +39,26 @@ impl Snapshots {
             delta.entry(ids[slice.stack].partition).or_default().push(slice);
         }
         Ok(Delta(delta))
+    }
+
+    /// The segments that `checkpoints` themselves stored, oldest first, of the kinds that are wanted.
+    pub(crate) async fn changed_stacks(
+        &self,
+        checkpoints: &[Checkpoint],
+        partitions: &[PartitionId],
+        is_wanted: impl Fn(u8) -> bool,
+    ) -> Result<BTreeMap<StackId, Vec<Segment>>, Error> {
+        let manifests = checkpoints.iter().map(|checkpoint| self.inherit(checkpoint, partitions));
+        let mut stacks: BTreeMap<StackId, Vec<Segment>> = BTreeMap::new();
+        for (checkpoint, manifest) in checkpoints.iter().zip(try_join_all(manifests).await?) {
+            let origin = Origin::Checkpoint { epoch: checkpoint.epoch };
+            let is_own = |name: ObjectName| name.origin == origin;
+            for (id, stack) in manifest.stacks().filter(|(id, _)| is_wanted(id.kind)) {
+                let own = stack.iter().filter(|segment| is_own(segment.object));
+                own.for_each(|segment| stacks.entry(id).or_default().push(*segment));
+            }
+        }
+        Ok(stacks)
     }
 
     /// Applies `delta` to `partitions`, which must be as of the checkpoint just before the delta's

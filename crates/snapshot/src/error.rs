@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use epochwright_engine::Secret;
+use epochwright_engine::{Secret, Unreadable};
 
 /// A reader that has fallen behind can also find an object missing, because clean-up has correctly
 /// deleted it. A missing object means data loss only if the reader's view is still the newest.
@@ -24,6 +24,9 @@ pub enum Error {
     Foreign { ours: Secret, theirs: Secret },
     #[error("the store has another cluster's object {object}; a new log needs an empty store")]
     NotEmpty { object: String },
+    /// The snapshot is intact, but failed a [`Check`](crate::Check).
+    #[error(transparent)]
+    Unreadable(Unreadable),
 }
 
 impl Error {

@@ -33,6 +33,7 @@ mod audit;
 mod backend;
 pub mod backup;
 mod block;
+mod check;
 mod claim;
 mod clean;
 mod compaction;
@@ -68,6 +69,7 @@ use epochwright_cluster::Checkpoint;
 
 pub use audit::{StoredEntry, decode_object};
 pub use backend::{OpenError, StoreAddress, TokioSpawner, open};
+pub use check::Check;
 pub use clean::Cleaned;
 pub use compaction::Compaction;
 pub use delta::Delta;

@@ -8,11 +8,9 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{
-    ExpiringHash, Found, IdHash, Malformed, Partition, PartitionId, Secret, kind,
-};
+use epochwright_engine::{ExpiringHash, IdHash, Malformed, Partition, PartitionId, Secret, kind};
 use futures::future::{try_join, try_join_all};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::manifest::{Manifest, Stacks};
 use crate::segment::{Segment, block_bytes};
@@ -78,32 +76,6 @@ impl Snapshots {
             stacks.remove(&kind::FIELD);
         }
         self.build(checkpoint, manifest, partitions).await
-    }
-
-    /// The large values of `partitions`, in the order of their partitions, a slice at a time. Only a
-    /// few slices are in memory at once.
-    pub async fn values(
-        &self,
-        checkpoint: &Checkpoint,
-        partitions: &[PartitionId],
-    ) -> Result<impl Stream<Item = Result<(PartitionId, Vec<Found>), Error>> + use<'_>, Error> {
-        let manifest = self.inherit(checkpoint, partitions).await?;
-        let stacks = manifest.partitions.iter();
-        let (ids, stacks): (Vec<PartitionId>, _) =
-            stacks.filter_map(|(id, stacks)| Some((*id, &stacks.get(&kind::FIELD)?[..]))).unzip();
-        let batches = stream::iter(self.batches(stacks, self.tuning.slice_bytes).await?);
-        let batches = batches.map(|batch| self.fill(batch)).buffered(self.tuning.batches_ahead);
-        let slices = batches.map_ok(|batch| stream::iter(batch).map(Ok)).try_flatten();
-        Ok(slices.and_then(move |slice: Slice| {
-            let (id, mut values) = (ids[slice.stack], Vec::new());
-            self.spawner.run(move || {
-                slice.merge(|(key, value)| {
-                    values.extend(value.map(|value| Found::new(key, value)));
-                    Ok(())
-                })?;
-                Ok((id, values))
-            })
-        }))
     }
 
     async fn build<S: Sink>(

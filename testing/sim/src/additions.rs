@@ -50,7 +50,7 @@ pub(crate) async fn nudge_clocks(world: &World) {
         let workers = (0..world.size.get()).filter(|index| index % world.config.hosts == host);
         for worker in workers.filter_map(|index| world.live_worker(index)) {
             worker.clock.set(clock);
-            world.clocks.borrow_mut().wrong.insert(worker.member.host().into());
+            world.clocks.borrow_mut().wrong.insert(worker.member.machine().into());
         }
     }
 }
@@ -72,7 +72,7 @@ impl World {
     /// While most clocks are right, an epoch's time is one at which it may really have begun.
     pub(crate) fn check_time(&self, log: &Log, cut: &Cut) {
         let view = log.control.view().expect("a cut was accepted");
-        let hosts = BTreeSet::from_iter(view.members.iter().map(|member| member.host()));
+        let hosts = BTreeSet::from_iter(view.members.iter().map(|member| member.machine()));
         let mut clocks = self.clocks.borrow_mut();
         let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
         clocks.may_have_misled |= 2 * wrong >= hosts.len();

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use epochwright_cluster::ControlRecord;
-use epochwright_cluster::coordinator::{Coordinator, Settings};
+use epochwright_cluster::coordinator::{Coordinator, Reason, Settings};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -14,6 +14,7 @@ use crate::scheduler::Scope;
 use crate::world::World;
 
 /// What arrives on a worker's connection.
+#[allow(clippy::large_enum_variant, reason = "nearly all are heartbeats")]
 pub(crate) enum Received {
     Heartbeat(epochwright_cluster::Heartbeat),
     Closed { incarnation: u64, beat: u64 },
@@ -31,7 +32,12 @@ impl World {
     pub(crate) fn start_coordinator(self: &Rc<Self>, index: usize) {
         let expected_workers = (!self.one_in(4)).then(|| self.size.get());
         let secret = self.secrets[index % self.secrets.len()];
-        let settings = Settings { partitions: self.config.partitions, secret, expected_workers };
+        let settings = Settings {
+            partitions: self.config.partitions,
+            secret,
+            expected_workers,
+            starts_any_version: false,
+        };
         let (inbox, words) = mpsc::unbounded();
         let (node, coordinator) = (Node::Coordinator(index), Coordinator::new(settings).into());
         let process = Rc::new(Process { scope: Rc::default(), inbox, node, coordinator });
@@ -82,6 +88,9 @@ async fn propose((world, me): (Rc<World>, Rc<Process>)) {
         let proposal = me.coordinator.borrow_mut().poll(world.scheduler.now());
         if let Some(proposal) = proposal {
             world.trace(format_args!("{:?}: proposes {proposal}", me.node));
+            if proposal.reason == Reason::FailedUpgrade {
+                world.count("handovers taken back");
+            }
             drop(world.append(me.node, Stream::Control, proposal.record.encode().into()));
         }
     }

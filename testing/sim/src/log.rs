@@ -170,7 +170,10 @@ impl World {
                 self.trace(format_args!("{from:?}: {screened:?} {verdict}"));
                 self.count("attempts");
             }
-            ControlRecord::Intent(_) | ControlRecord::Drain(_) => {}
+            ControlRecord::Intent(_)
+            | ControlRecord::Drain(_)
+            | ControlRecord::Upgrade(_)
+            | ControlRecord::Refusal(_) => {}
             ControlRecord::Lease(lease) => self.trace(format_args!("{from:?}: {lease:?}")),
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
@@ -207,6 +210,7 @@ impl World {
                 log.stamps.insert(epoch, cut.stamp);
                 log.cuts.insert(epoch, (view, self.scheduler.now()));
                 self.check_time(log, cut);
+                self.check_version(&log.control, cut);
                 self.note_event_progress(&log.control, cut);
             }
         }

@@ -44,8 +44,10 @@ enum Fault {
     /// Workers start, or are told to stop, and often one side crashes in mid-move.
     Move,
     RestartAll,
-    /// Another version takes over, and the upgrade command often dies or stalls halfway.
+    /// The cluster is drained and started with another version, and the drain often ends too soon.
     Upgrade,
+    /// Workers of another version start beside the members, and are asked to take over.
+    Handover,
     /// A view with no reason, since no answer may depend on a coordinator being right.
     ArbitraryView,
     /// An intent with no reason, which shuffles the partitions and may be called ready too soon.
@@ -55,10 +57,10 @@ enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 23] = [
+const FAULTS: [Fault; 24] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, BrokenLink, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, ArbitraryView,
-    Shuffle, ShortOfMemory, Upgrade, Starvation, Stalls,
+    Shuffle, ShortOfMemory, Upgrade, Starvation, Stalls, Handover,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -132,7 +134,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         }
         (ClockJump, Some(worker)) => {
             worker.clock.set(world.below(1 << 51) as u64);
-            world.clocks.borrow_mut().wrong.insert(worker.member.host().into());
+            world.clocks.borrow_mut().wrong.insert(worker.member.machine().into());
         }
         (ShortOfMemory, Some(worker)) => {
             worker.set_pressure(if world.one_in(2) { Pressure::Short } else { Pressure::Full });
@@ -172,6 +174,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Move, _) => planned_move(world).await,
         (RestartAll, _) => restart_all(world).await,
         (Upgrade, _) => crate::upgrade::upgrade(world).await,
+        (Handover, _) => crate::upgrade::hand_over(world).await,
         (ArbitraryView, _) => arbitrary_view(world),
         (Shuffle, _) => shuffle(world).await,
     }
@@ -196,7 +199,7 @@ async fn stalls(world: &World) {
             if is_alone {
                 it.member == victim.member
             } else {
-                it.member.host() == victim.member.host()
+                it.member.machine() == victim.member.machine()
             }
         }));
         let view = world.log.borrow().control.view_number();

@@ -51,6 +51,8 @@ fn two_thousand_seeds_keep_every_promise() {
         "epochs with 100 checks on one worker",
         "fetches",
         "fetches with neighbours",
+        "handovers",
+        "handovers given up",
         "late records in cuts",
         "old replies found in the store",
         "parts of records",

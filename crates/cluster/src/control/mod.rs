@@ -4,12 +4,13 @@
 //! Any process may append any record at any time, even an evicted worker. Every reader applies the
 //! same rules to the same records, so all readers agree on one history:
 //!
-//! - A view is accepted if its number is the next one.
+//! - A view is accepted if its number is the next one, and its members run one version.
 //! - A cut is accepted if it was made in the newest view and names the last accepted cut.
 //! - A [restore's cut](restore) is accepted only if the log has no view yet.
 //! - A crash report is accepted if it is new to the [`Quarantine`].
 //! - A screened batch is accepted if it was made in the newest view and is its worker's newest.
 //! - An intent is accepted if its view would be. It decides nothing.
+//! - A request for an upgrade, and a refusal of one, are always accepted, and decide nothing.
 //! - A drain request is always accepted, and also decides nothing.
 //!
 //! An accepted cut that announces a checkpoint is a *checkpoint cut*. It repeats its view and the
@@ -30,6 +31,7 @@ pub(crate) mod intent;
 pub(crate) mod lease;
 pub(crate) mod placement;
 pub(crate) mod restore;
+pub(crate) mod upgrade;
 pub(crate) mod view;
 
 use std::ops::Range;
@@ -41,8 +43,8 @@ use serde::{Deserialize, Serialize};
 use self::events::{EventProgress, TopicEnds};
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::{
-    CrashReport, Drain, Intent, Lease, Quarantine, QuarantineDecisions, ScreenedBatch, View,
-    ViewNumber,
+    CrashReport, Drain, Intent, Lease, Quarantine, QuarantineDecisions, Refusal, ScreenedBatch,
+    Upgrade, View, ViewNumber,
 };
 
 const FORMAT: u8 = 1;
@@ -67,6 +69,8 @@ pub struct Cut {
     pub max_epochs: u32,
     /// The workers' total recent busy time, in thousandths of one worker's time.
     pub busy_permille: u32,
+    /// Every worker is draining, so calls wait in the log.
+    pub draining: bool,
     /// Every worker is draining, and everything that has run is in an announced checkpoint.
     pub quiesced: bool,
     pub events: EventProgress,
@@ -143,6 +147,8 @@ pub enum ControlRecord {
     Drain(Drain),
     ScreenedBatch(ScreenedBatch),
     Lease(Lease),
+    Upgrade(Upgrade),
+    Refusal(Refusal),
 }
 
 impl ControlRecord {
@@ -173,6 +179,8 @@ pub struct ControlLog {
     metadata: CheckpointMetadata,
     decisions: QuarantineDecisions,
     screened_batches: ScreenedBatches,
+    intent: Option<Intent>,
+    refusal: Option<(u64, Refusal)>,
     /// The offset of the newest checkpoint cut, or 0.
     checkpoint_cut: u64,
     next_offset: u64,
@@ -236,19 +244,29 @@ impl ControlLog {
     fn apply_rules(&mut self, offset: u64, record: &ControlRecord) -> bool {
         match record {
             ControlRecord::View(view) => {
-                let is_accepted = view.number == self.view_number() + 1;
+                let is_accepted = self.would_accept(view);
                 if is_accepted {
                     if let Some(ended) = &self.view {
                         let open = std::mem::take(&mut self.screened_batches);
                         self.metadata.quarantine.end_view(ended, view, open);
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
-                    self.view = Some(view.clone());
+                    (self.view, self.intent) = (Some(view.clone()), None);
                 }
                 is_accepted
             }
-            ControlRecord::Intent(intent) => intent.view.number == self.view_number() + 1,
-            ControlRecord::Drain(_) | ControlRecord::Lease(_) => true,
+            ControlRecord::Intent(intent) => {
+                let is_accepted = self.would_accept(&intent.view);
+                if is_accepted {
+                    self.intent = Some(intent.clone());
+                }
+                is_accepted
+            }
+            ControlRecord::Refusal(refusal) => {
+                self.refusal = Some((offset, refusal.clone()));
+                true
+            }
+            ControlRecord::Drain(_) | ControlRecord::Upgrade(_) | ControlRecord::Lease(_) => true,
             ControlRecord::ScreenedBatch(screened) => {
                 screened.view == self.view_number()
                     && self.metadata.quarantine.strikes.accept(screened, &mut self.screened_batches)
@@ -276,6 +294,10 @@ impl ControlLog {
                 self.view.is_some() && self.metadata.quarantine.accept(crash_report, epoch)
             }
         }
+    }
+
+    fn would_accept(&self, view: &View) -> bool {
+        view.number == self.view_number() + 1 && view.has_one_version()
     }
 
     fn take_cut(&mut self, offset: u64, cut: &Cut) {
@@ -313,6 +335,21 @@ impl ControlLog {
 
     pub fn last_cut(&self) -> Option<&Cut> {
         self.last_cut.as_ref().map(|(cut, _)| cut)
+    }
+
+    /// The cluster's version of the application, which is that of the last cut.
+    pub fn version(&self) -> Option<u64> {
+        self.last_cut().map(|cut| cut.application)
+    }
+
+    /// The last intent for the next view, which may have expired.
+    pub fn intent(&self) -> Option<&Intent> {
+        self.intent.as_ref()
+    }
+
+    /// The last refusal, unless it is before `offset`.
+    pub fn refusal_from(&self, offset: u64) -> Option<&Refusal> {
+        self.refusal.as_ref().filter(|(at, _)| *at >= offset).map(|(_, refusal)| refusal)
     }
 
     fn last_epoch(&self) -> Epoch {

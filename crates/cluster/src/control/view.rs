@@ -14,12 +14,17 @@ pub struct Member {
     pub incarnation: u64,
     /// Where peers and gateways reach it, as `host:port`.
     pub address: String,
+    /// The machine that it runs on, if that is not the host in its address.
+    pub machine: Option<String>,
+    /// The [`version_hash`](crate::version_hash) of the application that it runs.
+    pub version: u64,
 }
 
 impl Member {
-    /// The member's host. Workers with the same host are assumed to share a machine.
-    pub fn host(&self) -> &str {
-        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    /// Workers on one machine share a hub and a clock, and are expected to fail together.
+    pub fn machine(&self) -> &str {
+        let host = || self.address.rsplit_once(':').map_or(&self.address[..], |(host, _)| host);
+        self.machine.as_deref().unwrap_or_else(host)
     }
 }
 
@@ -36,6 +41,15 @@ pub struct View {
 }
 
 impl View {
+    /// The version of the application that all its members run.
+    pub fn version(&self) -> u64 {
+        self.members.first().map_or(0, |member| member.version)
+    }
+
+    pub(crate) fn has_one_version(&self) -> bool {
+        self.members.iter().all(|member| member.version == self.version())
+    }
+
     /// Whether this view has a member that is not in `members`.
     pub(crate) fn adds_to(&self, members: &[Member]) -> bool {
         self.members.iter().any(|member| !members.contains(member))
@@ -43,7 +57,7 @@ impl View {
 
     /// The first member, and those that would be first if it or its machine were lost.
     pub(crate) fn first_and_successors(&self) -> impl Iterator<Item = &Member> {
-        let elsewhere = self.members.iter().find(|it| it.host() != self.members[0].host());
+        let elsewhere = self.members.iter().find(|it| it.machine() != self.members[0].machine());
         self.members.iter().take(2).chain(elsewhere)
     }
 

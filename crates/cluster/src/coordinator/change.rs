@@ -25,23 +25,27 @@ impl Coordinator {
         let health = self.heartbeats.health(self.log.view());
         let faults = self.suspicions.examine(now, &health);
         let ready = self.probation.examine(now, &health);
-        if health.heard.is_empty() {
-            return self.bootstrap(&health);
+        if let Some(change) = self.failed_upgrade(&health, !faults.is_empty()) {
+            return Some(change);
         }
+        if health.heard.is_empty() {
+            return self.bootstrap(&health, self.version_to_start(now, &health)?);
+        }
+        let (ready, others): (Vec<_>, Vec<_>) =
+            ready.into_iter().partition(|spare| spare.version == health.version);
         self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &health));
         self.eviction(&health, faults)
             .or_else(|| self.eviction(&health, self.unheard_in_a_stall(now, &health)))
             .or_else(|| self.renewal(&health))
             .or_else(|| self.add_memory(&health, &ready))
+            .or_else(|| self.upgrade(now, &health, &others))
             .or_else(|| self.resize(&health, ready))
             .or_else(|| self.rebalance(&health))
     }
 
-    fn bootstrap(&self, health: &ClusterHealth<'_>) -> Option<Change> {
-        let members: Vec<Member> = health.spares.iter().map(|s| s.member.clone()).collect();
-        let is_refused = |member| {
-            health.spares.iter().filter_map(|s| s.report_on(member)).any(|report| report.refused)
-        };
+    fn bootstrap(&self, health: &ClusterHealth<'_>, version: u64) -> Option<Change> {
+        let members = Vec::from_iter(health.spares_of(version).cloned());
+        let is_refused = |member| health.is_refused(member);
         // Evicted spares may be the losing side of a network partition, behind a firewall that
         // refuses connections.
         let is_fresh_start = health.members.iter().all(is_refused)
@@ -94,7 +98,7 @@ impl Coordinator {
                 && !self.probation.was_evicted(spare)
         };
         let nobody_left = members.is_empty();
-        let spares = health.spares.iter().map(|spare| &spare.member);
+        let spares = health.spares_of(health.version);
         members.extend(spares.filter(|spare| nobody_left || is_successor(spare)).cloned());
         let named = faults.iter().map(|(member, fault)| (member.name.clone(), *fault));
         let reason = Reason::Eviction(named.collect());
@@ -160,7 +164,7 @@ impl Coordinator {
         })
     }
 
-    fn is_settled(&self) -> bool {
+    pub(super) fn is_settled(&self) -> bool {
         self.views_since_cut == 0 && !self.suspicions.suspects_a_link()
     }
 }

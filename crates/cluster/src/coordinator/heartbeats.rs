@@ -68,14 +68,15 @@ impl HeartbeatTable {
                 && spare.self_check.reaches_log
                 && spare.self_check.reaches_store
         });
-        // Of two processes with one name, the newer is the one that the operator meant.
-        spares.sort_by_key(|spare| (&spare.member.name, spare.beat));
-        spares.dedup_by_key(|spare| &spare.member.name);
+        // Of two processes with one name and version, the newer is the one that the operator meant.
+        spares.sort_by_key(|spare| (&spare.member.name, spare.member.version, spare.beat));
+        spares.dedup_by_key(|spare| (&spare.member.name, spare.member.version));
         let mut reports = BTreeMap::<_, Vec<_>>::new();
         for (prober, report) in heard.iter().flat_map(|it| it.peers.iter().map(move |r| (it, r))) {
             reports.entry(report.incarnation).or_default().push((&prober.member, report));
         }
-        ClusterHealth { heartbeats: self, number, members, heard, spares, reports }
+        let version = view.map_or(0, View::version);
+        ClusterHealth { heartbeats: self, number, version, members, heard, spares, reports }
     }
 }
 
@@ -83,6 +84,7 @@ impl HeartbeatTable {
 pub(super) struct ClusterHealth<'a> {
     heartbeats: &'a HeartbeatTable,
     pub(super) number: ViewNumber,
+    pub(super) version: u64,
     pub(super) members: &'a [Member],
     /// The heartbeats of the members that can be heard. Only their probe reports are used.
     pub(super) heard: Vec<&'a Heartbeat>,
@@ -110,6 +112,15 @@ impl<'a> ClusterHealth<'a> {
         member: &Member,
     ) -> impl Iterator<Item = (&'a Member, &'a ProbeReport)> + use<'a, '_> {
         self.reports.get(&member.incarnation).into_iter().flatten().copied()
+    }
+
+    pub(super) fn spares_of(&self, version: u64) -> impl Iterator<Item = &'a Member> + use<'a, '_> {
+        self.spares.iter().map(|spare| &spare.member).filter(move |it| it.version == version)
+    }
+
+    /// Whether a spare has found nothing at the member's address, or another process.
+    pub(super) fn is_refused(&self, member: &Member) -> bool {
+        self.spares.iter().filter_map(|spare| spare.report_on(member)).any(|it| it.refused)
     }
 
     pub(super) fn has_hung_up(&self, member: &Member) -> bool {

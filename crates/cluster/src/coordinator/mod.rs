@@ -8,10 +8,12 @@
 //! 1. bootstraps a view from the spares, if there is no view or none of its members can be heard;
 //! 2. evicts members that have failed one of the `checks` for long enough (`suspicion`);
 //! 3. renews the view for a member that needs a new one;
-//! 4. admits spares that have been healthy for long enough (`probation`), and releases members that
+//! 4. hands the cluster over to another version of the application, if an operator has asked for
+//!    that (`versions`). Every other change admits only spares of the members' version;
+//! 5. admits spares that have been healthy for long enough (`probation`), and releases members that
 //!    were told to stop, once cuts are being made again. This is not urgent, so it is prepared
 //!    first (`moves`);
-//! 5. moves partitions among the same members, in the same way, if that evens out the load
+//! 6. moves partitions among the same members, in the same way, if that evens out the load
 //!    (`balance`).
 //!
 //! Two rules keep coordinators from fighting. First, a coordinator's own failure to hear a worker
@@ -30,6 +32,7 @@ mod probation;
 mod proposal;
 mod slowness;
 mod suspicion;
+mod versions;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -46,7 +49,7 @@ pub use self::proposal::{Fault, Proposal, Reason};
 use self::suspicion::Suspicions;
 use crate::health::awake::AwakeClock;
 use crate::tuning::TUNING;
-use crate::{ControlLog, ControlRecord, Heartbeat, View, next_view};
+use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -56,6 +59,8 @@ pub struct Settings {
     pub secret: Secret,
     /// A view that starts from nothing waits briefly for this many workers.
     pub expected_workers: Option<usize>,
+    /// A cluster that has been stopped may start with another version, without a request.
+    pub starts_any_version: bool,
 }
 
 #[derive(Debug)]
@@ -72,6 +77,11 @@ pub struct Coordinator {
     takeovers_since_cut: u32,
     /// A record has arrived since this coordinator caught up, so the whole cluster is not starting.
     has_seen_live_record: bool,
+    has_seen_live_cut: bool,
+    /// The view that made the last cut.
+    last_running: Option<View>,
+    /// The last request for an upgrade, and when it was read.
+    upgrade: Option<(Upgrade, Duration)>,
     heartbeats: HeartbeatTable,
     suspicions: Suspicions,
     probation: Probation,
@@ -94,6 +104,9 @@ impl Coordinator {
             views_since_cut: 0,
             takeovers_since_cut: 0,
             has_seen_live_record: false,
+            has_seen_live_cut: false,
+            last_running: None,
+            upgrade: None,
             heartbeats: HeartbeatTable::default(),
             suspicions: Suspicions::new(),
             probation: Probation::default(),
@@ -124,9 +137,13 @@ impl Coordinator {
         match record {
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::Refusal(_)
             | ControlRecord::Drain(_)
             | ControlRecord::Lease(_) => {
                 return;
+            }
+            ControlRecord::Upgrade(upgrade) => {
+                return self.upgrade = is_live.then_some((*upgrade, now));
             }
             ControlRecord::Intent(intent) => return self.moves.read(now, intent),
             ControlRecord::View(view) => {
@@ -137,8 +154,12 @@ impl Coordinator {
                 self.pending = None;
                 self.probation.view_changed(now, view, is_live);
             }
-            ControlRecord::Cut(_) => {
+            ControlRecord::Cut(cut) => {
+                if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
+                    self.last_running = self.log.view().cloned();
+                }
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
+                self.has_seen_live_cut |= is_live;
                 self.suspicions.cut(now);
                 // A cut needs every member, so they are all alive, even if this coordinator cannot
                 // hear them.
@@ -194,20 +215,27 @@ impl Coordinator {
                 self.settings.partitions,
                 self.settings.secret,
             ),
+            (Reason::FailedUpgrade, Some(view)) => {
+                // The old workers still hold the partitions that they had.
+                let before = self.last_running.as_ref().unwrap_or(view);
+                let back = next_view(Some(before), change.members.clone(), 0, view.secret);
+                View { number: view.number + 1, ..back }
+            }
             (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
             (_, Some(view)) => self.balance.plan(view, change.members.clone()),
         };
-        let record = if matches!(change.reason, Reason::Resize | Reason::Imbalance(_)) {
-            self.moves.next_record(
-                now,
-                &self.heartbeats.health(self.log.view()),
-                &change.members,
-                plan,
-            )?
-        } else {
-            *due = now + TUNING.views.proposal_timeout;
-            ControlRecord::View(plan())
-        };
+        let record =
+            if matches!(change.reason, Reason::Upgrade | Reason::Resize | Reason::Imbalance(_)) {
+                self.moves.next_record(
+                    now,
+                    &self.heartbeats.health(self.log.view()),
+                    &change.members,
+                    plan,
+                )?
+            } else {
+                *due = now + TUNING.views.proposal_timeout;
+                ControlRecord::View(plan())
+            };
         Some(Proposal { record, reason: change.reason.clone() })
     }
 

@@ -74,9 +74,10 @@ impl SeenIntent {
         let view = &self.intent.view;
         let is_overdue =
             self.ready_since.is_some_and(|since| now - since >= TUNING.views.ready_timeout);
-        if (is_overdue && view.adds_to(health.members))
-            || now - self.first_read >= TUNING.views.intent_timeout
-        {
+        let has_waited = (is_overdue && view.adds_to(health.members))
+            || now - self.first_read >= TUNING.views.intent_timeout;
+        // Only worker 0 knows when another version can take over.
+        if has_waited && view.version() == health.version {
             return Some(ControlRecord::View(view.clone()));
         }
         let is_prepared = |member: &Member| {

@@ -27,6 +27,8 @@ pub enum Reason {
     Eviction(Vec<(String, Fault)>),
     Renewal,
     OutOfMemory,
+    Upgrade,
+    FailedUpgrade,
     Resize,
     Imbalance(Imbalance),
 }
@@ -41,6 +43,10 @@ impl fmt::Display for Reason {
             }
             Self::Renewal => f.write_str("a member cannot continue in this view"),
             Self::OutOfMemory => f.write_str("a member has too little memory for its partitions"),
+            Self::Upgrade => f.write_str("another version of the application is taking over"),
+            Self::FailedUpgrade => {
+                f.write_str("going back, since the new version's workers failed")
+            }
             Self::Resize => f.write_str("workers are joining or leaving"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
             Self::Imbalance(Imbalance::Counts) => {

@@ -43,7 +43,7 @@ impl Grid {
 
 impl Routes {
     pub fn of(view: &View, me: WorkerIndex) -> Self {
-        Self::new(&Vec::from_iter(view.members.iter().map(|member| member.host())), me)
+        Self::new(&Vec::from_iter(view.members.iter().map(|member| member.machine())), me)
     }
 
     /// `machines` has each worker's machine. Workers share a hub only if they are adjacent in that

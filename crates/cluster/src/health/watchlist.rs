@@ -11,7 +11,8 @@ pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
     let Some(index) = view.index_of(me) else { return sample(members, me).collect() };
     let neighbours = Routes::of(view, index).neighbours().into_iter().map(usize::from);
     let distant = (0..members.len()).filter(|&other| {
-        members[other].host() != me.host() && remote_probers(members, other).any(|it| it == me)
+        members[other].machine() != me.machine()
+            && remote_probers(members, other).any(|it| it == me)
     });
     neighbours.chain(distant).map(|other| &members[other]).collect()
 }
@@ -22,7 +23,7 @@ fn remote_probers(members: &[Member], place: usize) -> impl Iterator<Item = &Mem
         let first = place + members.len() * nth / (TUNING.detection.remote_probers + 1);
         let mut onwards =
             (first..first + members.len()).map(|other| &members[other % members.len()]);
-        onwards.find(|other| other.host() != members[place].host())
+        onwards.find(|other| other.machine() != members[place].machine())
     })
 }
 
@@ -50,7 +51,7 @@ mod tests {
 
     fn worker(number: u64, on_each_machine: u64) -> Member {
         let address = format!("machine-{}:{number}", number / on_each_machine);
-        Member { name: number.to_string(), incarnation: number, address }
+        Member { name: number.to_string(), incarnation: number, address, ..Member::default() }
     }
 
     #[test]
@@ -66,7 +67,7 @@ mod tests {
             for prober in &view.members {
                 let watched = to_watch(&view, prober);
                 assert!(watched.len() < 100);
-                for member in watched.iter().filter(|member| member.host() != prober.host()) {
+                for member in watched.iter().filter(|member| member.machine() != prober.machine()) {
                     unwatched[member.incarnation as usize] = false;
                 }
             }

@@ -45,13 +45,14 @@ pub struct Views {
     /// needed most.
     pub(crate) ready_timeout: Duration,
     /// After this long the view changes even if it is not prepared, since cleaning the store cannot
-    /// wait for ever.
+    /// wait for ever. An upgrade is exempt: it reads every value, and lasts only as long as its command.
     pub(crate) intent_timeout: Duration,
-    /// How often an upgrade repeats its drain request, so that it does not expire.
-    pub drain_interval: Duration,
-    /// A drain request expires after this long without a repeat. It is the pause that a dead
-    /// upgrade command causes.
-    pub(crate) drain_ttl: Duration,
+    /// How often a command repeats its request for an upgrade or a drain, so that it does not
+    /// expire.
+    pub request_interval: Duration,
+    /// Such a request expires after this long without a repeat. It is the pause that a dead drain
+    /// command causes.
+    pub(crate) request_ttl: Duration,
     /// How often a command repeats its lease.
     pub lease_interval: Duration,
     /// A lease expires after this much of the cluster's time without a repeat. It outlasts a short
@@ -89,8 +90,8 @@ pub(super) const VIEWS: Views = Views {
     intent_ttl: Duration::from_secs(3),
     ready_timeout: Duration::from_secs(3),
     intent_timeout: Duration::from_secs(120),
-    drain_interval: Duration::from_millis(200),
-    drain_ttl: Duration::from_secs(2),
+    request_interval: Duration::from_millis(200),
+    request_ttl: Duration::from_secs(2),
     lease_interval: Duration::from_secs(1),
     lease_ttl: Duration::from_secs(30),
     planned_view_ttl: Duration::from_secs(10),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochwright_engine::{Engine, Epoch};
+use epochwright_engine::{Engine, Epoch, SchemaHistory};
 
 use super::checkpoint::history::History;
 use super::checkpoint::redo_log::RedoLogs;
@@ -14,7 +14,7 @@ use super::recovery::planned_view::PlannedView;
 use super::{Effect, Identity, Now, PeerSummary, Pressure, Settings};
 use crate::exchange::Mailbox;
 use crate::overload::EpochSizer;
-use crate::{ProgressCounter, ViewNumber, version_hash};
+use crate::{ProgressCounter, ViewNumber};
 
 pub(super) struct Context {
     pub(super) identity: Identity,
@@ -30,6 +30,8 @@ pub(super) struct Context {
     pub(super) planned_view: Option<PlannedView>,
     /// When the last [`Drain`](crate::Drain) that applies to this version expires.
     pub(super) draining_until: Duration,
+    /// In the last epoch, worker 0 asked for a drain, so that another version can take over.
+    pub(super) is_handing_over: bool,
     /// When this worker began to run new epochs in each of its recent views.
     pub(super) running_since: BTreeMap<ViewNumber, Duration>,
     pub(super) meter: LoadMeter,
@@ -50,7 +52,7 @@ impl Context {
     ) -> Self {
         engine.retain(settings.retention);
         Self {
-            application: version_hash(&identity.application_version),
+            application: identity.member.version,
             size: EpochSizer::new(settings.overload, identity.shards),
             identity,
             redo_logs: RedoLogs::new(settings.redo_log_bytes),
@@ -62,6 +64,7 @@ impl Context {
             reads: ReadQueue::default(),
             planned_view: None,
             draining_until: Duration::ZERO,
+            is_handing_over: false,
             running_since: BTreeMap::new(),
             meter: LoadMeter::default(),
             progress,
@@ -82,12 +85,23 @@ impl Context {
     }
 
     pub(super) fn is_draining(&self) -> bool {
-        self.now.elapsed < self.draining_until
+        self.is_handing_over || self.now.elapsed < self.draining_until
     }
 
     /// Whether another version of the application took the newest checkpoint.
     pub(super) fn inherits(&self) -> bool {
         let taken = self.history.accepted(self.history.base());
         taken.is_some_and(|accepted| accepted.cut().application != self.application)
+    }
+
+    pub(super) fn is_clusters_version(&self) -> bool {
+        self.history.log().version() == Some(self.application)
+    }
+
+    /// The schema to check against when reading the newest checkpoint, if another version took it.
+    /// A cut needs every member, so a later cut of this version shows that all of it has passed.
+    pub(super) fn schema_to_check(&self) -> Option<SchemaHistory> {
+        (self.inherits() && !self.is_clusters_version())
+            .then(|| self.history.log().schema().clone())
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Absent, Epoch, EpochStats, EventChunk, GatewayId, Partition, PartitionId, ReplyLookup, Secret,
-    Topic, WorkerIndex,
+    Absent, Epoch, EpochStats, EventChunk, GatewayId, Partition, PartitionId, ReplyLookup,
+    SchemaHistory, Secret, Topic, WorkerIndex,
 };
 
 use super::{PeerFrame, PeerMessage, Replies, Snapshot};
@@ -89,6 +89,9 @@ pub enum Effect {
     Load {
         checkpoint: Checkpoint,
         partitions: Vec<PartitionId>,
+        /// If another version stored them, its schema. All their fields must then be checked,
+        /// including the large values, before any partition is delivered.
+        schema: Option<SchemaHistory>,
     },
     CancelLoads,
     /// Read a large value from this view's snapshots.
@@ -102,12 +105,16 @@ pub enum Effect {
         ticket: u64,
         checkpoint: Checkpoint,
         partitions: Vec<PartitionId>,
+        /// As in a load.
+        schema: Option<SchemaHistory>,
     },
     /// Apply the changes of these consecutive checkpoints.
     CatchUp {
         ticket: u64,
         checkpoints: Vec<Checkpoint>,
         partitions: Vec<Partition>,
+        /// As in a load, but only the changes are checked.
+        schema: Option<SchemaHistory>,
     },
     CancelPreload,
     /// Cancel the shard readers, and all that `OpenSnapshots` began.

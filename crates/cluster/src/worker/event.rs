@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic};
+use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
 use super::{PeerFrame, PeerMessage, Pressure};
 use crate::{Member, Preview, ReadBatch, ViewNumber};
@@ -99,6 +99,8 @@ pub enum Event {
         checkpoint: Epoch,
         detail: String,
     },
+    /// The check of a load, a preload or a catch-up has failed.
+    Unreadable(Unreadable),
     /// All the partitions of a preload or a catch-up, or what was missing or damaged.
     Preloaded {
         ticket: u64,

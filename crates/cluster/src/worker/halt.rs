@@ -24,13 +24,7 @@ pub enum Halt {
     )]
     ReplayOfOtherVersion { epoch: Epoch, last: Epoch, version: String },
 
-    #[error(
-        "other workers run another version of the application than this one ({version}). All \
-         need the same build: to change it, use the `upgrade` command"
-    )]
-    MixedVersions { version: String },
-
-    #[error("{0}. Nothing has been written, so the previous version can be started again")]
+    #[error("{0}. Nothing has been written, so the previous version can go on")]
     Unreadable(#[from] Unreadable),
 
     #[error(
@@ -60,4 +54,11 @@ pub enum Halt {
 
     #[error("this new log cannot use its store: {0}")]
     Claim(String),
+}
+
+impl Halt {
+    /// Whether this version cannot take over from the cluster's.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Unreadable(_) | Self::ReplayOfOtherVersion { .. })
+    }
 }

@@ -6,8 +6,8 @@
 //! 1. *Joining*: it drops unconfirmed work, and requests the partitions that it lacks from the
 //!    newest checkpoint.
 //! 2. *Loading*: while those arrive, it rolls the others back in memory. Large values stay in the
-//!    store until they are read (`fetches`). If another version of the application stored them, it
-//!    reads each once, and checks that it can decode every field.
+//!    store until they are read (`fetches`). If another version of the application stored the
+//!    partitions, the load also checks that this version can decode every field.
 //! 3. *Replaying*: it repeats the writes since the checkpoint, as far as the redo logs are intact
 //!    (`redo`). It then runs every later cut again with its peers, and checks each digest.
 //! 4. *Running*: the members run new epochs, and worker 0 appends their cuts.
@@ -52,7 +52,7 @@ pub use halt::Halt;
 pub use memory_guard::Pressure;
 pub use peer_message::PeerMessage;
 
-use crate::{Activity, Condition, Member, ProgressCounter, ViewNumber};
+use crate::{Activity, Condition, Member, ProgressCounter, View, ViewNumber};
 use checkpoint::owned_partitions::OwnedPartitions;
 use context::Context;
 use epoch::membership::Membership;
@@ -205,10 +205,18 @@ impl Worker {
         matches!(&self.phase, Phase::Running(it) if it.membership.input_reader.awaits_record())
     }
 
-    /// Whether this worker appends the cuts, or would after one failure.
+    /// Whether this worker appends the cuts, or would after one failure or in the planned view.
     pub fn may_append_cuts(&self) -> bool {
-        let Context { history, identity, .. } = &self.context;
-        history.view().is_some_and(|it| it.first_and_successors().any(|it| *it == identity.member))
+        let Context { history, identity, planned_view, .. } = &self.context;
+        let views = history.view().into_iter().chain(planned_view.as_ref().map(|it| it.view()));
+        views.flat_map(View::first_and_successors).any(|it| *it == identity.member)
+    }
+
+    /// Whether this worker is a spare because the cluster runs another version.
+    pub fn awaits_upgrade(&self) -> bool {
+        let cx = &self.context;
+        matches!(self.phase, Phase::Spare)
+            && cx.history.log().version().is_some_and(|it| it != cx.application)
     }
 
     pub fn engine(&self) -> &Engine {
@@ -250,7 +258,7 @@ impl Worker {
                 let loading = Loading::begin(cx, &mut self.owned_partitions, &mut self.preloads)?;
                 Ok((Phase::Loading(Box::new(loading)), Some(cx.now.elapsed)))
             }
-            Phase::Loading(loading) => loading.advance(cx, &mut self.owned_partitions),
+            Phase::Loading(loading) => Ok(loading.advance(cx, &self.owned_partitions)),
             Phase::Replaying(replaying) => replaying.advance(cx),
             Phase::Running(mut running) => {
                 let wake = running.advance(cx)?;
@@ -267,7 +275,7 @@ impl Worker {
     fn manage_values(&mut self) -> Wake {
         let is_loading = matches!(self.phase, Phase::Loading(_));
         let fetches = &mut self.phase.membership()?.fetches;
-        let fetching = fetches.advance(&mut self.context, self.owned_partitions.unchecked());
+        let fetching = fetches.advance(&mut self.context);
         memory_guard::drop_values(&mut self.context, is_loading).or(fetching)
     }
 }

@@ -81,27 +81,25 @@ impl Worker {
             (Event::Loaded { checkpoint, partitions }, _) => {
                 self.owned_partitions.install(cx, checkpoint, partitions);
             }
+            (Event::Unreadable(unreadable), _) => return Err(unreadable.into()),
             (Event::LoadFailed { checkpoint, detail }, _)
                 if self.owned_partitions.is_at(checkpoint) =>
             {
                 self.halt_unless_view_is_over(Halt::Snapshot(detail));
             }
             (Event::Fetched { view, key, found }, Some(membership)) if membership.is_in(view) => {
-                // A replay, or the check of the schema, may be waiting for it.
+                // A replay may be waiting for it.
                 cx.progress.advance();
                 let wanted = membership.fetches.answered(cx, &key);
                 match found {
-                    Ok(found) => {
-                        self.owned_partitions.check_fetched_schemas(cx, &found)?;
-                        Fetches::deliver(cx, &wanted, &found);
-                    }
+                    Ok(found) => Fetches::deliver(cx, &wanted, &found),
                     Err(_) if !cx.engine.still_lacks(&wanted) => {}
                     Err(detail) if can_defer => {
                         membership.fetches.retry_later(cx, wanted);
                         let unreadable = Observation::ValueUnreadable { view, detail };
                         cx.effects.push_back(Effect::Observe(unreadable));
                     }
-                    // A replay, or the check of the schema, cannot go on without the value.
+                    // A replay cannot go on without the value.
                     Err(detail) => self.halt_unless_view_is_over(Halt::Snapshot(detail)),
                 }
             }
@@ -164,7 +162,13 @@ impl Worker {
         if offset == cx.history.next_offset() {
             ControlRelay::pass_on(cx, offset, bytes);
         }
-        match cx.history.read(offset, bytes)? {
+        let was_clusters_version = cx.is_clusters_version();
+        let entry = cx.history.read(offset, bytes)?;
+        if was_clusters_version && !cx.is_clusters_version() {
+            tracing::info!("another version has taken over, so this worker can be stopped");
+            self.owned_partitions.clear(cx);
+        }
+        match entry {
             Entry::View => {
                 // Epochs that were accepted just before the view may be redone, which sends no
                 // replies. So send theirs now.
@@ -186,8 +190,8 @@ impl Worker {
                     self.owned_partitions.release(cx, checkpoint);
                 }
             }
-            Entry::Drain(drain) if drain.successor != Some(cx.application) => {
-                cx.draining_until = cx.now.elapsed + TUNING.views.drain_ttl;
+            Entry::Drain(drain) if drain.version == cx.application => {
+                cx.draining_until = cx.now.elapsed + TUNING.views.request_ttl;
             }
             Entry::Drain(_) | Entry::Other => {}
         }
@@ -218,7 +222,10 @@ impl Worker {
             None => Phase::Spare,
         };
         if !matches!(self.phase, Phase::Joining) {
-            self.owned_partitions.clear(cx);
+            // If another version fails before its first cut, the partitions come back here.
+            if view.version() == cx.application || !cx.is_clusters_version() {
+                self.owned_partitions.clear(cx);
+            }
             cx.relay.serve([]);
             cx.effects.push_back(Effect::Link(Vec::new()));
         }
@@ -239,7 +246,7 @@ impl Worker {
     }
 
     fn leave(&mut self, next: Phase) {
-        self.context.planned_view = None;
+        (self.context.planned_view, self.context.is_handing_over) = (None, false);
         self.context.reads.leave_view();
         if std::mem::replace(&mut self.phase, next).membership().is_some() {
             self.context.effects.push_back(Effect::LeaveView);

@@ -5,6 +5,7 @@ mod placement;
 mod rig;
 mod silence;
 mod starvation;
+mod versions;
 
 use std::time::Duration;
 

@@ -6,7 +6,12 @@ use proptest::prelude::*;
 
 fn member(number: u8) -> Member {
     let address = format!("host-{}:{number}", number % 3);
-    Member { name: format!("worker-{number}"), incarnation: number.into(), address }
+    Member {
+        name: format!("worker-{number}"),
+        incarnation: number.into(),
+        address,
+        ..Member::default()
+    }
 }
 
 fn owners(view: &View) -> impl Iterator<Item = &Member> {

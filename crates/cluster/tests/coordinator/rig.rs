@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
     Activity, Condition, ControlLog, ControlRecord, Cut, Intent, Liveness, Load, Member, Service,
-    TUNING, View,
+    TUNING, Upgrade, View,
 };
 use epochwright_engine::Secret;
 
@@ -54,6 +54,10 @@ pub(crate) struct Rig {
     /// The epoch, which stalls in the middle of a step while any member is unreachable.
     epoch: u64,
     pub(crate) intent: Option<Intent>,
+    /// The version of the workers that are started from now on.
+    pub(crate) version: u64,
+    /// A request that is being repeated.
+    pub(crate) upgrade: Option<Upgrade>,
     incarnations: u64,
     workers_a_machine: usize,
     /// The work of each partition. If it is set every engine is busy, and otherwise none is.
@@ -66,6 +70,7 @@ impl Rig {
             partitions: 1024,
             secret: Secret::PUBLIC,
             expected_workers: Some(expected_workers),
+            starts_any_version: false,
         };
         let coordinator = |_| {
             let mut coordinator = Coordinator::new(settings);
@@ -83,6 +88,8 @@ impl Rig {
             view_began: Duration::ZERO,
             epoch: 0,
             intent: None,
+            version: 0,
+            upgrade: None,
             incarnations: 0,
             workers_a_machine: usize::MAX,
             work: None,
@@ -111,7 +118,13 @@ impl Rig {
         self.incarnations += 1;
         let (name, address) =
             (index.to_string(), format!("host-{}:{index}", index / self.workers_a_machine));
-        let member = Member { name, incarnation: self.incarnations, address };
+        let member = Member {
+            name,
+            incarnation: self.incarnations,
+            address,
+            machine: None,
+            version: self.version,
+        };
         let worker = Worker {
             liveness: Liveness::new(member.clone()),
             member,
@@ -168,6 +181,9 @@ impl Rig {
             (0..self.workers.len()).for_each(|worker| self.tick(worker, is_round));
             if is_round && is_whole {
                 self.cut();
+            }
+            if let Some(upgrade) = self.upgrade.filter(|_| is_round) {
+                self.append(ControlRecord::Upgrade(upgrade));
             }
             (0..self.coordinators.len()).for_each(|coordinator| self.poll(coordinator));
         }
@@ -297,9 +313,10 @@ impl Rig {
                 stamp: Default::default(),
                 plan: Default::default(),
                 digest: 0,
-                application: 0,
+                application: view.version(),
                 max_epochs: 1,
                 busy_permille: 0,
+                draining: false,
                 quiesced: false,
                 events: Default::default(),
                 checkpoint: None,

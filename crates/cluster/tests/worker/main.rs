@@ -7,8 +7,9 @@
 //! |---|---|
 //! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [screening-ms=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
+//! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
-//! | `drain VERSION` | ask all other versions to drain |
+//! | `drain VERSION` | ask the workers of that version to drain |
 //! | `stop W..` | tell workers to stop |
 //! | `call ID.. [shard=]` | append one record of calls |
 //! | `preview ID..`, `preview-again` | preview a record of shard 0, without appending it |
@@ -62,6 +63,7 @@ impl Runner for World {
                 names.iter().for_each(|name| self.start(name, application.clone(), &settings));
             }
             ("view", names) => self.propose(names),
+            ("go-back", []) => self.go_back(),
             ("intend", names) => {
                 self.intend(names, arguments.lookup_parse("ready")?.unwrap_or(false))
             }
@@ -128,6 +130,7 @@ scenarios! {
     trimming_during_a_move
     divergence
     versions
+    drain
     upgrade
     damaged_input
     damaged_store

@@ -152,16 +152,6 @@ impl Row {
         }
     }
 
-    pub(crate) fn small_fields(&self) -> impl Iterator<Item = (FieldId, &[u8])> {
-        let mut rest = &self.small[..];
-        std::iter::from_fn(move || {
-            let (&[a, b, c, d, length], values) = rest.split_first_chunk()?;
-            let value;
-            (value, rest) = values.split_at(length.into());
-            Some((FieldId(u32::from_le_bytes([a, b, c, d])), value))
-        })
-    }
-
     pub(crate) fn large_fields(&self) -> &[(FieldId, Large)] {
         self.large.as_deref().map_or(&[], |large| &large.values)
     }
@@ -320,4 +310,14 @@ impl PackedRow<'_> {
         let large = has_any.then(|| Arc::new(LargeFields { values: large.collect(), maps }));
         Row { small: SmallVec::from_slice(self.small), large }
     }
+}
+
+/// The fields in a row's packed bytes.
+pub(crate) fn small_fields(mut rest: &[u8]) -> impl Iterator<Item = (FieldId, &[u8])> {
+    std::iter::from_fn(move || {
+        let (&[a, b, c, d, length], values) = rest.split_first_chunk()?;
+        let value;
+        (value, rest) = values.split_at_checked(length.into())?;
+        Some((FieldId(u32::from_le_bytes([a, b, c, d])), value))
+    })
 }

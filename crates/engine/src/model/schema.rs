@@ -9,7 +9,7 @@
 //! - What is dropped stays stored, and is not read. While `note` is declared dropped, a new field
 //!   of that name is stored as `note'`, and so starts empty.
 //!
-//! Each checkpoint is announced with a [`SchemaHistory`](crate::SchemaHistory). That lets [`check_schema`](crate::run::schema_check) tell whose
+//! Each checkpoint is announced with a [`SchemaHistory`](crate::SchemaHistory). That lets a [`SchemaCheck`](crate::SchemaCheck) tell whose
 //! data it finds, and refuse a version that would lose it or take it for something else.
 
 use serde::{Deserialize, Serialize};

@@ -3,15 +3,14 @@
 //! Only data decides: a type or a field that was never written may change in any way.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::model::key::EntityKey;
-use crate::model::kind::FIELD;
+use crate::model::kind::{ENTITY, ENTRY, FIELD};
+use crate::model::row::small_fields;
 use crate::run::Catalog;
-use crate::state::{field_key, split_field_key};
-use crate::{
-    Absent, Application, Claim, FieldId, FieldSchema, Found, Named, Partition, SchemaHistory,
-    Secret,
-};
+use crate::state::{EntryKey, split_field_key};
+use crate::{Application, Claim, FieldId, FieldSchema, Named, SchemaHistory, Secret};
 
 /// A stored value that would be lost, be taken for something else, or not fit its field.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,66 +23,23 @@ pub struct Unreadable {
     pub problem: String,
 }
 
-/// Checks every field of a partition, from a checkpoint with this `history`. `on_row` shows progress.
-/// Returns the large values that are not in memory, which must be given to [`check_value_schemas`].
-pub fn check_schema(
-    application: &dyn Application,
-    history: &SchemaHistory,
-    partition: &Partition,
-    on_row: impl Fn(),
-) -> Result<Vec<Absent>, Unreadable> {
-    let (readers, mut unchecked) = (Readers::new(application, history), Vec::new());
-    for (key, row) in partition.rows() {
-        on_row();
-        for (id, value) in row.small_fields() {
-            readers.check(&key, id, value)?;
-        }
-        for (id, tree) in row.maps().trees() {
-            let Some(reader) = readers.reader(&key, id)? else { continue };
-            for (entry, value) in tree.iter() {
-                on_row();
-                let checked = application.check_entry(reader, id, entry, value);
-                checked.map_err(|problem| readers.unreadable(&key, id, problem))?;
-            }
-        }
-        for (id, large) in row.large_fields() {
-            match large.value() {
-                Some(value) => readers.check(&key, *id, &value)?,
-                None if readers.reader(&key, *id)?.is_none() => {}
-                None => {
-                    unchecked.extend(large.absent(partition.id(), || field_key(FIELD, &key, *id)));
-                }
-            }
-        }
-    }
-    Ok(unchecked)
-}
-
-/// Checks large values that have been read from the store.
-pub fn check_value_schemas<'a>(
-    application: &dyn Application,
-    history: &SchemaHistory,
-    mut values: impl Iterator<Item = &'a Found>,
-) -> Result<(), Unreadable> {
-    let readers = Readers::new(application, history);
-    values.try_for_each(|found| {
-        let (key, id) = split_field_key(&Secret::PUBLIC, &found.key[1..]).expect("a field's key");
-        readers.check(&key, id, &found.value)
-    })
+/// Checks the entries of a snapshot one by one, so that the state need not fit in memory.
+pub struct SchemaCheck {
+    application: Arc<dyn Application>,
+    /// By stored type and field, with its old type's name.
+    by_field: BTreeMap<([u8; 4], FieldId), (String, Reader)>,
 }
 
 /// The type that reads a stored field now, if any, or why none can.
-type Reader<'a> = Result<Option<&'a str>, String>;
+type Reader = Result<Option<String>, String>;
 
-struct Readers<'a> {
-    application: &'a dyn Application,
-    /// By stored type and field, with its old type's name.
-    by_field: BTreeMap<([u8; 4], FieldId), (&'a str, Reader<'a>)>,
-}
+impl SchemaCheck {
+    /// The kinds of entry that hold the application's data.
+    pub const KINDS: [u8; 3] = [ENTITY, FIELD, ENTRY];
 
-impl<'a> Readers<'a> {
-    fn new(application: &'a dyn Application, history: &'a SchemaHistory) -> Self {
-        let is_return = history.has_run(application);
+    /// For a checkpoint with this `history`.
+    pub fn new(application: Arc<dyn Application>, history: &SchemaHistory) -> Self {
+        let is_return = history.has_run(&*application);
         let mut by_field = BTreeMap::new();
         for old_type in &history.types {
             let new_type = successor("type", old_type, application.schema(), is_return);
@@ -94,30 +50,53 @@ impl<'a> Readers<'a> {
                         let Some(new) = successor("field", old, parts, is_return)? else {
                             return Ok(None);
                         };
-                        check_conversions(old, new, id, is_return).map(|()| Some(&name[..]))
+                        check_conversions(old, new, id, is_return).map(|()| Some(name.clone()))
                     });
                     let field = (Catalog::tag(&old_type.stored), id);
-                    by_field.insert(field, (&old_type.name[..], reader));
+                    by_field.insert(field, (old_type.name.clone(), reader));
                 }
             }
         }
         Self { application, by_field }
     }
 
-    fn reader(&self, key: &EntityKey, id: FieldId) -> Result<Option<&'a str>, Unreadable> {
-        let Some((_, reader)) = self.by_field.get(&(key.tag(), id)) else { return Ok(None) };
-        reader.clone().map_err(|problem| self.unreadable(key, id, problem))
+    /// Checks one live entry of a snapshot. A malformed key is left for the load to find.
+    pub fn check(&self, key: &[u8], value: &[u8]) -> Result<(), Unreadable> {
+        let (application, entity) =
+            (&self.application, |key| EntityKey::from_bytes(&Secret::PUBLIC, key));
+        match key {
+            [ENTITY, key @ ..] => {
+                let key = entity(key);
+                small_fields(value).try_for_each(|(id, value)| {
+                    self.read(&key, id, |reader| application.check_field(reader, id, value))
+                })
+            }
+            [FIELD, rest @ ..] => {
+                split_field_key(&Secret::PUBLIC, rest).map_or(Ok(()), |(key, id)| {
+                    self.read(&key, id, |reader| application.check_field(reader, id, value))
+                })
+            }
+            [ENTRY, rest @ ..] => EntryKey::parse(rest).map_or(Ok(()), |it| {
+                self.read(&entity(it.entity), it.field, |reader| {
+                    application.check_entry(reader, it.field, it.key, value)
+                })
+            }),
+            _ => Ok(()),
+        }
     }
 
-    fn check(&self, key: &EntityKey, id: FieldId, value: &[u8]) -> Result<(), Unreadable> {
-        let Some(reader) = self.reader(key, id)? else { return Ok(()) };
-        let checked = self.application.check_field(reader, id, value);
-        checked.map_err(|problem| self.unreadable(key, id, problem))
-    }
-
-    fn unreadable(&self, key: &EntityKey, id: FieldId, problem: String) -> Unreadable {
-        let entity = self.by_field[&(key.tag(), id)].0.into();
-        Unreadable { entity, key: key.name().into(), problem }
+    /// Calls `decode` with the type that reads this field now, unless its data has been dropped.
+    fn read(
+        &self,
+        key: &EntityKey,
+        id: FieldId,
+        decode: impl FnOnce(&str) -> Result<(), String>,
+    ) -> Result<(), Unreadable> {
+        let Some((entity, reader)) = self.by_field.get(&(key.tag(), id)) else { return Ok(()) };
+        let read = reader.as_ref().map_err(String::clone);
+        read.and_then(|reader| reader.as_deref().map_or(Ok(()), decode)).map_err(|problem| {
+            Unreadable { entity: entity.clone(), key: key.name().into(), problem }
+        })
     }
 }
 

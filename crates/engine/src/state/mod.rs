@@ -31,7 +31,7 @@ pub(crate) mod writes;
 pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
 pub use partition::Partition;
-pub(crate) use partition::{field_key, split_field_key};
+pub(crate) use partition::{EntryKey, field_key, split_field_key};
 pub(crate) use work::Work;
 
 use crate::model::key::EntityKey;

@@ -50,6 +50,8 @@ pub(crate) struct Frontend {
     pub(crate) backpressure: Arc<Backpressure>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
+    /// The workers have run this gateway's version of the application, if only in the past.
+    pub(crate) has_seen_version: Arc<AtomicBool>,
     pub(crate) console: Arc<Console>,
     pub(crate) browser: Arc<crate::console::browser::Browser>,
     pub(crate) events: Arc<Events>,

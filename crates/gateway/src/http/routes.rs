@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::io;
+use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
 use hyper::body::{Frame, Incoming};
@@ -248,6 +249,7 @@ impl Frontend {
             let _ = timeout(TUNING.http.ready_probe_timeout, self.lookup(&make_id())).await;
         }
         self.backpressure.answered_within(TUNING.http.ready_after_reply)
+            && self.has_seen_version.load(Ordering::Relaxed)
     }
 }
 

@@ -157,7 +157,7 @@ async fn status_and_metrics_follow_the_cluster() {
     }
     let expected = json!({
         "epoch": 3, "checkpoint_epoch": 2, "view": 1, "partitions": 16, "max_epochs_to_finish": 2,
-        "busy_workers": 1.5,
+        "busy_workers": 1.5, "version": format!("{:016x}", epochwright_cluster::version_hash("test")),
         "workers": [{"name": "worker", "partitions": 16}],
     });
     eventually(async || client.get("/v1/status").await.json() == expected).await;

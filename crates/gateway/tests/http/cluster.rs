@@ -120,9 +120,10 @@ impl State {
             stamp: Default::default(),
             plan: Default::default(),
             digest: 0,
-            application: 0,
+            application: epochwright_cluster::version_hash("test"),
             max_epochs: 2,
             busy_permille: 1500,
+            draining: false,
             quiesced: false,
             events: self.progress.clone(),
             checkpoint: Some(Checkpoint { epoch, view }),
@@ -219,7 +220,12 @@ impl Cluster {
 
     /// Starts a view with a worker at this address.
     pub(crate) fn announce(&self, address: String) {
-        let member = |name: &str, address| Member { name: name.into(), incarnation: 0, address };
+        let member = |name: &str, address| Member {
+            name: name.into(),
+            incarnation: 0,
+            address,
+            ..Member::default()
+        };
         let members = vec![member("worker", address), member("idle", "127.0.0.1:1".into())];
         self.change(|state| {
             let number = state.view.as_ref().map_or(1, |view| view.number + 1);

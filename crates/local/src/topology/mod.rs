@@ -2,6 +2,7 @@
 
 mod replicated;
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -38,6 +39,9 @@ pub(crate) struct WorkerFactory<'a> {
     storage: Storage,
     coordinators: String,
     planned: u16,
+    /// By worker, the two values of `--listen`, `--metrics-listen` and `--data-dir` between which
+    /// upgrades alternate.
+    places: BTreeMap<String, [[String; 3]; 2]>,
 }
 
 /// Where one node runs, if not on the loopback address.
@@ -118,8 +122,13 @@ impl<'a> Topology<'a> {
         let (processes, checks) = (take(&mut builder.processes), take(&mut builder.checks));
         let replica_checks = take(&mut builder.replica_checks);
         let ca = builder.security.ca.clone();
-        let worker_factory =
-            WorkerFactory { builder, storage, coordinators, planned: args.workers.min };
+        let worker_factory = WorkerFactory {
+            builder,
+            storage,
+            coordinators,
+            planned: args.workers.min,
+            places: BTreeMap::new(),
+        };
         Ok(Self { layout, processes, gateways, ca, checks, replica_checks, worker_factory })
     }
 }
@@ -137,6 +146,32 @@ impl WorkerFactory<'_> {
         self.builder.worker(self.planned, &self.storage, &self.coordinators)?;
         self.planned += 1;
         Ok(self.builder.processes.pop().expect("the worker was just added"))
+    }
+
+    /// The same worker with another program, and with ports and a folder that let both run at once.
+    pub(crate) fn successor(
+        &mut self,
+        worker: &Process,
+        next: &Program,
+    ) -> anyhow::Result<Process> {
+        const OPTIONS: [&str; 3] = ["--listen", "--metrics-listen", "--data-dir"];
+        let name = &worker.name;
+        let own = OPTIONS.map(|option| worker.option(option).unwrap_or_default().to_owned());
+        if !self.places.contains_key(name) {
+            let mut address = || self.builder.free_address(name, 1).map(|it| it.to_string());
+            let second = [address()?, address()?, format!("{}.b", own[2])];
+            self.places.insert(name.clone(), [own.clone(), second]);
+        }
+        let other = self.places[name].iter().find(|it| **it != own).expect("the two differ");
+
+        let mut command = next.words();
+        command.extend_from_slice(&worker.command[self.builder.program.words().len()..]);
+        for (option, value) in OPTIONS.iter().zip(other) {
+            let place = command.iter().position(|word| word == option);
+            command[place.expect("every worker has it") + 1].clone_from(value);
+        }
+        let metrics = Some(format!("{}/metrics", self.builder.security.url(&other[1])));
+        Ok(Process { command, metrics, data_dir: Some(other[2].clone().into()), ..worker.clone() })
     }
 }
 
@@ -164,7 +199,7 @@ impl TopologyBuilder<'_> {
             #[rustfmt::skip]
             let words = [
                 "coordinator", "--listen", &listen, "--log", &storage.log,
-                "--partitions", &partitions, "--expect-workers", &workers,
+                "--partitions", &partitions, "--expect-workers", &workers, "--any-version",
             ];
             self.add(&name, Role::Coordinator, &words, None);
             addresses.push(listen);

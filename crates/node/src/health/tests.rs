@@ -20,7 +20,8 @@ impl FakeWorker {
     async fn start(name: &str, coordinators: &[String], log: &Arc<dyn Log>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let member = Member { name: name.into(), incarnation: rand::random(), address };
+        let member =
+            Member { name: name.into(), incarnation: rand::random(), address, ..Member::default() };
         let health =
             HealthReporter::start(member, Links::default(), coordinators.to_vec()).unwrap();
         let log = Arc::clone(log);
@@ -51,7 +52,12 @@ async fn a_dead_worker_is_evicted_although_another_coordinator_is_frozen() {
     let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let coordinators = [&frozen, &listener].map(|l| l.local_addr().unwrap().to_string());
-    let settings = Settings { partitions: 12, secret: Secret::PUBLIC, expected_workers: Some(3) };
+    let settings = Settings {
+        partitions: 12,
+        secret: Secret::PUBLIC,
+        expected_workers: Some(3),
+        starts_any_version: false,
+    };
     tokio::spawn(crate::coordinator::serve(listener, Links::default(), Arc::clone(&log), settings));
 
     let mut workers = Vec::new();

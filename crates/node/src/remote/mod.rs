@@ -16,7 +16,7 @@ use epochwright_link::{Credentials, Links};
 use epochwright_local::{Manifest, Process, Role};
 use epochwright_log::{Log, LogAddress, LogError, Stream};
 use epochwright_snapshot::{Snapshots, StoreAddress, TokioSpawner};
-use tokio::runtime::Runtime;
+use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -58,7 +58,10 @@ impl ClusterArgs {
             })?;
             Addresses::of(manifest.with_role(Role::Worker).next().context("it has no workers")?)?
         };
-        let runtime = Runtime::new()?;
+        let runtime = Builder::new_multi_thread()
+            .thread_stack_size(TUNING.upgrade.check_stack_bytes)
+            .enable_all()
+            .build()?;
         let outcome = runtime.block_on(async {
             let cluster =
                 timeout(TUNING.remote.connect_timeout, Cluster::connect(&addresses)).await;

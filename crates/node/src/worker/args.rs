@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
+use clap::builder::NonEmptyStringValueParser;
 use epochwright_cluster::worker::Settings;
 use epochwright_link::{SecurityArgs, TokenArgs};
 use epochwright_log::LogAddress;
@@ -24,6 +25,10 @@ pub(crate) struct WorkerArgs {
     /// The address at which other nodes reach this worker, if it differs from --listen
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// The machine that this worker runs on. Give it if workers on one machine have different
+    /// addresses, as containers do [default: the host of its address]
+    #[arg(long, env = "EPOCHWRIGHT_MACHINE", value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    pub(super) machine: Option<String>,
     /// embedded://HOST:PORT, or kafka://HOST:PORT,HOST:PORT[/PREFIX]
     #[arg(long)]
     pub(super) log: LogAddress,

@@ -135,20 +135,31 @@ impl Driver {
             Effect::Spill { view, shard, record } => self.logs.spill(view, shard, record),
             Effect::Publish { view, topic, chunks } => self.logs.publish(view, topic, chunks),
             Effect::ReadSpilled { view, shard, from } => self.logs.read_spilled(view, shard, from),
-            Effect::ExpectShards(shards) => self.logs.expect_shards(shards),
+            Effect::ExpectShards(shards) => {
+                self.logs.expect_shards(shards);
+                if self.worker.may_append_cuts() {
+                    self.logs.expect_cuts();
+                }
+            }
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),
             Effect::ClaimStore(secret) => self.storage.claim(secret),
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),
             Effect::Save(snapshot) => self.storage.save(snapshot),
             Effect::LookUpReplies(lookups) => self.storage.look_up_replies(lookups),
-            Effect::Load { checkpoint, partitions } => self.storage.load(checkpoint, partitions),
-            Effect::CancelLoads => self.storage.cancel_loads(),
-            Effect::Preload { ticket, checkpoint, partitions } => {
-                tracing::info!(partitions = partitions.len(), "preloading");
-                self.storage.preload(ticket, checkpoint, partitions);
+            Effect::Load { checkpoint, partitions, schema } => {
+                self.storage.load(checkpoint, partitions, schema.as_ref());
             }
-            Effect::CatchUp { ticket, checkpoints, partitions } => {
-                self.storage.catch_up(ticket, checkpoints, partitions);
+            Effect::CancelLoads => self.storage.cancel_loads(),
+            Effect::Preload { ticket, checkpoint, partitions, schema } => {
+                tracing::info!(
+                    partitions = partitions.len(),
+                    checks = schema.is_some(),
+                    "preloading"
+                );
+                self.storage.preload(ticket, checkpoint, partitions, schema.as_ref());
+            }
+            Effect::CatchUp { ticket, checkpoints, partitions, schema } => {
+                self.storage.catch_up(ticket, checkpoints, partitions, schema.as_ref());
             }
             Effect::CancelPreload => self.storage.cancel_preload(),
             Effect::Fetch { wanted, with_neighbours } => {
@@ -192,6 +203,12 @@ impl Driver {
                     ?activity,
                     "new view"
                 );
+                if self.worker.awaits_upgrade() {
+                    tracing::info!(
+                        "the cluster runs another version of the application, so this worker waits \
+                         until this version's `upgrade` command is run"
+                    );
+                }
             }
             Observation::ValueUnreadable { view, detail } => tracing::error!(
                 view,

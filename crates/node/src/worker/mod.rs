@@ -30,15 +30,17 @@ mod timing;
 use std::sync::Arc;
 
 use anyhow::Context;
-use epochwright_cluster::worker::{Event, Identity, Worker};
-use epochwright_cluster::{Member, Service};
+use epochwright_cluster::worker::{Event, Halt, Identity, Worker};
+use epochwright_cluster::{ControlRecord, Member, Refusal, Service, version_hash};
 use epochwright_engine::{Application, Engine};
 use epochwright_gateway::{Access, serve_metrics};
 use epochwright_link::when_port_is_free;
+use epochwright_log::Stream;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::broadcast::error::RecvError;
+use tokio::time::timeout;
 
 pub(crate) use self::args::WorkerArgs;
 use self::driver::Driver;
@@ -66,6 +68,7 @@ pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow
         .thread_keep_alive(TUNING.store.idle_thread_lifetime)
         .on_thread_park(release_own_pages)
         .thread_name("store")
+        .thread_stack_size(TUNING.upgrade.check_stack_bytes)
         .enable_all()
         .build()?;
     let stopped = quick.block_on(serve(args, application, store.handle()));
@@ -84,8 +87,15 @@ async fn serve(
     let store = epochwright_snapshot::open(&args.store)?;
     let listener = bind(&args.listen).await?;
     let address = args.advertised(listener.local_addr()?)?;
-    let me = Member { name: args.name, incarnation: rand::random(), address };
-    tracing::info!(name = me.name, address = me.address, "listening");
+    let version = version_hash(application.version());
+    let me = Member {
+        name: args.name,
+        incarnation: rand::random(),
+        address,
+        machine: args.machine,
+        version,
+    };
+    tracing::info!(name = me.name, address = me.address, machine = me.machine(), "listening");
 
     let metrics = Metrics::default();
     let status_recorder = StatusRecorder::new(application.clone());
@@ -123,6 +133,7 @@ async fn serve(
     tokio::spawn(memory::tell_gateways(health.clone(), gateways.clone()));
     let storage = Storage::new(
         store,
+        Arc::clone(&application),
         links.clone(),
         inbox.on(store_threads),
         &settings,
@@ -167,7 +178,7 @@ async fn serve(
             .step_delay
             .map(|mean| StepDelay::start(mean, inbox.clone()))
             .transpose()?,
-        logs: Logs::new(log, inbox, gateways.clone(), &settings),
+        logs: Logs::new(Arc::clone(&log), inbox, gateways.clone(), &settings),
         worker: Worker::new(identity, settings, engine, health.progress()),
         storage,
         gateways,
@@ -186,7 +197,14 @@ async fn serve(
             stop.send(driver.run(poll, arrivals))
         },
     )?;
-    stopped.await.context("the engine's thread panicked")?
+    let stopped = stopped.await.context("the engine's thread panicked")?;
+    let halt = stopped.as_ref().err().and_then(anyhow::Error::downcast_ref::<Halt>);
+    if let Some(halt) = halt.filter(|halt| halt.is_refusal()) {
+        let refusal = ControlRecord::Refusal(Refusal::new(version, halt.to_string()));
+        let appended = log.append(Stream::Control, refusal.encode().into());
+        drop(timeout(TUNING.upgrade.refusal_timeout, appended).await);
+    }
+    stopped
 }
 
 async fn bind(address: &str) -> anyhow::Result<TcpListener> {

@@ -129,7 +129,12 @@ mod tests {
     use super::*;
 
     fn straggler(frames: &[(Option<WorkerIndex>, u64)]) -> Option<(String, u128)> {
-        let member = |n| Member { name: format!("w{n}"), incarnation: n, address: String::new() };
+        let member = |n| Member {
+            name: format!("w{n}"),
+            incarnation: n,
+            address: String::new(),
+            ..Member::default()
+        };
         let members = (0..3).map(member).collect();
         let (mut stragglers, step) =
             (StepStragglers { members, ..Default::default() }, StepId::default());

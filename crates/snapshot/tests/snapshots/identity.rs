@@ -79,7 +79,8 @@ fn a_new_log_does_not_claim_snapshots_that_have_lost_their_claim() {
 fn a_checkpoint_of_a_copy_of_the_cluster_is_refused() {
     let [original, copy] = [1, 2].map(|incarnation| {
         let mut cluster = Cluster::new(Tuning::TINY, Placement::even(1, 1));
-        cluster.view.members = vec![Member { name: "a".into(), incarnation, address: "".into() }];
+        cluster.view.members =
+            vec![Member { name: "a".into(), incarnation, address: "".into(), ..Member::default() }];
         cluster.writers = vec![block_on(cluster.snapshots.resume(&cluster.view, 0, None)).unwrap()];
         cluster.write(0, b"f1".into(), Some(vec![incarnation as u8]));
         cluster.checkpoint();

@@ -1,10 +1,12 @@
 //! Fetching a large value: it must be the right one, wherever it has moved, and take few requests.
 
 use epochwright_engine::{Absent, Partition, Placement, Secret};
-use epochwright_snapshot::{Error, Tuning};
+use epochwright_snapshot::{Check, Error, Tuning};
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::executor::{block_on, block_on_stream};
+use futures::executor::block_on;
+use std::sync::Arc;
+use std::sync::mpsc;
 
 use crate::cluster::Cluster;
 
@@ -88,7 +90,7 @@ fn a_value_takes_one_request_however_many_segments_there_are_and_a_short_one_bri
 }
 
 #[test]
-fn a_scan_gives_each_live_value_once_and_a_few_at_a_time() {
+fn a_check_sees_each_live_value_once_and_then_only_the_changes() {
     let mut cluster = Cluster::new(Tuning::TINY, Placement::even(2, 1));
     for round in 0..2 {
         for entity in 0..100 {
@@ -97,17 +99,26 @@ fn a_scan_gives_each_live_value_once_and_a_few_at_a_time() {
         }
         cluster.checkpoint();
     }
-    let scan =
-        block_on(cluster.snapshots.values(cluster.announced.last().unwrap(), &[0, 1])).unwrap();
-    let slices = Vec::from_iter(block_on_stream(Box::pin(scan)).map(Result::unwrap));
-    assert!(slices.is_sorted_by_key(|(id, _)| *id));
-    assert!(slices.iter().all(|(_, values)| values.len() <= 20));
-    let found = Vec::from_iter(slices.iter().flat_map(|(_, values)| values));
-    assert_eq!(found.len(), 90);
-    for entity in (0..100).filter(|entity| entity % 10 > 0) {
-        let wanted = absent(entity, &noise(entity + 1));
-        assert!(found.iter().any(|found| wanted.matches(found)), "entity {entity}");
-    }
+    cluster.write(1, key("f", 1), Some(noise(7)));
+    cluster.checkpoint();
+
+    let (seen, entries) = mpsc::channel();
+    let check: Check = Arc::new(move |key, value| {
+        seen.send((key.to_vec(), value.to_vec())).unwrap();
+        Ok(())
+    });
+    let [.., before, last] = &cluster.announced[..] else { panic!("too few checkpoints") };
+    block_on(cluster.snapshots.check(before, &[0, 1], &check)).unwrap();
+    let mut found = Vec::from_iter(entries.try_iter());
+    let live = (0..100).filter(|entity| entity % 10 > 0);
+    let mut expected = Vec::from_iter(live.map(|entity| (key("f", entity), noise(entity + 1))));
+    found.sort();
+    expected.sort();
+    assert!(found == expected);
+
+    let last = std::slice::from_ref(last);
+    block_on(cluster.snapshots.check_changes(last, &[0, 1], &check)).unwrap();
+    assert_eq!(Vec::from_iter(entries.try_iter()), [(key("f", 1), noise(7))]);
 }
 
 fn noise(seed: u32) -> Vec<u8> {

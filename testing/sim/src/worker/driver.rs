@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_cluster::ViewNumber;
-use epochwright_cluster::worker::{Effect, Event, Halt, Identity, Observation, PeerFrame, Worker};
+use bytes::Bytes;
+use epochwright_cluster::worker::{Effect, Event, Identity, Observation, PeerFrame, Worker};
+use epochwright_cluster::{ControlRecord, ViewNumber};
 use epochwright_engine::Engine;
 use epochwright_engine::testing::SeededRng;
 use futures::StreamExt;
@@ -21,7 +22,7 @@ use crate::log::{Stream, Trimmed};
 use crate::network::NetworkFault;
 use crate::poison::{self, Kind};
 use crate::scheduler::Scope;
-use crate::upgrade::go_back;
+use crate::upgrade::refuse;
 use crate::world::World;
 
 pub(super) struct Driver {
@@ -34,6 +35,8 @@ pub(super) struct Driver {
     paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
     /// The last view in which this worker looked for spilled redo logs.
     read_spilled_in: ViewNumber,
+    /// What this worker last appended to the control log.
+    last_record: Bytes,
 }
 
 impl Driver {
@@ -41,7 +44,7 @@ impl Driver {
         let Host { world, process } = &host;
         let identity = Identity {
             member: process.member.clone(),
-            application_version: world.releases.running(),
+            application_version: world.releases.on_machine(machine_of(&process.member)),
             shards: world.config.shards,
             seed: world.rng.borrow_mut().roll(),
         };
@@ -60,6 +63,7 @@ impl Driver {
             shard_readers: Scope::inside(&process.scope),
             paused_shards: BTreeMap::new(),
             read_spilled_in: 0,
+            last_record: Bytes::new(),
             host,
         }
     }
@@ -71,7 +75,9 @@ impl Driver {
             process.observed.lock().tick_limit_micros = tick_limit_micros(&world);
             let wake = match self.worker.advance(self.host.now()) {
                 Ok(wake) => wake,
-                Err(Halt::ReplayOfOtherVersion { epoch, .. }) => return go_back(&world, epoch),
+                Err(halt) if halt.is_refusal() => {
+                    return refuse(&world, &process, self.worker.condition().view, &halt);
+                }
                 Err(halt) => return world.fail(format!("{:?} halted: {halt}", process.node)),
             };
             let outcomes = std::mem::take(&mut process.observed.lock().outcomes);
@@ -119,6 +125,7 @@ impl Driver {
     fn carry_out(&mut self, effect: Effect) {
         let host = &self.host;
         let (world, node) = (&host.world, host.process.node);
+        let check = || world.check_of(host.process.member.version);
         host.process.traffic.borrow_mut().note(&effect);
         match effect {
             Effect::OpenControl => {
@@ -129,7 +136,11 @@ impl Driver {
                 self.control_reader.renew();
                 host.spawn(&self.control_reader, |host| follow_control(host, from, slowly));
             }
-            Effect::Append { view, attempt, record, .. } => {
+            Effect::Append { view, attempt, record, cut } => {
+                let before = std::mem::replace(&mut self.last_record, record.clone());
+                if cut.is_none() {
+                    check_handover(host, &before, &record);
+                }
                 let append = world.append(node, Stream::Control, record);
                 host.spawn(&host.process.scope, async move |host| {
                     if append.await.is_none() {
@@ -177,15 +188,27 @@ impl Driver {
             Effect::OpenSnapshots { view, me, from } => self.store_tasks.open(host, view, me, from),
             Effect::Save(snapshot) => self.store_tasks.save(snapshot),
             Effect::LookUpReplies(lookups) => self.store_tasks.look_up_replies(lookups),
-            Effect::Load { checkpoint, partitions } => {
-                self.store_tasks.load(host, checkpoint, partitions)
+            Effect::Load { checkpoint, partitions, schema } => {
+                self.store_tasks.load(host, checkpoint, partitions, schema.map(|_| check()))
             }
             Effect::CancelLoads => self.store_tasks.cancel_loads(),
-            Effect::Preload { ticket, checkpoint, partitions } => {
-                self.store_tasks.preload(host, ticket, checkpoint, partitions);
+            Effect::Preload { ticket, checkpoint, partitions, schema } => {
+                self.store_tasks.preload(
+                    host,
+                    ticket,
+                    checkpoint,
+                    partitions,
+                    schema.map(|_| check()),
+                );
             }
-            Effect::CatchUp { ticket, checkpoints, partitions } => {
-                self.store_tasks.catch_up(host, ticket, checkpoints, partitions);
+            Effect::CatchUp { ticket, checkpoints, partitions, schema } => {
+                self.store_tasks.catch_up(
+                    host,
+                    ticket,
+                    checkpoints,
+                    partitions,
+                    schema.map(|_| check()),
+                );
             }
             Effect::CancelPreload => self.store_tasks.cancel_preload(),
             Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
@@ -242,6 +265,16 @@ impl Driver {
             }
             Effect::Observe(_) => {}
         }
+    }
+}
+
+/// A worker may append another version's view only behind a quiesced cut.
+fn check_handover(Host { world, process }: &Host, before: &[u8], record: &[u8]) {
+    if let Ok(ControlRecord::View(next)) = ControlRecord::decode(record)
+        && next.version() != process.member.version
+        && !matches!(ControlRecord::decode(before), Ok(ControlRecord::Cut(cut)) if cut.quiesced)
+    {
+        world.fail(format!("view {} is handed over before the members have quiesced", next.number));
     }
 }
 

@@ -62,7 +62,7 @@ impl Links {
             host.world.count("broken links");
             return link.connect(host);
         };
-        let crosses = peer.member.host() != host.process.member.host();
+        let crosses = peer.member.machine() != host.process.member.machine();
         host.process.traffic.borrow_mut().crossings +=
             u32::from(crosses && matches!(event, Event::Frame(_)));
         let sender = Rc::clone(&host.process.scope);

@@ -14,6 +14,7 @@ use std::time::Duration;
 use epochwright_cluster::worker::{Event, Now, Pressure};
 use epochwright_cluster::{
     Condition, ControlRecord, CrashKind, CrashReport, Liveness, Member, Preview, ReadBatch,
+    version_hash,
 };
 use epochwright_engine::Running;
 use futures::channel::mpsc;
@@ -125,8 +126,13 @@ impl World {
         }
         self.trace(format_args!("Worker({index}): starts"));
         let incarnation = self.rng.borrow_mut().roll();
-        let address = format!("host-{}:{index}", index % self.config.hosts);
-        let member = Member { name: index.to_string(), incarnation, address };
+        let member = Member {
+            name: index.to_string(),
+            incarnation,
+            address: format!("container-{index}:1"),
+            machine: Some(format!("host-{}", index % self.config.hosts)),
+            version: version_hash(&self.releases.on_machine(index)),
+        };
         let (inbox, events) = mpsc::unbounded();
         let process = Rc::new(Process {
             liveness: Liveness::new(member.clone()).into(),
@@ -200,7 +206,7 @@ impl World {
         self.restart(process);
     }
 
-    fn restart(self: &Rc<Self>, process: &Process) {
+    pub(crate) fn restart(self: &Rc<Self>, process: &Process) {
         let (world, index) = (Rc::clone(self), machine_of(&process.member));
         self.kill_worker(index, true);
         self.scheduler.after(self.millis(0..100), move || {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use epochwright_cluster::worker::{Event, Snapshot, TrimPoint};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
 use epochwright_engine::{Absent, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex};
-use epochwright_snapshot::{Error, LoadProgress, Snapshots, Writer};
+use epochwright_snapshot::{Check, Error, LoadProgress, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -46,17 +46,27 @@ impl StoreTasks {
         });
     }
 
-    pub(super) fn load(&self, host: &Host, from: Checkpoint, wanted: Vec<PartitionId>) {
+    pub(super) fn load(
+        &self,
+        host: &Host,
+        from: Checkpoint,
+        wanted: Vec<PartitionId>,
+        check: Option<Check>,
+    ) {
         for share in wanted.chunks(1 + host.world.below(wanted.len())) {
             let (snapshots, from, share) = (self.snapshots.clone(), from.clone(), share.to_vec());
+            let check = check.clone();
             host.spawn(&self.loads, async move |host| {
                 let checkpoint = from.epoch;
                 host.world.count("loads");
                 let progress = LoadProgress::new(&host.process.liveness.borrow().progress());
-                let load =
-                    async || progress.attempt(&snapshots).load_without_values(&from, &share).await;
+                let load = async || {
+                    check_and_load(&progress.attempt(&snapshots), &from, &share, check.as_ref())
+                        .await
+                };
                 host.tell(match persist(&host, load).await {
                     Ok(partitions) => Event::Loaded { checkpoint, partitions },
+                    Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
                     Err(error) => Event::LoadFailed { checkpoint, detail: error.to_string() },
                 });
             });
@@ -73,6 +83,7 @@ impl StoreTasks {
         ticket: u64,
         from: Checkpoint,
         ids: Vec<PartitionId>,
+        check: Option<Check>,
     ) {
         let snapshots = self.snapshots.clone();
         host.spawn(&self.preloading, async move |host| {
@@ -80,8 +91,10 @@ impl StoreTasks {
             if host.world.one_in(3) {
                 host.world.sleep_random(0..1500).await;
             }
-            let loaded =
-                persist(&host, async || snapshots.load_without_values(&from, &ids).await).await;
+            let loaded = persist(&host, async || {
+                check_and_load(&snapshots, &from, &ids, check.as_ref()).await
+            })
+            .await;
             preloaded(&host, ticket, loaded);
         });
     }
@@ -92,12 +105,19 @@ impl StoreTasks {
         ticket: u64,
         to: Vec<Checkpoint>,
         held: Vec<Partition>,
+        check: Option<Check>,
     ) {
         let snapshots = self.snapshots.clone();
         host.spawn(&self.preloading, async move |host| {
             host.world.count("catch-ups");
             let ids = Vec::from_iter(held.iter().map(Partition::id));
-            let amended = match persist(&host, async || snapshots.delta(&to, &ids).await).await {
+            let read = async || {
+                if let Some(check) = &check {
+                    snapshots.check_changes(&to, &ids, check).await?;
+                }
+                snapshots.delta(&to, &ids).await
+            };
+            let amended = match persist(&host, read).await {
                 Ok(delta) => snapshots.apply(delta, held).await,
                 Err(damage) => Err(damage),
             };
@@ -267,8 +287,23 @@ fn compact(host: &Host, scope: &Rc<Scope>, view: ViewNumber, writer: &Writer) {
     }
 }
 
+async fn check_and_load(
+    snapshots: &Snapshots,
+    from: &Checkpoint,
+    ids: &[PartitionId],
+    check: Option<&Check>,
+) -> Result<Vec<Partition>, Error> {
+    if let Some(check) = check {
+        snapshots.check(from, ids, check).await?;
+    }
+    snapshots.load_without_values(from, ids).await
+}
+
 /// Clean-up seldom overtakes a preload by itself, so some are failed for no reason.
 fn preloaded(host: &Host, ticket: u64, result: Result<Vec<Partition>, Error>) {
+    if let Err(Error::Unreadable(unreadable)) = result {
+        return host.tell(Event::Unreadable(unreadable));
+    }
     let mut partitions = result.map_err(|damage| damage.to_string());
     if host.world.is_fault_period() && host.world.one_in(12) {
         partitions = Err("bad luck".into());

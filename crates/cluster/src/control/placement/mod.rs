@@ -68,7 +68,7 @@ fn build_next(
     View { number, members, placement, secret }
 }
 
-/// Keeps the old order, and puts each newcomer after the others on its host, so that they
+/// Keeps the old order, and puts each newcomer after the others on its machine, so that they
 /// can share a hub in the exchange.
 fn arrange(members: &mut [Member], before: &[Member]) {
     members.sort_by_cached_key(|member| {
@@ -76,8 +76,9 @@ fn arrange(members: &mut [Member], before: &[Member]) {
         // Shorter names first, so that worker-2 comes before worker-10.
         (place.unwrap_or(usize::MAX), member.name.len(), member.name.clone())
     });
-    let hosts: Vec<String> = members.iter().map(|member| member.host().to_owned()).collect();
-    members.sort_by_cached_key(|member| hosts.iter().position(|first| first == member.host()));
+    let machines: Vec<String> = members.iter().map(|member| member.machine().to_owned()).collect();
+    members
+        .sort_by_cached_key(|member| machines.iter().position(|first| first == member.machine()));
 }
 
 /// Equal counts. The remaining partitions stay with the workers that already have most.

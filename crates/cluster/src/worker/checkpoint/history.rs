@@ -72,6 +72,8 @@ impl History {
             ControlRecord::View(_) => return Entry::View,
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::Upgrade(_)
+            | ControlRecord::Refusal(_)
             | ControlRecord::Lease(_) => return Entry::Other,
             ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
             ControlRecord::Drain(drain) => return Entry::Drain(*drain),

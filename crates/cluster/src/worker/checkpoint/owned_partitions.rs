@@ -1,17 +1,16 @@
 //! Tracks which checkpoint the engine's partitions can roll back to, and which partitions are being
 //! loaded.
+//!
+//! Partitions enter the engine only from a load or a preload, and those check whatever another
+//! version stored. So this version can read everything in the engine.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use epochwright_engine::{
-    Absent, Epoch, Found, Partition, PartitionId, check_schema, check_value_schemas,
-};
+use epochwright_engine::{Epoch, Partition, PartitionId};
 
-use crate::worker::epoch::fetches::Fetches;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::recovery::preload::Preloads;
-use crate::worker::{Context, Effect, Halt, Observation};
+use crate::worker::{Context, Effect, Observation};
 
 #[derive(Default)]
 pub(crate) struct OwnedPartitions {
@@ -20,10 +19,6 @@ pub(crate) struct OwnedPartitions {
     loading: BTreeSet<PartitionId>,
     /// The owned partitions that the engine lacks.
     lacking: BTreeSet<PartitionId>,
-    /// The owned partitions that another version stored, and whose schema has not been checked yet.
-    unchecked_partitions: Vec<PartitionId>,
-    /// The large values that must still be fetched for the partition that is being checked.
-    unchecked: BTreeMap<Arc<[u8]>, Absent>,
 }
 
 impl OwnedPartitions {
@@ -57,9 +52,6 @@ impl OwnedPartitions {
         discard(cx, given_up);
 
         self.lacking = placement.owned_by(membership.me).collect();
-        self.unchecked_partitions =
-            placement.owned_by(membership.me).filter(|_| cx.inherits()).collect();
-        self.unchecked.clear();
         for partition in cx.engine.partitions() {
             self.lacking.remove(&partition.id());
         }
@@ -78,7 +70,8 @@ impl OwnedPartitions {
         if !partitions.is_empty() {
             self.loading.extend(&partitions);
             let checkpoint = cx.history.checkpoint().expect("nothing is lacking without one");
-            cx.effects.push_back(Effect::Load { checkpoint: checkpoint.clone(), partitions });
+            let (checkpoint, schema) = (checkpoint.clone(), cx.schema_to_check());
+            cx.effects.push_back(Effect::Load { checkpoint, partitions, schema });
         }
     }
 
@@ -104,44 +97,6 @@ impl OwnedPartitions {
         discard(cx, unwanted);
     }
 
-    /// Checks the schema of one partition, once all are loaded. Returns false if none was left. A
-    /// cut needs every member, so a version that fails here has written nothing.
-    pub(crate) fn check_next_schema(
-        &mut self,
-        cx: &Context,
-        fetches: &mut Fetches,
-    ) -> Result<bool, Halt> {
-        let Some(id) = self.unchecked_partitions.pop() else { return Ok(false) };
-        let partition = cx.engine.partitions().find(|partition| partition.id() == id);
-        let schema = cx.history.log().schema();
-        let (application, partition) =
-            (cx.engine.application(), partition.expect("none is lacking"));
-        let absent = check_schema(application, schema, partition, || cx.progress.advance())?;
-        self.unchecked = absent.iter().map(|value| (value.key.clone(), value.clone())).collect();
-        fetches.want(absent);
-        Ok(true)
-    }
-
-    pub(crate) fn unchecked(&self) -> &BTreeMap<Arc<[u8]>, Absent> {
-        &self.unchecked
-    }
-
-    /// Checks those of these values that the schema check was waiting for.
-    pub(crate) fn check_fetched_schemas(
-        &mut self,
-        cx: &Context,
-        found: &[Found],
-    ) -> Result<(), Halt> {
-        if self.unchecked.is_empty() {
-            return Ok(());
-        }
-        let awaited = found.iter().filter(|found| {
-            let is_awaited = self.unchecked.get(&found.key).is_some_and(|it| it.matches(found));
-            is_awaited && self.unchecked.remove(&found.key).is_some()
-        });
-        Ok(check_value_schemas(cx.engine.application(), cx.history.log().schema(), awaited)?)
-    }
-
     /// A checkpoint that this worker took has been announced.
     pub(crate) fn release(&mut self, cx: &mut Context, checkpoint: Epoch) {
         cx.engine.release(checkpoint);
@@ -162,7 +117,6 @@ impl OwnedPartitions {
     pub(crate) fn clear(&mut self, cx: &mut Context) {
         self.base = None;
         self.lacking.clear();
-        self.unchecked.clear();
         self.cancel_loads(cx);
         let all = cx.engine.leave();
         discard(cx, all);

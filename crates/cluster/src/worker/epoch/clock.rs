@@ -18,7 +18,7 @@ use crate::Member;
 pub(crate) fn agreed_time(members: &[Member], clocks: &[(WorkerIndex, u64)]) -> Option<u64> {
     let mut machines: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
     for &(worker, clock) in clocks {
-        machines.entry(members[usize::from(worker)].host()).or_default().push(clock);
+        machines.entry(members[usize::from(worker)].machine()).or_default().push(clock);
     }
     median(machines.into_values().filter_map(median).collect())
 }
@@ -33,11 +33,8 @@ mod tests {
     use super::*;
 
     fn time(workers: &[(&str, u64)]) -> Option<u64> {
-        let member = |(host, _): &(&str, u64)| Member {
-            name: String::new(),
-            incarnation: 0,
-            address: format!("{host}:1"),
-        };
+        let member =
+            |(host, _): &(&str, u64)| Member { address: format!("{host}:1"), ..Member::default() };
         let clocks = Vec::from_iter((0..).zip(workers.iter().map(|(_, clock)| *clock)));
         agreed_time(&Vec::from_iter(workers.iter().map(member)), &clocks)
     }

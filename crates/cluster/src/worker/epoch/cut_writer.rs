@@ -112,6 +112,7 @@ impl CutWriter {
             application: cx.application,
             max_epochs: self.max_epochs,
             busy_permille: status.busy_permille,
+            draining: usize::from(status.draining) == status.clocks.len(),
             quiesced,
             events: status.events.clone(),
             metadata: checkpoint.as_ref().map(|_| metadata()).unwrap_or_default(),
@@ -197,7 +198,9 @@ impl CutWriter {
         let (now, newest) = (cx.now.elapsed, cx.history.base());
         let is_due = |(old, at): &mut (TrimPoint, _)| *at <= now && old.checkpoint.epoch < newest;
         if let Some((mut trim_point, _)) = self.next_trim.take_if(is_due) {
-            self.kept_for_preloads.take_if(|(_, until)| cx.planned_view.is_none() || *until <= now);
+            self.kept_for_preloads.take_if(|(_, until)| {
+                cx.planned_view.as_ref().is_none_or(|it| *until <= now && !it.is_upgrade)
+            });
             if cx.planned_view.is_some() {
                 let first = (trim_point.checkpoint, now + TUNING.views.intent_timeout);
                 trim_point.checkpoint = self.kept_for_preloads.get_or_insert(first).0.clone();

@@ -82,13 +82,7 @@ impl Fetches {
         }
     }
 
-    /// During a schema check, `unchecked` has the values that it still needs. Otherwise it is
-    /// empty.
-    pub(crate) fn advance(
-        &mut self,
-        cx: &mut Context,
-        unchecked: &BTreeMap<Arc<[u8]>, Absent>,
-    ) -> Wake {
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> Wake {
         self.queue.front()?;
         let now = cx.now.elapsed;
         let mut bytes = self.bytes_in_window(now);
@@ -96,10 +90,7 @@ impl Fetches {
             && bytes < cx.settings.fetch_bytes
             && let Some(wanted) = self.queue.pop_front()
         {
-            let is_unchecked = unchecked.contains_key(&wanted.key);
-            let is_needed =
-                is_unchecked || (unchecked.is_empty() && cx.engine.still_lacks(&wanted));
-            if !is_needed || self.asked.contains_key(&wanted.key) {
+            if !cx.engine.still_lacks(&wanted) || self.asked.contains_key(&wanted.key) {
                 continue;
             }
             if self.asked.is_empty() {
@@ -107,7 +98,7 @@ impl Fetches {
             }
             bytes += wanted.bytes();
             self.asked.insert(wanted.key.clone(), (wanted.clone(), now + TUNING.worker.slow_fetch));
-            let with_neighbours = is_unchecked || memory_guard::has_room_for_values(cx);
+            let with_neighbours = memory_guard::has_room_for_values(cx);
             cx.effects.push_back(Effect::Fetch { wanted, with_neighbours });
         }
         self.queue.front()?;

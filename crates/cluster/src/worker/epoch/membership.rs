@@ -14,7 +14,7 @@ use super::input_reader::InputReader;
 use super::status::{EpochStatus, PeerSummary};
 use crate::exchange::{Exchange, Routes, StepId};
 use crate::worker::checkpoint::redo_log::{Digest, RedoEntry, backup, primary};
-use crate::worker::{Context, Effect, Halt, Observation};
+use crate::worker::{Context, Effect, Observation};
 use crate::{Member, View, ViewNumber};
 
 pub(crate) struct Membership {
@@ -144,18 +144,18 @@ impl Membership {
     }
 
     /// Takes the next step, if the last has been delivered.
-    pub(crate) fn next_step(&mut self, cx: &mut Context) -> Result<StepOutcome, Halt> {
+    pub(crate) fn next_step(&mut self, cx: &mut Context) -> StepOutcome {
         if self.relay(cx) {
-            return Ok(StepOutcome::Stepped);
+            return StepOutcome::Stepped;
         }
-        let Some(inbox) = self.next_inbox(cx)? else { return Ok(StepOutcome::Waiting) };
+        let Some(inbox) = self.next_inbox(cx) else { return StepOutcome::Waiting };
         let lacking = cx.engine.lacks(&inbox);
         if !lacking.is_empty() {
             self.fetches.want(lacking);
             self.held = Some(inbox);
-            return Ok(StepOutcome::Waiting);
+            return StepOutcome::Waiting;
         }
-        Ok(match cx.engine.step(inbox) {
+        match cx.engine.step(inbox) {
             Progress::Continue(outbox) => {
                 self.begin_step(cx, outbox, EpochStatus::default());
                 StepOutcome::Stepped
@@ -165,7 +165,7 @@ impl Membership {
                 self.fetches.epoch_finished(cx);
                 StepOutcome::Finished(Box::new(report), std::mem::take(&mut self.status))
             }
-        })
+        }
     }
 
     pub(crate) fn resend(&self, cx: &mut Context, peer: &Member) {
@@ -174,16 +174,15 @@ impl Membership {
         }
     }
 
-    fn next_inbox(&mut self, cx: &mut Context) -> Result<Option<Inbox>, Halt> {
+    fn next_inbox(&mut self, cx: &mut Context) -> Option<Inbox> {
         if self.held.is_some() {
-            return Ok(self.held.take());
+            return self.held.take();
         }
-        let Some(mut delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
+        let mut delivery = self.exchange.deliver(&mut cx.mailbox)?;
         let delivered = Observation::Step { step: self.step_id(), at: cx.now.elapsed };
         cx.effects.push_back(Effect::Observe(delivered));
         let PeerSummary { engine: mut summary, status } = delivery.summary;
         if self.step == 1 {
-            check_versions(cx, &status)?;
             if let Some(time) = agreed_time(&self.view.members, &status.clocks) {
                 summary.advance_time(time);
             }
@@ -196,7 +195,7 @@ impl Membership {
                 cx.redo_logs.extend((self.view.number, primary), entry);
             }
         }
-        Ok(Some(Inbox { message_batches: delivery.message_batches, summary }))
+        Some(Inbox { message_batches: delivery.message_batches, summary })
     }
 
     fn begin_step(&mut self, cx: &mut Context, outbox: Outbox, status: EpochStatus) {
@@ -210,16 +209,4 @@ impl Membership {
     fn step_id(&self) -> StepId {
         StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step }
     }
-}
-
-/// If workers run different versions, those that differ from the established version stop. The
-/// epoch cannot finish without them, and the others continue in the next view.
-fn check_versions(cx: &Context, status: &EpochStatus) -> Result<(), Halt> {
-    let established = cx.history.last_cut().map(|cut| &cut.application);
-    if status.applications.len() > 1
-        && established.or(status.applications.first()) != Some(&cx.application)
-    {
-        return Err(Halt::MixedVersions { version: cx.identity.application_version.clone() });
-    }
-    Ok(())
 }

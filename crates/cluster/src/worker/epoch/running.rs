@@ -158,7 +158,7 @@ impl Running {
                 || (cx.is_draining() && !self.schedule.is_settled());
         let retry = self.cut_writer.as_mut().and_then(|cut_writer| cut_writer.advance(cx));
         let listing = self.screening.advance(cx, self.membership.epoch());
-        Ok([retry, late, listing, self.execute(cx)?].into_iter().flatten().min())
+        Ok([retry, late, listing, self.execute(cx)].into_iter().flatten().min())
     }
 
     /// Releases the results of the epochs whose cuts have been read.
@@ -178,22 +178,22 @@ impl Running {
         Ok(())
     }
 
-    fn execute(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
+    fn execute(&mut self, cx: &mut Context) -> Wake {
         let now = cx.now.elapsed;
         if self.membership.is_between_epochs() {
             match self.next_start(cx) {
                 Some(start) if start <= now => self.begin_epoch(cx),
                 _ if self.begin_reads(cx) => {}
-                later => return Ok(later),
+                later => return later,
             }
         } else if !(self.membership.relay(cx) || self.begin_reads(cx)) {
-            match self.membership.next_step(cx)? {
-                StepOutcome::Waiting => return Ok(None),
+            match self.membership.next_step(cx) {
+                StepOutcome::Waiting => return None,
                 StepOutcome::Stepped => {}
                 StepOutcome::Finished(report, status) => self.finish_epoch(cx, *report, &status),
             }
         }
-        Ok(Some(now))
+        Some(now)
     }
 
     /// Begins one batch, if any may begin. Most run while the step that sealed them is on its way.
@@ -274,7 +274,7 @@ impl Running {
             shards: self.membership.input_reader.give(epoch, &shards),
             clocks: vec![(self.membership.me, cx.now.unix_micros)],
             checkpoint: first && self.schedule.due(&cx.settings).is_some_and(|due| due <= now),
-            applications: [cx.application].into(),
+            hands_over: first && cx.planned_view.as_ref().is_some_and(|it| it.wants_drain(now)),
             busy_permille: LoadMeter::read(cx),
             unconfirmed: self.unconfirmed.len() as u64,
             draining: cx.is_draining().into(),
@@ -317,13 +317,13 @@ impl Running {
             self.schedule.note_changes();
         }
         cx.reads.epoch_finished(self.last_start);
+        cx.is_handing_over = status.hands_over;
         self.quiesced = status.draining == view.placement.workers && self.schedule.is_settled();
         if let Some(cut_writer) = &mut self.cut_writer {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
             cut_writer.draft(cx, epoch, status, &report, checkpoint, self.quiesced);
-            if let Some(next) =
-                completed.and_then(|_| PlannedView::due(cx, self.schedule.span(now)))
-            {
+            let span = completed.map(|_| self.schedule.span(now));
+            if let Some(next) = PlannedView::due(cx, span, self.quiesced) {
                 cut_writer.hand_over(next);
             }
             cut_writer.append_complete(cx);

@@ -26,8 +26,8 @@ pub(crate) struct EpochStatus {
     pub(crate) clocks: Vec<(WorkerIndex, u64)>,
     /// From worker 0: take a checkpoint after this epoch.
     pub(crate) checkpoint: bool,
-    /// The hashes of the application's versions that the workers run. There should be one.
-    pub(crate) applications: BTreeSet<u64>,
+    /// From worker 0: drain from the next epoch on, so that another version can take over.
+    pub(crate) hands_over: bool,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(crate) saved: u16,
     /// The largest number of earlier epochs whose replies one worker still holds.
@@ -54,7 +54,7 @@ impl Merge for PeerSummary {
         ours.shards.extend(&theirs.shards);
         ours.clocks.extend(&theirs.clocks);
         ours.checkpoint |= theirs.checkpoint;
-        ours.applications.extend(&theirs.applications);
+        ours.hands_over |= theirs.hands_over;
         ours.busy_permille += theirs.busy_permille;
         ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
         ours.draining += theirs.draining;

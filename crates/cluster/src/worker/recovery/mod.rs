@@ -61,29 +61,26 @@ impl Loading {
     pub(super) fn advance(
         mut self: Box<Self>,
         cx: &mut Context,
-        owned_partitions: &mut OwnedPartitions,
-    ) -> Result<(Phase, Wake), Halt> {
+        owned_partitions: &OwnedPartitions,
+    ) -> (Phase, Wake) {
         let now = cx.now.elapsed;
         // Agreeing on the redo opens the shards, which are then read while the partitions roll back
         // and load.
         let queued = cx.effects.len();
         if !self.redo.agree(cx, &mut self.membership) && owned_partitions.lacking() > 0 {
-            return Ok((Phase::Loading(self), None));
+            return (Phase::Loading(self), None);
         }
         if cx.effects.len() > queued {
-            return Ok((Phase::Loading(self), Some(now)));
+            return (Phase::Loading(self), Some(now));
         }
         if !std::mem::replace(&mut self.has_rolled_back, true) {
             owned_partitions.roll_back(cx);
-            return Ok((Phase::Loading(self), Some(now)));
+            return (Phase::Loading(self), Some(now));
         }
         let rolled_back = *self.rolled_back.get_or_insert(now);
         self.redo.apply(cx);
-        if owned_partitions.lacking() > 0 || !owned_partitions.unchecked().is_empty() {
-            return Ok((Phase::Loading(self), None));
-        }
-        if owned_partitions.check_next_schema(cx, &mut self.membership.fetches)? {
-            return Ok((Phase::Loading(self), Some(now)));
+        if owned_partitions.lacking() > 0 {
+            return (Phase::Loading(self), None);
         }
         let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         let times = RecoveryTimes {
@@ -95,7 +92,7 @@ impl Loading {
         };
         let Self { membership, redo, .. } = *self;
         let replaying = Replaying { membership, redo, last, deferred: 0, began: now, times };
-        Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
+        (Phase::Replaying(Box::new(replaying)), Some(now))
     }
 }
 
@@ -150,7 +147,7 @@ impl Replaying {
         let progressed = if self.membership.is_between_epochs() {
             self.begin_epoch(cx)
         } else {
-            match self.membership.next_step(cx)? {
+            match self.membership.next_step(cx) {
                 StepOutcome::Waiting => false,
                 StepOutcome::Stepped => true,
                 StepOutcome::Finished(report, _) => {

@@ -16,6 +16,10 @@
 //!
 //! So the pause consists of loading one small delta, and a redo of about the time that it takes to
 //! store one. A failure at any point causes its own view, and the intent is forgotten.
+//!
+//! Another version can neither redo nor replay. So in an [upgrade](crate::control::upgrade) the
+//! members drain at the point where the view would be appended, and the view follows once they have
+//! quiesced.
 
 use std::time::Duration;
 
@@ -31,8 +35,12 @@ pub(crate) struct PlannedView {
     pub(crate) fingerprint: u64,
     /// The partitions that this worker would gain.
     pub(crate) gains: Vec<PartitionId>,
+    /// The view runs another version than the present one.
+    pub(crate) is_upgrade: bool,
     last_read: Duration,
     ready_since: Option<Duration>,
+    /// On worker 0: the upgrade waits only for the members to quiesce.
+    is_draining: bool,
 }
 
 /// A planned view, and where it goes in relation to the cut that announces a checkpoint.
@@ -53,6 +61,8 @@ impl PlannedView {
         gains.retain(|partition| held.binary_search(partition).is_err());
 
         let same = cx.planned_view.take().filter(|known| known.fingerprint == fingerprint);
+        let is_draining = same.as_ref().is_some_and(|known| known.is_draining);
+        let is_upgrade = cx.history.view().is_some_and(|it| it.version() != intent.view.version());
         let ready_since = same.and_then(|known| known.ready_since).or(intent.ready.then_some(now));
         let view = intent.view;
         if let Some(me) = view.index_of(me).filter(|_| intent.ready)
@@ -61,7 +71,15 @@ impl PlannedView {
             let shards = input_reader::shards_of(&view, me, &base.cut().ends);
             cx.effects.push_back(Effect::ExpectShards(shards));
         }
-        cx.planned_view = Some(Self { view, fingerprint, gains, last_read: now, ready_since });
+        cx.planned_view = Some(Self {
+            view,
+            fingerprint,
+            gains,
+            is_upgrade,
+            last_read: now,
+            ready_since,
+            is_draining,
+        });
     }
 
     pub(crate) fn is_forgotten(&self, now: Duration) -> bool {
@@ -75,19 +93,39 @@ impl PlannedView {
             .map(|since| now - since)
     }
 
-    /// The view to append with an announcement, if any. `span` is the time since the previous
-    /// checkpoint was taken. The changes of that time must be loaded or replayed during the pause.
-    pub(crate) fn due(cx: &Context, span: Duration) -> Option<Handover> {
-        let planned_view = cx.planned_view.as_ref()?;
+    pub(crate) fn wants_drain(&self, now: Duration) -> bool {
+        self.is_draining && self.ready_for(now).is_some()
+    }
+
+    pub(crate) fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// The view to append with a cut, if any. If the cut announces a checkpoint, `span` is the time
+    /// since the previous one was taken. The changes of that time must be loaded or replayed during
+    /// the pause.
+    pub(crate) fn due(
+        cx: &mut Context,
+        span: Option<Duration>,
+        quiesced: bool,
+    ) -> Option<Handover> {
+        let planned_view = cx.planned_view.as_mut()?;
         let waited = planned_view.ready_for(cx.now.elapsed)?;
+        if planned_view.is_upgrade && quiesced {
+            return Some(Handover::Behind(planned_view.view.clone()));
+        }
         let is_recent =
-            span <= cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
+            span? <= cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
         let is_growth = planned_view.view.adds_to(&cx.history.view()?.members);
+        let is_due = is_recent || (is_growth && waited >= TUNING.views.ready_timeout / 2);
+        if planned_view.is_upgrade {
+            planned_view.is_draining |= is_due;
+            return None;
+        }
         // Only the view that took a checkpoint has redo logs that continue from it.
         let can_redo =
             cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
         let handover = if can_redo && !is_recent { Handover::Ahead } else { Handover::Behind };
-        (is_recent || (is_growth && waited >= TUNING.views.ready_timeout / 2))
-            .then(|| handover(planned_view.view.clone()))
+        is_due.then(|| handover(planned_view.view.clone()))
     }
 }

@@ -3,10 +3,13 @@
 //! They are loaded from one checkpoint, without their large values, and then receive the changes of
 //! every later checkpoint in order. They stay outside the engine until a view claims them. A
 //! preload is only an optimization: after any error it is discarded and started again.
+//!
+//! What another version of the application stored is checked as it is read, large values included.
+//! So in an upgrade, only the check of the last checkpoint is left for the pause.
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{Epoch, Partition, PartitionId};
+use epochwright_engine::{Epoch, Partition, PartitionId, SchemaHistory};
 
 use crate::Checkpoint;
 use crate::tuning::TUNING;
@@ -28,6 +31,8 @@ struct Preload {
     partitions: Option<Vec<Partition>>,
     /// The checkpoint that the partitions are at once that has finished.
     at: Checkpoint,
+    /// What the partitions are checked against, if another version stores them.
+    schema: Option<SchemaHistory>,
     /// Every checkpoint announced since.
     behind: Vec<Checkpoint>,
     /// The length of `behind` when the last load or catch-up finished.
@@ -48,9 +53,13 @@ impl Preloads {
     }
 
     /// Call this for every announcement, or else abandon the preload.
-    pub(crate) fn announced(&mut self, cx: &Context) {
+    pub(crate) fn announced(&mut self, cx: &mut Context) {
         if let Some(preload) = self.current.as_mut().filter(|preload| !preload.is_claimed) {
             preload.behind.extend(cx.history.checkpoint().cloned());
+            // The first checkpoint of a version changes the schema.
+            if preload.schema != cx.schema_to_check() {
+                self.abandon(cx);
+            }
         }
     }
 
@@ -90,8 +99,8 @@ impl Preloads {
                 self.unreadable = Some(preload.at.epoch);
                 if preload.is_claimed {
                     let checkpoint = preload.behind.last().unwrap_or(&preload.at).clone();
-                    let partitions = preload.ids.clone();
-                    cx.effects.push_back(Effect::Load { checkpoint, partitions });
+                    let (partitions, schema) = (preload.ids.clone(), preload.schema.clone());
+                    cx.effects.push_back(Effect::Load { checkpoint, partitions, schema });
                 }
                 self.current = None;
             }
@@ -124,12 +133,18 @@ impl Preloads {
         let newest = cx.history.checkpoint().filter(|newest| Some(newest.epoch) != self.unreadable);
         let Some(at) = newest.cloned() else { return };
         self.ticket += 1;
-        let (ticket, checkpoint) = (self.ticket, at.clone());
-        cx.effects.push_back(Effect::Preload { ticket, checkpoint, partitions: ids.clone() });
+        let schema = cx.schema_to_check();
+        cx.effects.push_back(Effect::Preload {
+            ticket: self.ticket,
+            checkpoint: at.clone(),
+            partitions: ids.clone(),
+            schema: schema.clone(),
+        });
         self.current = Some(Preload {
             ids,
             partitions: None,
             at,
+            schema,
             behind: Vec::new(),
             last_lag: usize::MAX,
             is_close: false,
@@ -144,6 +159,7 @@ impl Preload {
         let count = self.behind.len().min(TUNING.views.preload_checkpoints);
         let checkpoints = Vec::from_iter(self.behind.drain(..count));
         self.at = checkpoints[count - 1].clone();
-        cx.effects.push_back(Effect::CatchUp { ticket, checkpoints, partitions });
+        let schema = self.schema.clone();
+        cx.effects.push_back(Effect::CatchUp { ticket, checkpoints, partitions, schema });
     }
 }

@@ -64,8 +64,9 @@ struct RedoBatch<'a> {
 
 impl Redo {
     pub(crate) fn begin(cx: &mut Context, membership: &mut Membership) -> Self {
-        let written = cx.history.checkpoint().filter(|checkpoint| !checkpoint.is_restored());
-        let Some(old) = written.map(|checkpoint| checkpoint.view.clone()) else {
+        // Writes of another version would bypass the schema check, so they are not redone.
+        let checkpoint = cx.history.checkpoint().filter(|it| !it.is_restored() && !cx.inherits());
+        let Some(old) = checkpoint.map(|checkpoint| checkpoint.view.clone()) else {
             membership.start_after(cx, cx.history.base());
             return Self::default();
         };
@@ -230,9 +231,7 @@ impl Redo {
 /// One encoded redo batch for each member.
 fn redo_batches(cx: &Context, view: &View, redo_logs: &[Vec<&RedoEntry>]) -> Vec<Bytes> {
     let base = cx.history.base();
-    // Writes of another version would bypass the schema check, so they are not redone.
-    let reach = if cx.inherits() { base } else { Epoch::MAX };
-    let blank = RedoBatch { reach, took: Duration::ZERO, writes: Vec::new() };
+    let blank = RedoBatch { reach: Epoch::MAX, took: Duration::ZERO, writes: Vec::new() };
     let common = redo_logs.iter().fold(blank, |batch, entries| RedoBatch {
         reach: batch.reach.min(base + entries.len() as u64),
         took: batch.took.max(entries.iter().map(|entry| entry.took).sum()),

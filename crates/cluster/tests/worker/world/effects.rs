@@ -68,17 +68,22 @@ impl World {
             }
             Effect::ClaimStore(secret) => self.tell(name, Event::Claimed(Ok(secret))),
             Effect::Save(snapshot) => self.save(name, snapshot),
-            Effect::Load { checkpoint, partitions } => self.load(name, &checkpoint, &partitions),
-            Effect::Preload { ticket, checkpoint, partitions } => {
+            Effect::Load { checkpoint, partitions, schema } => {
+                self.load(name, &checkpoint, &partitions);
+                self.check(schema.is_some());
+            }
+            Effect::Preload { ticket, checkpoint, partitions, schema } => {
                 self.say(
                     name,
                     format!("preloads {partitions:?} from checkpoint {}", checkpoint.epoch),
                 );
+                self.check(schema.is_some());
                 self.preload(name, ticket, &checkpoint, &partitions);
             }
-            Effect::CatchUp { ticket, checkpoints, partitions } => {
+            Effect::CatchUp { ticket, checkpoints, partitions, schema } => {
                 let epochs = Vec::from_iter(checkpoints.iter().map(|it| it.epoch));
                 self.say(name, format!("applies the changes of {epochs:?}"));
+                self.check(schema.is_some());
                 let ids = Vec::from_iter(partitions.iter().map(Partition::id));
                 self.preload(name, ticket, checkpoints.last().unwrap(), &ids);
             }
@@ -133,6 +138,9 @@ impl World {
         let counts = self.decided.accept(offset as u64, &record);
         let line = match record {
             ControlRecord::Lease(_) => "lease".into(),
+            ControlRecord::Upgrade(_) | ControlRecord::Refusal(_) => {
+                unreachable!("no worker appends it")
+            }
             ControlRecord::Drain(_) => "drain".into(),
             ControlRecord::View(view) => {
                 let owners = view.placement.owners.iter();
@@ -167,7 +175,13 @@ impl World {
                     cut.view,
                     cut.ends,
                     news.unwrap_or_default(),
-                    if cut.quiesced { ", quiesced" } else { "" }
+                    if cut.quiesced {
+                        ", quiesced"
+                    } else if cut.draining {
+                        ", draining"
+                    } else {
+                        ""
+                    }
                 )
             }
         };
@@ -210,6 +224,13 @@ impl World {
         self.node(name).saving = (view, (view, epoch));
         self.say(name, format!("saves {epoch}"));
         self.tell(name, Event::Saved { view, epoch });
+    }
+
+    /// Adds to the line that was just said.
+    fn check(&mut self, is_checked: bool) {
+        if is_checked {
+            self.transcript.insert_str(self.transcript.len() - 1, ", with a check");
+        }
     }
 
     fn load(&mut self, name: &str, from: &Checkpoint, ids: &[PartitionId]) {

@@ -67,7 +67,13 @@ impl World {
     pub(crate) fn start(&mut self, name: &str, code: Arc<dyn Application>, settings: &Settings) {
         self.incarnations += 1;
         let address = format!("{}:{name}", name.trim_end_matches(char::is_numeric));
-        let member = Member { name: name.into(), incarnation: self.incarnations, address };
+        let member = Member {
+            name: name.into(),
+            incarnation: self.incarnations,
+            address,
+            machine: None,
+            version: version_hash(code.version()),
+        };
         self.members.insert(name.into(), member.clone());
         let application_version = code.version().into();
         let identity = Identity { member, application_version, shards: SHARDS as u16, seed: 0 };
@@ -93,6 +99,12 @@ impl World {
         self.append(ControlRecord::View(view).encode().into());
     }
 
+    pub(crate) fn go_back(&mut self) {
+        let mut view = self.decided.checkpoint().unwrap().view.clone();
+        view.number = self.decided.view_number() + 1;
+        self.append(ControlRecord::View(view).encode().into());
+    }
+
     pub(crate) fn intend(&mut self, names: &[&str], ready: bool) {
         let members = names.iter().map(|name| self.members[*name].clone()).collect();
         let view = next_view(self.decided.view(), members, PARTITIONS, SECRET);
@@ -100,7 +112,7 @@ impl World {
     }
 
     pub(crate) fn drain(&mut self, version: &str) {
-        let drain = Drain { successor: Some(version_hash(version)) };
+        let drain = Drain { version: version_hash(version) };
         self.append(ControlRecord::Drain(drain).encode().into());
     }
 

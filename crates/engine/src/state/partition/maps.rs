@@ -17,10 +17,10 @@ use crate::{FieldId, Malformed};
 
 /// An entry's key in a snapshot, taken apart.
 #[derive(Clone, Copy)]
-pub(super) struct EntryKey<'a> {
-    entity: &'a [u8],
-    field: FieldId,
-    key: &'a [u8],
+pub(crate) struct EntryKey<'a> {
+    pub(crate) entity: &'a [u8],
+    pub(crate) field: FieldId,
+    pub(crate) key: &'a [u8],
 }
 
 /// An entry, with a value to give it.
@@ -28,7 +28,7 @@ pub(super) type EntryWrite<'a> = (EntryKey<'a>, Option<&'a [u8]>);
 
 impl<'a> EntryKey<'a> {
     /// Takes what follows the kind.
-    pub(super) fn parse(rest: &'a [u8]) -> Result<Self, Malformed> {
+    pub(crate) fn parse(rest: &'a [u8]) -> Result<Self, Malformed> {
         let ((entity, field), key) =
             postcard::take_from_bytes(rest).map_err(|_| Malformed("snapshot key"))?;
         Ok(Self { entity, field: FieldId(u32::from_be_bytes(field)), key })

@@ -11,7 +11,7 @@ use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::entries::{field_key, split_field_key};
-use self::maps::EntryKey;
+pub(crate) use self::maps::EntryKey;
 use super::entities::{self, Entities};
 use super::event_outbox::EventOutbox;
 use super::expiring::{self, ExpiringHash, ExpiringIds};

@@ -107,6 +107,7 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         application: 0,
         max_epochs: 1,
         busy_permille: 0,
+        draining: false,
         quiesced: false,
         events: Default::default(),
         checkpoint: None,

@@ -10,9 +10,13 @@ use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, Member, ProgressCounter, View};
-use epochwright_engine::{Absent, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex};
+use epochwright_engine::{
+    Absent, Application, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret, WorkerIndex,
+};
 use epochwright_link::Links;
-use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner};
+use epochwright_snapshot::{
+    Check, Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner,
+};
 use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc};
@@ -26,9 +30,11 @@ use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 use crate::paced_store::PacedStore;
 use crate::tuning::TUNING;
+use crate::upgrade::check_of;
 
 pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
+    application: Arc<dyn Application>,
     snapshots: VerifiedSnapshots,
     links: Links,
     /// The members of the newest view.
@@ -55,6 +61,7 @@ pub(super) struct Storage {
 impl Storage {
     pub(super) fn new(
         store: Arc<dyn ObjectStore>,
+        application: Arc<dyn Application>,
         links: Links,
         inbox: Inbox,
         settings: &Settings,
@@ -70,6 +77,7 @@ impl Storage {
         let (saver, lookups, fetches, loads, preload, clean) = Default::default();
         Self {
             store,
+            application,
             snapshots,
             links,
             members: Arc::default(),
@@ -174,7 +182,13 @@ impl Storage {
         (self.saver, self.lookups, self.fetches) = (None, None, None);
     }
 
-    pub(super) fn load(&mut self, checkpoint: Checkpoint, partitions: Vec<PartitionId>) {
+    pub(super) fn load(
+        &mut self,
+        checkpoint: Checkpoint,
+        partitions: Vec<PartitionId>,
+        schema: Option<&SchemaHistory>,
+    ) {
+        let check = self.check(schema);
         let (snapshots, retry) = (self.snapshots.clone(), self.retry);
         let counter = self.progress.clone();
         let peers = Arc::new(Peers::new(self.links.clone(), Arc::clone(&self.members)));
@@ -189,20 +203,32 @@ impl Storage {
             let sharing = &sharing.await.ok();
             let loading =
                 stream::iter(parts).for_each_concurrent(TUNING.store.parallel_load_parts, |part| {
-                    let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
+                    let (inbox, check) = (&inbox, &check);
+                    let [progress, checking] = [(); 2].map(|()| LoadProgress::new(&counter));
                     async move {
                         let load = async |snapshots: Snapshots| {
                             progress.attempt(&snapshots).load_without_values(from, &part).await
                         };
                         let direct =
                             || async { load(snapshots.get(&from.view).await?.clone()).await };
-                        // Only a direct read from the store can show that a snapshot is corrupt.
-                        let loaded = match OptionFuture::from(sharing.clone().map(&load)).await {
-                            Some(Ok(partitions)) => Ok(partitions),
-                            _ => retry.until_available(direct).await,
+                        let loaded = async {
+                            if let Some(check) = check {
+                                let attempt = || async {
+                                    let snapshots =
+                                        checking.attempt(snapshots.get(&from.view).await?);
+                                    snapshots.check(from, &part, check).await
+                                };
+                                retry.until_available(attempt).await?;
+                            }
+                            // Only a direct read from the store can show that a snapshot is corrupt.
+                            match OptionFuture::from(sharing.clone().map(&load)).await {
+                                Some(Ok(partitions)) => Ok(partitions),
+                                _ => retry.until_available(direct).await,
+                            }
                         };
-                        let event = match loaded {
+                        let event = match loaded.await {
                             Ok(partitions) => Event::Loaded { checkpoint, partitions },
+                            Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
                             Err(damage) => {
                                 Event::LoadFailed { checkpoint, detail: damage.to_string() }
                             }
@@ -218,29 +244,55 @@ impl Storage {
         self.loads.clear();
     }
 
-    pub(super) fn preload(&mut self, ticket: u64, from: Checkpoint, ids: Vec<PartitionId>) {
-        let (snapshots, retry) = (self.snapshots.clone(), self.retry);
+    pub(super) fn preload(
+        &mut self,
+        ticket: u64,
+        from: Checkpoint,
+        ids: Vec<PartitionId>,
+        schema: Option<&SchemaHistory>,
+    ) {
+        let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
         let (rate, ramp) = (self.preload_rate, TUNING.store.preload_ramp);
         let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), rate, ramp));
         let slow = Snapshots::new(paced, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
             retry.until_available(|| snapshots.get(&from.view)).await?;
+            if let Some(check) = &check {
+                for part in ids.chunks(TUNING.store.load_part_partitions) {
+                    retry.until_available(|| slow.check(&from, part, check)).await?;
+                }
+            }
             retry.until_available(|| slow.load_without_values(&from, &ids)).await
         });
     }
 
-    pub(super) fn catch_up(&mut self, ticket: u64, to: Vec<Checkpoint>, held: Vec<Partition>) {
-        let (snapshots, retry) = (self.snapshots.clone(), self.retry);
+    pub(super) fn catch_up(
+        &mut self,
+        ticket: u64,
+        to: Vec<Checkpoint>,
+        held: Vec<Partition>,
+        schema: Option<&SchemaHistory>,
+    ) {
+        let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
         // A view may have claimed the preload and be waiting for this, so report progress.
-        let progress = LoadProgress::new(&self.progress);
+        let [progress, checking] = [(); 2].map(|()| LoadProgress::new(&self.progress));
         self.prepare(ticket, async move {
             let ids = Vec::from_iter(held.iter().map(Partition::id));
             let snapshots = retry.until_available(|| snapshots.get(&to[0].view)).await?;
-            let delta = retry
-                .until_available(|| async { progress.attempt(snapshots).delta(&to, &ids).await })
-                .await?;
-            snapshots.apply(delta, held).await
+            let checked = retry.until_available(|| async {
+                let Some(check) = &check else { return Ok(()) };
+                checking.attempt(snapshots).check_changes(&to, &ids, check).await
+            });
+            let applied = async {
+                let delta = || async { progress.attempt(snapshots).delta(&to, &ids).await };
+                snapshots.apply(retry.until_available(delta).await?, held).await
+            };
+            tokio::try_join!(checked, applied).map(|((), partitions)| partitions)
         });
+    }
+
+    fn check(&self, schema: Option<&SchemaHistory>) -> Option<Check> {
+        schema.map(|schema| check_of(&self.application, schema))
     }
 
     fn prepare<F>(&mut self, ticket: u64, work: F)
@@ -248,8 +300,13 @@ impl Storage {
         F: Future<Output = Result<Vec<Partition>, Error>> + Send + 'static,
     {
         self.preload = Some(self.inbox.spawn(|inbox| async move {
-            let partitions = work.await.map_err(|damage| damage.to_string());
-            inbox.tell(Event::Preloaded { ticket, partitions }).await;
+            let event = match work.await {
+                Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
+                loaded => {
+                    Event::Preloaded { ticket, partitions: loaded.map_err(|it| it.to_string()) }
+                }
+            };
+            inbox.tell(event).await;
         }));
     }
 

@@ -168,7 +168,10 @@ mod tests {
 
     fn peers(listener: &TcpListener) -> Peers {
         let address = listener.local_addr().unwrap().to_string();
-        Peers::new(Links::default(), [Member { name: "a".into(), incarnation: 1, address }].into())
+        Peers::new(
+            Links::default(),
+            [Member { name: "a".into(), incarnation: 1, address, ..Member::default() }].into(),
+        )
     }
 
     fn read(object: &str, wanted: std::ops::Range<u64>) -> SharedRead {

@@ -1,6 +1,7 @@
 //! Changes of version on real processes, under load.
 
 mod rig;
+mod side_by_side;
 
 use std::fs;
 
@@ -68,10 +69,10 @@ fn state_that_cannot_be_read_stops_the_upgrade_before_it_begins() {
     let rig = Rig::start();
     annotate(&rig);
     let (load, worker) = (rig.client.load(), rig.cluster.pid("worker-0").unwrap());
-    drop(rig.hold("second"));
+    drop(rig.hold());
     let error = rig.upgrade("flawed").unwrap_err();
     assert!(error.contains(COMPLAINT), "{error}");
-    // This also shows that a drain lapses when its upgrade is killed.
+    // This also shows that a drain lapses when its command is killed.
     assert!(matches!(load.finish()[..], [(1, _)]));
     assert_eq!(rig.cluster.pid("worker-0").unwrap(), worker);
 }
@@ -81,12 +82,14 @@ fn workers_that_cannot_read_the_state_write_nothing() {
     let rig = Rig::start();
     annotate(&rig);
     let load = rig.client.load();
-    let upgrade = rig.hold("second");
-    for mut worker in rig.replace_workers("flawed") {
+    let drain = rig.hold();
+    let (workers, upgrade) = (rig.replace_workers("flawed"), rig.begin("flawed", "upgrade"));
+    for mut worker in workers {
         assert!(!eventually("it to stop", || worker.0.try_wait().unwrap()).success());
     }
     assert!(rig.worker_logs().contains(COMPLAINT));
-    drop(upgrade);
+    assert!(upgrade.finish().unwrap_err().contains(COMPLAINT));
+    drop(drain);
     let _workers = rig.replace_workers("first");
     assert!(matches!(load.finish()[..], [(1, _)]));
 }
@@ -113,7 +116,7 @@ fn up_goes_back_if_the_new_workers_do_not_start() {
 #[test]
 fn calls_that_waited_for_functions_that_have_changed_are_aborted() {
     let rig = Rig::start();
-    let (mut upgrade, _said) = rig.hold("second");
+    let _drain = rig.hold();
     let calls = [
         ("retired", "unknown_function"),
         ("hidden", "unknown_function"),
@@ -123,7 +126,7 @@ fn calls_that_waited_for_functions_that_have_changed_are_aborted() {
         assert_eq!(rig.client.attempt(function, "ada", function, &json!({})), None);
     }
     let _workers = rig.replace_workers("second");
-    assert!(upgrade.0.wait().unwrap().success());
+    rig.begin("second", "upgrade").finish().unwrap();
     for (function, code) in calls {
         let reply = rig.client.call(function, "ada", function, &json!({}));
         assert!(reply["outcome"] == "aborted" && reply.to_string().contains(code), "{reply}");

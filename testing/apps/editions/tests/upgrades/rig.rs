@@ -33,6 +33,24 @@ impl Drop for Started {
     }
 }
 
+/// A command, and its output.
+pub(crate) struct Running {
+    process: Started,
+    said: Lines<BufReader<ChildStdout>>,
+}
+
+impl Running {
+    pub(crate) fn await_line(&mut self, text: &str) {
+        assert!(self.said.any(|line| line.unwrap().contains(text)), "it never said {text}");
+    }
+
+    pub(crate) fn finish(mut self) -> Result<(), String> {
+        let status = eventually("the command to end", || self.process.0.try_wait().unwrap());
+        let error = std::io::read_to_string(self.process.0.stderr.take().unwrap()).unwrap();
+        if status.success() { Ok(()) } else { Err(error) }
+    }
+}
+
 impl Rig {
     pub(crate) fn start() -> Self {
         // A program identifies itself by its real path, and `target` may be a link.
@@ -65,18 +83,40 @@ impl Rig {
         if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }
 
-    /// Begins an upgrade as for separately started nodes, and waits until the workers have
-    /// quiesced.
-    pub(crate) fn hold(&self, edition: &str) -> (Started, Lines<BufReader<ChildStdout>>) {
+    /// Starts a command as for separately started nodes.
+    pub(crate) fn begin(&self, edition: &str, subcommand: &str) -> Running {
         let mut command = Command::new(self.program(edition));
-        command.arg("upgrade").stdout(Stdio::piped());
+        command.arg(subcommand).stdout(Stdio::piped()).stderr(Stdio::piped());
         for option in ["--log", "--store"] {
             command.args([option, self.process("worker-0").option(option).unwrap()]);
         }
-        let mut upgrade = Started(command.spawn().unwrap());
-        let mut said = BufReader::new(upgrade.0.stdout.take().unwrap()).lines();
-        assert!(said.any(|line| line.unwrap().contains("have quiesced")));
-        (upgrade, said)
+        let mut process = Started(command.spawn().unwrap());
+        Running { said: BufReader::new(process.0.stdout.take().unwrap()).lines(), process }
+    }
+
+    /// Drains the cluster, and waits until the workers have quiesced.
+    pub(crate) fn hold(&self) -> Running {
+        let mut drain = self.begin("first", "drain");
+        drain.await_line("have quiesced");
+        drain
+    }
+
+    /// Starts a worker beside those of `up`, as a container would: with an address of its own.
+    pub(crate) fn add_worker(&self, edition: &str, number: u8) -> Started {
+        let (name, mut command) = (format!("added-{number}"), Command::new(self.program(edition)));
+        command.args(["worker", "--name", &name, "--listen", &format!("127.0.1.{number}:0")]);
+        for option in ["--log", "--store", "--coordinators"] {
+            command.args([option, self.process("worker-0").option(option).unwrap()]);
+        }
+        command.arg("--data-dir").arg(self.dir.path().join(&name));
+        command.arg("--log-file").arg(self.dir.path().join(name + ".log"));
+        Started(command.env("EPOCHWRIGHT_MACHINE", "host").spawn().unwrap())
+    }
+
+    /// Waits until an added worker has logged `text`.
+    pub(crate) fn await_log(&self, number: u8, text: &str) {
+        let log = || fs::read_to_string(self.dir.path().join(format!("added-{number}.log"))).ok();
+        eventually(text, || log()?.contains(text).then_some(()));
     }
 
     pub(crate) fn replace_workers(&self, edition: &str) -> [Started; 2] {
@@ -107,6 +147,12 @@ impl Rig {
 pub(crate) struct Client(String);
 
 impl Client {
+    /// The response's status, or `None` if there is none.
+    pub(crate) fn is_ready(&self) -> Option<bool> {
+        let response = http_client(TIMEOUT).get(format!("{}/readyz", self.0)).send();
+        Some(response.ok()?.status().is_success())
+    }
+
     /// Sends a call once, and returns its reply if that is final.
     pub(crate) fn attempt(
         &self,

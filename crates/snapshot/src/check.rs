@@ -1,0 +1,70 @@
+//! Shows every field in a checkpoint to a new version of the application, before it takes over.
+//!
+//! The entries are streamed, so memory holds only a few slices. They are checked on one thread at a
+//! time, which leaves the other cores to the old version, and spares an interpreter's lock.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use epochwright_cluster::Checkpoint;
+use epochwright_engine::{PartitionId, SchemaCheck, Unreadable};
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::segment::Segment;
+use crate::slice::Slice;
+use crate::{Error, Snapshots};
+
+/// Takes a live entry's key and value. It is usually [`SchemaCheck::check`].
+pub type Check = Arc<dyn Fn(&[u8], &[u8]) -> Result<(), Unreadable> + Send + Sync>;
+
+impl Snapshots {
+    /// Checks all that `partitions` hold at `checkpoint`.
+    pub async fn check(
+        &self,
+        checkpoint: &Checkpoint,
+        partitions: &[PartitionId],
+        check: &Check,
+    ) -> Result<(), Error> {
+        let manifest = self.inherit(checkpoint, partitions).await?;
+        let stacks = manifest.stacks().filter(|(id, _)| SchemaCheck::KINDS.contains(&id.kind));
+        self.check_stacks(stacks.map(|(_, stack)| stack).collect(), check).await
+    }
+
+    /// Checks what consecutive announced `checkpoints` have changed in `partitions`.
+    pub async fn check_changes(
+        &self,
+        checkpoints: &[Checkpoint],
+        partitions: &[PartitionId],
+        check: &Check,
+    ) -> Result<(), Error> {
+        let is_wanted = |kind| SchemaCheck::KINDS.contains(&kind);
+        let stacks = self.changed_stacks(checkpoints, partitions, is_wanted).await?;
+        self.check_stacks(stacks.values().map(Vec::as_slice).collect(), check).await
+    }
+
+    async fn check_stacks(&self, stacks: Vec<&[Segment]>, check: &Check) -> Result<(), Error> {
+        let batches = stream::iter(self.batches(stacks, self.tuning.slice_bytes).await?);
+        let mut batches =
+            pin!(batches.map(|batch| self.fill(batch)).buffered(self.tuning.batches_ahead));
+        let mut next = batches.try_next().await?;
+        while let Some(batch) = next {
+            let check = Arc::clone(check);
+            let checking =
+                self.spawner.run(move || batch.iter().try_for_each(|it| check_slice(it, &check)));
+            ((), next) = try_join(checking, batches.try_next()).await?;
+        }
+        Ok(())
+    }
+}
+
+fn check_slice(slice: &Slice, check: &Check) -> Result<(), Error> {
+    let mut checked = Ok(());
+    slice.merge(|(key, value)| {
+        if let (Ok(()), Some(value)) = (&checked, value) {
+            checked = check(key, value);
+        }
+        Ok(())
+    })?;
+    checked.map_err(Error::Unreadable)
+}
