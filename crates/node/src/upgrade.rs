@@ -39,7 +39,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args, application: &Arc<dyn Application>) -> anyhow::Result<()> {
     let dir = args.cluster.dir();
-    args.cluster.run(async |cluster| {
+    args.cluster.run_waiting(dir.is_none() && !args.check, async |cluster| {
         if args.check {
             cluster.check_schema(application).await.context("nothing was changed")?;
             println!("Version {} can read the stored state.", application.version());

@@ -50,6 +50,15 @@ impl ClusterArgs {
         self,
         command: impl AsyncFnOnce(&Cluster) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
+        self.run_waiting(false, command)
+    }
+
+    /// With `awaits_start`, it waits without a limit for a cluster that is being deployed.
+    pub(crate) fn run_waiting<T>(
+        self,
+        awaits_start: bool,
+        command: impl AsyncFnOnce(&Cluster) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let addresses = if let (Some(log), Some(store)) = (self.log, self.store) {
             Addresses { log, store, credentials: self.credentials }
         } else {
@@ -63,9 +72,15 @@ impl ClusterArgs {
             .enable_all()
             .build()?;
         let outcome = runtime.block_on(async {
-            let cluster =
-                timeout(TUNING.remote.connect_timeout, Cluster::connect(&addresses)).await;
-            command(&cluster.context("the log does not answer, or has no checkpoint yet")??).await
+            const SILENCE: &str = "the log does not answer, or has no checkpoint yet";
+            let mut connecting = std::pin::pin!(Cluster::connect(&addresses));
+            loop {
+                match timeout(TUNING.remote.connect_timeout, &mut connecting).await {
+                    Ok(cluster) => return command(&cluster?).await,
+                    Err(_) if awaits_start => tracing::info!("waiting, because {SILENCE}"),
+                    Err(_) => anyhow::bail!(SILENCE),
+                }
+            }
         });
         runtime.shutdown_background();
         outcome
