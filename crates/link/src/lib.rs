@@ -9,6 +9,7 @@
 //!
 //! - With credentials, no byte from a connection is decoded before the other end has proved that it
 //!   is a node. There is no fallback to plain TCP.
+//! - A link is handed out only after both ends have named the same [`PROTOCOL`].
 //! - A node listens beyond loopback only with credentials, or with the [`Insecure`] option.
 //! - Secrets are read from files or the environment, and no error message quotes one.
 //!
@@ -17,6 +18,7 @@
 
 mod args;
 mod credentials;
+mod greeting;
 mod issue;
 mod links;
 mod listen;
@@ -29,6 +31,7 @@ mod tuning;
 
 pub use args::{Insecure, SecurityArgs};
 pub use credentials::{Credentials, trusting, write_secret};
+pub use greeting::PROTOCOL;
 pub use issue::IssueArgs;
 pub use links::{Acceptor, Links};
 pub use listen::when_port_is_free;

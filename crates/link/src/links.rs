@@ -17,7 +17,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{NODE_NAME, provider, roots};
 use crate::tuning::TUNING;
-use crate::{Credentials, Link, Reloaded};
+use crate::{Credentials, Link, Reloaded, greeting};
 
 /// Dials other nodes and accepts their connections. The default is plain TCP.
 #[derive(Clone, Default)]
@@ -26,7 +26,6 @@ pub struct Links(Option<Arc<MutualTls>>);
 struct MutualTls {
     connector: Reloaded<TlsConnector>,
     acceptor: Acceptor,
-    warned_at: Mutex<Option<Instant>>,
 }
 
 /// The server side of TLS, or by default of plain TCP.
@@ -42,27 +41,31 @@ impl Links {
         Ok(Self(Some(Arc::new(MutualTls {
             connector,
             acceptor: Acceptor(Some(acceptor)),
-            warned_at: Mutex::default(),
         }))))
     }
 
-    /// Connects to a node. The caller must apply a timeout.
+    /// Connects to a node, and waits for its greeting. The caller must apply a timeout.
     pub async fn dial(&self, address: &str) -> io::Result<Link> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let Some(mutual) = &self.0 else { return Ok(Link::plain(socket)) };
-        let handshake = Box::pin(mutual.connector.get().connect(node_name(), socket));
-        let handshake = handshake.await;
-        Ok(Link::tls(
-            handshake.inspect_err(|error| mutual.warn_of_tls_error(address, error))?.into(),
-        ))
+        let link = async {
+            let Some(mutual) = &self.0 else { return greet(Link::plain(socket)).await };
+            let stream = Box::pin(mutual.connector.get().connect(node_name(), socket)).await?;
+            greet(Link::tls(stream.into())).await
+        };
+        link.await.inspect_err(|error| warn_of_refusal(address, error))
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
-        let Some(mutual) = &self.0 else { return Acceptor::default().accept(socket).await };
         let from = socket.peer_addr()?.to_string();
-        let link = mutual.acceptor.accept(socket).await.and_then(require_node);
-        link.inspect_err(|error| mutual.warn_of_tls_error(&from, error))
+        let link = async {
+            let link = match &self.0 {
+                Some(mutual) => require_node(mutual.acceptor.accept(socket).await?)?,
+                None => Acceptor::default().accept(socket).await?,
+            };
+            greet(link).await
+        };
+        link.await.inspect_err(|error| warn_of_refusal(&from, error))
     }
 }
 
@@ -89,6 +92,10 @@ fn node_tls(credentials: &Credentials) -> anyhow::Result<(TlsConnector, TlsAccep
     Ok((Arc::new(client).into(), Arc::new(server).into()))
 }
 
+async fn greet(link: Link) -> io::Result<Link> {
+    timeout(TUNING.handshake_timeout, greeting::exchange(link)).await?
+}
+
 /// Checks the name in the peer's certificate. An operator's own authority may also sign
 /// certificates for other services.
 fn require_node(link: Link) -> io::Result<Link> {
@@ -103,16 +110,19 @@ fn node_name() -> ServerName<'static> {
     ServerName::try_from(NODE_NAME).expect("it is a DNS name")
 }
 
-impl MutualTls {
-    /// Logs a TLS failure, with a rate limit. Connections that merely broke are not logged.
-    fn warn_of_tls_error(&self, other: &str, error: &io::Error) {
-        let mut last = self.warned_at.lock();
-        if error.kind() == ErrorKind::InvalidData
-            && last.is_none_or(|last| last.elapsed() > TUNING.warning_interval)
-        {
-            *last = Some(Instant::now());
-            tracing::warn!(other, %error, "TLS failed; every node needs the same --credentials");
-        }
+/// Logs a failure of TLS or of the greeting, with a rate limit. Connections that merely broke are
+/// not logged.
+fn warn_of_refusal(other: &str, error: &io::Error) {
+    static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+    let summary = match error.kind() {
+        ErrorKind::InvalidData => "TLS failed; every node needs the same --credentials",
+        ErrorKind::Unsupported => "refused a connection",
+        _ => return,
+    };
+    let mut last = WARNED_AT.lock();
+    if last.is_none_or(|last| last.elapsed() > TUNING.warning_interval) {
+        *last = Some(Instant::now());
+        tracing::warn!(other, %error, "{summary}");
     }
 }
 

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use epochwright_link::{Credentials, Insecure, IssueArgs, Link, Links, trusting};
+use epochwright_link::{Credentials, Insecure, IssueArgs, Link, Links, PROTOCOL, trusting};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -55,6 +55,25 @@ async fn only_a_node_of_the_same_cluster_is_accepted() {
     }
     assert!(meet(&mutual(&theirs), &node).await.1.is_err());
     assert!(meet(&node, &mutual(&theirs)).await.0.is_err());
+}
+
+#[tokio::test]
+async fn another_protocol_is_refused_at_either_end_with_both_numbers() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (links, address) = (Links::default(), listener.local_addr().unwrap().to_string());
+    let later_release = async |mut socket: TcpStream| {
+        socket.write_all(&[*b"EPWR", 4000_u32.to_be_bytes()].concat()).await.unwrap();
+        assert_eq!(socket.read_u64().await.unwrap(), 0x4550_5752 << 32 | u64::from(PROTOCOL));
+    };
+    let socket = async || listener.accept().await.unwrap().0;
+    let (dialled, ()) =
+        tokio::join!(links.dial(&address), async { later_release(socket().await).await });
+    let theirs = TcpStream::connect(&address).await.unwrap();
+    let (accepted, ()) = tokio::join!(links.accept(socket().await), later_release(theirs));
+    for error in [dialled, accepted].map(|link| link.unwrap_err().to_string()) {
+        let both = format!("speaks protocol 4000, and this one speaks protocol {PROTOCOL};");
+        assert!(error.contains(&both), "{error}");
+    }
 }
 
 #[tokio::test]

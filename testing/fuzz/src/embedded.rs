@@ -4,11 +4,11 @@
 //! Each other piece is one of the file's frames, without its checksum and length. The remainder is
 //! a torn tail.
 
+use epochwright_link::Links;
 use epochwright_log::embedded::Server;
 use epochwright_log::{LogAddress, Stream, connect};
 use futures::StreamExt;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::runtime::Builder;
 
 const OFFSET_BYTES: usize = 8;
@@ -40,7 +40,7 @@ pub(crate) fn run(mut input: &[u8]) -> bool {
         let Ok(server) = start().await else { return false };
 
         let LogAddress::Embedded(address) = server.address() else { unreachable!() };
-        let mut socket = TcpStream::connect(address).await.unwrap();
+        let mut socket = Links::default().dial(&address).await.unwrap();
         let frame = [&(request.len() as u32).to_be_bytes(), request].concat();
         socket.write_all(&frame).await.unwrap();
 

@@ -238,7 +238,15 @@ impl Cluster {
     }
 
     async fn serve_gateways(self, listener: TcpListener) {
-        while let Ok((socket, _)) = listener.accept().await {
+        // A worker greets each connection at once, although this one serves them in turn.
+        let (greeted, mut sockets) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                greeted.send(Links::default().accept(socket).await).ok();
+            }
+        });
+        while let Some(socket) = sockets.recv().await {
+            let Ok(socket) = socket else { continue };
             let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
             let mut link = Framed::new(socket, codec);
             let handshake = Handshake::decode(&link.next().await.unwrap().unwrap());

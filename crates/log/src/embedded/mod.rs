@@ -28,3 +28,4 @@ mod writer;
 
 pub(crate) use client::connect;
 pub use server::{Server, ServerArgs, serve};
+pub use wire::recode_request;

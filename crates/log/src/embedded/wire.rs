@@ -13,7 +13,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
-use super::stale_copy::SeenOffsets;
+use super::stale_copy::{Ends, SeenOffsets};
 use super::topics::TopicRequest;
 use crate::tuning::TUNING;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
@@ -101,4 +101,11 @@ impl Outgoing {
     ) -> Result<(), LogError> {
         self.send(&answer).await
     }
+}
+
+/// Decodes a request and a refusal, and encodes them again, so that a test can watch their formats.
+#[doc(hidden)]
+pub fn recode_request(bytes: &[u8]) -> Option<Vec<u8>> {
+    let decoded: (Request, Ends, LogError) = postcard::from_bytes(bytes).ok()?;
+    postcard::to_stdvec(&decoded).ok()
 }

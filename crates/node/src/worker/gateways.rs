@@ -138,17 +138,18 @@ impl Gateways {
 mod tests {
     use epochwright_link::Links;
     use tokio::io::AsyncReadExt;
-    use tokio::net::{TcpListener, TcpStream};
+    use tokio::net::TcpListener;
 
     use super::*;
 
     const GATEWAY: GatewayId = GatewayId(7);
 
-    async fn connect(gateways: &Gateways) -> TcpStream {
+    async fn connect(gateways: &Gateways) -> epochwright_link::Link {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let link = Links::default().accept(listener.accept().await.unwrap().0).await;
-        gateways.attach(GATEWAY, link.unwrap());
+        let (links, address) = (Links::default(), listener.local_addr().unwrap().to_string());
+        let accepted = async { links.accept(listener.accept().await?.0).await };
+        let (socket, link) = tokio::try_join!(links.dial(&address), accepted).unwrap();
+        gateways.attach(GATEWAY, link);
         socket
     }
 
