@@ -170,7 +170,6 @@ def test_prometheus_scrapes_the_pods_and_every_panel_has_data(release: Release) 
         prometheus.wait()
 
 
-@pytest.mark.xfail(reason="upgrades cannot yet load the new workers first", run=False)
 def test_a_new_image_takes_over_in_the_order_of_a_rolling_update(release: Release) -> None:
     [job] = release.start("Job", "upgrade", "")
     assert job.container.process.wait(timeout=60) == 0, "the first install has nothing to do"

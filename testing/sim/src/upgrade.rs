@@ -40,6 +40,8 @@ pub(crate) struct Releases {
     checked: Arc<Mutex<BTreeSet<(u64, u64)>>>,
     /// The version of the last cut.
     ran: Cell<Option<u64>>,
+    /// The version that took the newest checkpoint.
+    stored_by: Cell<u64>,
     /// Each view's last quiesced cut. No later view may halt on any cut up to it.
     quiesced: RefCell<BTreeMap<ViewNumber, Epoch>>,
     is_watched: Cell<bool>,
@@ -223,8 +225,12 @@ impl World {
         if cut.quiesced {
             releases.quiesced.borrow_mut().insert(cut.view, cut.epoch);
         }
+        if cut.checkpoint.is_some() {
+            releases.stored_by.set(version);
+        }
         let is_first = releases.ran.replace(Some(version)) != Some(version);
-        let inherited = control.checkpoint().filter(|it| is_first && it.view.version() != version);
+        let inherited =
+            control.checkpoint().filter(|_| is_first && releases.stored_by.get() != version);
         let Some(checkpoint) = inherited else { return };
         let partitions = Vec::from_iter(0..self.config.partitions);
         let stored = at_once(self.direct_snapshots().load::<Fields>(checkpoint, &partitions));

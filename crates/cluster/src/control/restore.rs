@@ -70,6 +70,7 @@ impl RestorePoint {
             application: self.schema.last_version().unwrap_or_default(),
             max_epochs: 0,
             busy_permille: 0,
+            draining: false,
             quiesced: false,
             events: Default::default(),
             checkpoint: Some(self.checkpoint()),

@@ -60,7 +60,8 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         if backup.point.schema.last_version() != Some(version_hash(application.version())) {
             eprintln!(
                 "Another version of the application stored this state. The workers will check that \
-                 they can read it before they write anything."
+                 they can read it before they write anything. Unless `up` starts them, they wait \
+                 until you run this version's `upgrade`."
             );
         }
         print_position(&backup);
