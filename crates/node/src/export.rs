@@ -11,9 +11,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use epochwright_cluster::version_hash;
-use epochwright_engine::{
-    Application, Exporter, Partition, PartitionId, SchemaHistory, check_schema,
-};
+use epochwright_engine::{Application, Exporter, Partition, PartitionId, SchemaCheck};
 use epochwright_snapshot::{Error, Snapshots};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -41,11 +39,10 @@ pub(crate) struct Args {
 }
 
 struct Export {
-    application: Arc<dyn Application>,
     exporter: Exporter,
     with_timers: bool,
-    /// The stored names, if another version wrote them. This one might then miss data silently.
-    foreign_schema: Option<SchemaHistory>,
+    /// Only if another version wrote the state. This one might then miss data silently.
+    check: Option<SchemaCheck>,
 }
 
 pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Result<()> {
@@ -57,8 +54,8 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
         let pinned = cluster.pin_checkpoint().await?;
         let version = pinned.control.last_cut().map(|cut| cut.application);
         let is_foreign = version != Some(version_hash(application.version()));
-        let foreign_schema = is_foreign.then(|| pinned.control.schema().clone());
-        let export = Export { application, exporter, with_timers: args.timers, foreign_schema };
+        let check = is_foreign.then(|| SchemaCheck::new(application, pinned.control.schema()));
+        let export = Export { exporter, with_timers: args.timers, check };
         let written =
             Arc::new(export).write(&snapshots, &pinned, &args.prefix, &mut output.writer).await;
         pinned.lease.release().await;
@@ -118,8 +115,9 @@ impl Export {
 
     /// Returns the number of entities, and their lines.
     fn encode(&self, partition: &Partition) -> anyhow::Result<(usize, Vec<u8>)> {
-        if let Some(schema) = &self.foreign_schema {
-            check_schema(&*self.application, schema, partition, || ())
+        if let Some(check) = &self.check {
+            check
+                .check_partition(partition)
                 .context("run `export` with the version that the workers run")?;
         }
         let (mut entities, mut lines) = (Exporter::entities(partition, usize::MAX), Vec::new());

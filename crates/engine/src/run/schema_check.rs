@@ -10,7 +10,7 @@ use crate::model::kind::{ENTITY, ENTRY, FIELD};
 use crate::model::row::small_fields;
 use crate::run::Catalog;
 use crate::state::{EntryKey, split_field_key};
-use crate::{Application, Claim, FieldId, FieldSchema, Named, SchemaHistory, Secret};
+use crate::{Application, Claim, FieldId, FieldSchema, Named, Partition, SchemaHistory, Secret};
 
 /// A stored value that would be lost, be taken for something else, or not fit its field.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,6 +83,24 @@ impl SchemaCheck {
             }),
             _ => Ok(()),
         }
+    }
+
+    /// Checks what a partition holds in memory.
+    pub fn check_partition(&self, partition: &Partition) -> Result<(), Unreadable> {
+        let application = &self.application;
+        partition.rows().try_for_each(|(key, row)| {
+            let field =
+                |id, value: &[u8]| self.read(&key, id, |it| application.check_field(it, id, value));
+            small_fields(&row.small).try_for_each(|(id, value)| field(id, value))?;
+            for (id, large) in row.large_fields() {
+                large.value().map_or(Ok(()), |value| field(*id, &value))?;
+            }
+            row.maps().trees().try_for_each(|(id, tree)| {
+                tree.iter().try_for_each(|(entry, value)| {
+                    self.read(&key, id, |it| application.check_entry(it, id, entry, value))
+                })
+            })
+        })
     }
 
     /// Calls `decode` with the type that reads this field now, unless its data has been dropped.
