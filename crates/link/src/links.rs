@@ -38,10 +38,7 @@ impl Links {
         let (dialling, accepting) = (credentials.clone(), credentials.clone());
         let connector = Reloaded::watch(files.clone(), move || Ok(node_tls(&dialling)?.0))?;
         let acceptor = Reloaded::watch(files, move || Ok(node_tls(&accepting)?.1))?;
-        Ok(Self(Some(Arc::new(MutualTls {
-            connector,
-            acceptor: Acceptor(Some(acceptor)),
-        }))))
+        Ok(Self(Some(Arc::new(MutualTls { connector, acceptor: Acceptor(Some(acceptor)) }))))
     }
 
     /// Connects to a node, and waits for its greeting. The caller must apply a timeout.

@@ -133,6 +133,8 @@ impl Operator<'_> {
         world.crash_markers.take();
         world.damaged_views.take();
         self.restore(&backup);
+        // The backup names the application's own version, which is never a worker's release.
+        crate::upgrade::watch(world);
 
         lost.iter_mut().filter(|_| world.one_in(2)).for_each(|request| request.call = None);
         nemesis::restart_all(world).await;

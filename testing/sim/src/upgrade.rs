@@ -122,6 +122,7 @@ pub(crate) async fn hand_over(world: &Rc<World>) {
     let winner = established(world).expect("there was a cut");
     world.count(if winner == next { "handovers" } else { "handovers given up" });
     releases.incoming.set(None);
+    releases.flawed.set(None);
     releases.running.set(winner);
     let machines = Vec::from_iter(world.workers.borrow().keys().copied());
     for index in machines {
@@ -158,14 +159,15 @@ pub(crate) async fn upgrade(world: &Rc<World>) {
 }
 
 /// From now on, whenever all workers run another version than the cluster's, asks for theirs.
-fn watch(world: &Rc<World>) {
+pub(crate) fn watch(world: &Rc<World>) {
     if world.releases.is_watched.replace(true) {
         return;
     }
     let (world, scheduler) = (Rc::clone(world), &world.scheduler);
     scheduler.spawn(async move {
         loop {
-            let (from, to) = (world.releases.ran.get(), hash(world.releases.running.get()));
+            let (from, to) =
+                (world.log.borrow().control.version(), hash(world.releases.running.get()));
             if let Some(from) =
                 from.filter(|from| *from != to && world.releases.incoming.get().is_none())
             {
