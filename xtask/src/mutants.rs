@@ -74,7 +74,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a previewed record that is late never goes into its cut",
-        edits: &[("cluster/src/worker/epoch/shard.rs", "(it.late_at <= now)", "false")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "it.late_at <= now", "it.late_at <= now && false")],
     },
     Mutant {
         bug: "a replay leaves out the records that a cut holds",

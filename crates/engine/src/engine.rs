@@ -159,6 +159,7 @@ impl Engine {
         let (sublanes, mut lent) = (std::mem::take(&mut self.sublanes), Lent::default());
         let directives = Directives::new(&mut epoch_input, sublanes, state.placement.workers);
         policy.begin_epoch();
+        policy.epoch_wait = epoch_input.wait;
         let (mut outbox, mut stats) =
             (OutboxBuilder::new(state.placement.workers), EpochStats::default());
         outbox.summary.stamp = epoch_input.stamp;

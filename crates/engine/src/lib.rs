@@ -57,7 +57,7 @@ pub use model::monitor::{
 };
 pub use model::placement::{PartitionId, Placement, WorkerIndex};
 pub use model::reply::{Answer, Position, Reply};
-pub use model::request::{Action, Backlog, Batch, BatchWriter, Call, GatewayId, Request};
+pub use model::request::{Action, Backlog, Batch, BatchWriter, Call, GatewayId, Request, Trend};
 pub use model::reservation::Reservation;
 pub use model::schema::{Claim, FieldSchema, Named, TypeSchema};
 pub use model::schema_history::SchemaHistory;

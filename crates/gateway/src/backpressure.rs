@@ -2,8 +2,7 @@
 //!
 //! The *backlog* is the calls that were accepted and are not yet answered. It includes calls that
 //! are still in the log after their clients gave up. Its limit is large, so that bursts and pauses
-//! only cost time. Detecting overload is the workers' job, and the [`Throttle`] acts on their
-//! replies.
+//! only cost time. In an overload the [`Throttle`] refuses calls before they are accepted.
 //!
 //! If the backlog is below its limit, a whole request is accepted, so the largest batch always
 //! fits.
@@ -110,6 +109,13 @@ impl Backpressure {
         }
         let alive = self.answered_within(TUNING.links.silence_timeout);
         Err(if alive { Refusal::OVERLOADED } else { Refusal::UNAVAILABLE })
+    }
+
+    /// The part of its limit that the backlog uses, without reads.
+    pub(crate) fn backlog_fraction(&self) -> f64 {
+        let calls = self.backlog_calls.used().saturating_sub(self.backlog_reads.used());
+        let bytes = self.backlog_bytes.used() as f64 / TUNING.backlog.bytes as f64;
+        bytes.max(calls as f64 / TUNING.backlog.calls as f64)
     }
 
     pub(crate) fn admit(&self, calls: usize) -> Result<Charge, Refusal> {

@@ -10,7 +10,7 @@
 //! At the deadline the client gets `retry`. A submission that is still waiting in the log stays in
 //! the table until it is executed, because newer calls have to wait behind it.
 
-mod shedding;
+mod overload;
 
 use std::cmp::max_by_key;
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::overload::Tuning;
+use epochwright_cluster::overload::{Flow, Tuning};
 use epochwright_cluster::{Cut, EpochTimes};
 use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
@@ -56,6 +56,7 @@ enum Resend {
 
 struct Pending {
     submission: Submission,
+    flow: Flow,
     stage: Stage,
     resend: Resend,
     unanswered: usize,
@@ -68,31 +69,6 @@ struct Pending {
     /// Whether the client has stopped waiting for the replies.
     abandoned: bool,
     times: SubmissionTimes,
-}
-
-/// The submissions that wait for a record, oldest first, with the size of each.
-#[derive(Default)]
-struct Queue {
-    sizes: BTreeMap<u64, usize>,
-    bytes: usize,
-}
-
-impl Queue {
-    fn push(&mut self, number: u64, pending: &mut Pending) {
-        let size = pending.submission.calls.text_bytes();
-        pending.stage = Stage::Queued;
-        self.bytes += size - self.sizes.insert(number, size).unwrap_or(0);
-    }
-
-    fn pop(&mut self) -> Option<u64> {
-        let (number, size) = self.sizes.pop_first()?;
-        self.bytes -= size;
-        Some(number)
-    }
-
-    fn remove(&mut self, number: u64) {
-        self.bytes -= self.sizes.remove(&number).unwrap_or(0);
-    }
 }
 
 pub(crate) struct TimedReply<'a> {
@@ -113,7 +89,7 @@ pub(crate) struct InFlight {
     backpressure: Arc<Backpressure>,
     metrics: Arc<Metrics>,
     rates: Rates,
-    growth: shedding::QueueGrowth,
+    detector: overload::Detector,
     /// The age of the oldest submission that has not been executed, as of the last sweep.
     longest_wait: Duration,
     out_of_memory_until: Instant,
@@ -121,7 +97,7 @@ pub(crate) struct InFlight {
     pub(crate) shards: Shards,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
-    queue: Queue,
+    queue: overload::Queue,
     /// Submissions that have been given some of their reply lines since the last flush.
     unflushed: Vec<u64>,
     sweep_at: Instant,
@@ -144,14 +120,14 @@ impl InFlight {
             backpressure,
             metrics,
             rates: Rates::default(),
-            growth: Default::default(),
+            detector: overload::Detector::new(now),
             longest_wait: Duration::ZERO,
             out_of_memory_until: now,
             timer: CallTimer::default(),
             shards: Shards::new(shards, gateway.0 as usize, now),
             pending: BTreeMap::new(),
             next_number: 0,
-            queue: Queue::default(),
+            queue: overload::Queue::new(),
             unflushed: Vec::new(),
             sweep_at: now,
             last_break: now,
@@ -164,6 +140,7 @@ impl InFlight {
         }
         let mut pending = Pending {
             unanswered: submission.calls.len(),
+            flow: submission.calls.main_flow(),
             times: SubmissionTimes::new(submission.received, now),
             submission,
             stage: Stage::Queued,
@@ -173,6 +150,9 @@ impl InFlight {
             sent: now,
             abandoned: false,
         };
+        if self.queue.credit <= 0.0 {
+            self.backpressure.throttle.refused(pending.unanswered);
+        }
         self.queue.push(self.next_number, &mut pending);
         self.pending.insert(self.next_number, pending);
         self.next_number += 1;
@@ -181,28 +161,34 @@ impl InFlight {
     /// Returns a record to append now, and its shard. Pass the outcome to
     /// [`appended`](Self::appended).
     pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
-        let full = self.queue.bytes >= TUNING.append.record_bytes;
-        if self.queue.sizes.is_empty() || (!full && self.shards.spaced_until(now).is_some()) {
+        let ready = self.queue.ready_bytes();
+        if ready == 0
+            || (ready < TUNING.append.record_bytes && self.shards.spaced_until(now).is_some())
+        {
             return None;
         }
-        let shard = self.shards.choose(now)?;
+        let (shard, trend) = (self.shards.choose(now)?, self.detector.trend(now));
         let (mut record, mut numbers) = (BatchWriter::new(self.gateway), Vec::new());
+        // Credit comes an epoch at a time, and all shards should get a part of it.
+        let max_calls =
+            (self.queue.credit as usize / self.shards.count()).max(TUNING.append.submission_calls);
         // Take up to twice the size of a full record, so that a full queue leaves no small
         // remainder.
         while record.bytes() < 2 * TUNING.append.record_bytes
-            && let Some(number) = self.queue.pop()
+            && record.requests() < max_calls
+            && let Some(number) = self.queue.pop(trend)
         {
             let pending =
                 self.pending.get_mut(&number).expect("every queued submission is pending");
             let (calls, functions) = (&pending.submission.calls, self.application.functions());
             calls.unanswered(number * TICKETS_EACH, functions).for_each(|call| record.push(&call));
             (pending.stage, pending.sent) = (Stage::Appending, now);
+            self.queue.credit -= pending.unanswered as f64;
             numbers.push(number);
             pending.times.sent(numbers[0], now);
         }
-        let held = now - self.pending[&numbers[0]].arrived;
         let throttled = self.backpressure.throttle.take_refusals();
-        record.set_backlog(Backlog { age: self.longest_wait, held, throttled });
+        record.set_backlog(Backlog { age: self.longest_wait, trend, throttled });
         self.shards.begin(shard, numbers, now);
         self.metrics.appended_calls.inc_by(record.requests() as u64);
         self.metrics.appended_bytes.inc_by(record.bytes() as u64);
@@ -213,14 +199,13 @@ impl InFlight {
     pub(crate) fn appended(&mut self, shard: u16, offset: Option<Offset>, now: Instant) {
         let (numbers, place) = self.shards.finish(shard, offset, now);
         let Some(place) = place else { return self.send_again(numbers, "append_failed") };
-        self.growth.last_append = Some(now);
         for number in numbers {
             if let Some(pending) = self.pending.get_mut(&number)
                 && matches!(pending.stage, Stage::Queued | Stage::Appending)
             {
                 pending.stage = Stage::Logged(place);
                 pending.times.appended(now);
-                self.queue.remove(number);
+                self.queue.remove(number, pending.flow);
             }
         }
     }
@@ -249,6 +234,7 @@ impl InFlight {
         now: Instant,
     ) {
         if self.pass_on(replies, now) > 0 {
+            self.detector.has_replies = true;
             *self.backpressure.last_reply.lock() = Some(now);
         }
     }
@@ -297,8 +283,14 @@ impl InFlight {
         let Submission { calls, client, .. } = &mut pending.submission;
         let is_unknown = reply.answer == Answer::NotFound;
         let rejection = is_unknown.then(|| calls.rejection(index as usize).cloned()).flatten();
-        let Some((id, flows, tag)) = calls.answer(index as usize) else { return false };
-        self.rates.count(flows, &reply.answer, now);
+        let Some((id, flows, bytes, tag)) = calls.answer(index as usize) else { return false };
+        self.rates.count(flows, bytes, &reply.answer, now);
+        if matches!(reply.answer, Answer::Overloaded(_)) {
+            self.detector.since_shed = Duration::ZERO;
+        } else if now - pending.sent < Tuning::DEFAULT.hold {
+            // A slower reply shows that the log already has more than enough work.
+            self.queue.credit += Tuning::DEFAULT.surplus.1;
+        }
         if !pending.abandoned {
             if let Some(times) = times {
                 self.timer.answered(number, &pending.times, times);
@@ -333,15 +325,15 @@ impl InFlight {
         if pending.unanswered == 0 {
             client.flush();
             self.metrics.submission_seconds.observe((now - pending.arrived).as_secs_f64());
+            self.queue.remove(number, pending.flow);
             self.pending.remove(&number);
-            self.queue.remove(number);
         }
         true
     }
 
     /// When [`advance`](Self::advance) or [`next_record`](Self::next_record) next has work.
     pub(crate) fn wake_at(&self, now: Instant) -> Instant {
-        let append_at = self.shards.spaced_until(now).filter(|_| !self.queue.sizes.is_empty());
+        let append_at = self.shards.spaced_until(now).filter(|_| self.queue.ready_bytes() > 0);
         append_at.into_iter().fold(self.sweep_at, Instant::min)
     }
 
@@ -363,7 +355,7 @@ impl InFlight {
             self.longest_wait = self.sweep(now);
             let is_near_deadline = self.longest_wait > Tuning::DEFAULT.hopeless_wait;
             self.backpressure.near_deadline.store(is_near_deadline, Relaxed);
-            self.shed_queued(now);
+            self.control_overload(now);
             self.rates.adjust(&self.backpressure.throttle, now);
             self.backpressure.out_of_memory.store(now < self.out_of_memory_until, Relaxed);
         }
@@ -409,7 +401,7 @@ impl InFlight {
             pending.abandoned |= pending.submission.client.is_gone();
             let over = pending.abandoned && !matches!(pending.stage, Stage::Logged(_));
             if over {
-                self.queue.remove(*number);
+                self.queue.remove(*number, pending.flow);
             }
             !over
         });

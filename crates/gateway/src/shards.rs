@@ -85,6 +85,10 @@ impl Shards {
         Self { shards, turn, last_append: now, usual_latency: Duration::ZERO, epoch: 0 }
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.shards.len()
+    }
+
     /// The earliest time at which a record that is not full may be appended, if that is in the
     /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochwright_cluster::overload::Flows;
+use epochwright_cluster::overload::{Flow, Flows};
 use epochwright_engine::{Action, Call, Function, FunctionId, Request};
 use futures::channel::mpsc;
 use hyper::StatusCode;
@@ -119,11 +119,24 @@ impl Calls {
         self.text.len() + self.rejection_bytes
     }
 
-    /// Marks a call as answered. Returns its ID, flows and tag, unless it was already answered.
-    pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Flows, Tag)> {
+    /// Marks a call as answered. Returns its ID, flows, size and tag, unless it was already answered.
+    pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Flows, usize, Tag)> {
         let entry = self.entries.get_mut(index).filter(|entry| !entry.answered)?;
         entry.answered = true;
-        Some((entry.id(&self.text), entry.flows, entry.tag))
+        let bytes = (entry.bounds[3] - entry.bounds[0]) as usize;
+        Some((entry.id(&self.text), entry.flows, bytes, entry.tag))
+    }
+
+    /// Guesses the flow that has most of the bytes, from three calls. There must be at least one.
+    pub(crate) fn main_flow(&self) -> Flow {
+        let [first, middle, last] = [1, 2, 3].map(|quarters| {
+            let byte = (self.text.len() * quarters / 4) as u32;
+            self.entries.partition_point(|entry| entry.bounds[3] < byte)
+        });
+        let Flows { entity, function } = self.entries[middle].flows;
+        let shares_it =
+            |other: usize| other != middle && self.entries[other].flows.entity == entity;
+        if shares_it(first) || shares_it(last) { entity } else { function }
     }
 
     /// The index and the flows of each call that may run and has no answer yet.

@@ -81,30 +81,39 @@ struct Rate {
     /// The number of calls that ran, and the seconds in which they ran. Both decay over time.
     calls: f64,
     seconds: f64,
+    /// The mean size of those calls.
+    bytes: f64,
     updated: Instant,
     has_replies: bool,
     last_shed: Instant,
 }
 
 impl Rates {
-    pub(crate) fn count(&mut self, flows: Flows, answer: &Answer, now: Instant) {
+    pub(crate) fn count(&mut self, flows: Flows, bytes: usize, answer: &Answer, now: Instant) {
         if let Answer::Overloaded(flow) = answer {
-            let rate = self.0.entry(*flow).or_insert_with(|| Rate::new(now));
-            (rate.has_replies, rate.last_shed) = (true, now);
+            self.throttle(*flow, true, now);
         } else if !matches!(answer, Answer::Shed | Answer::TopicBlocked)
             && let Some(rate) = self.throttled(flows).and_then(|flow| self.0.get_mut(&flow))
         {
             (rate.has_replies, rate.calls) = (true, rate.calls + 1.0);
+            rate.bytes += (bytes as f64 - rate.bytes) / rate.calls.max(1.0);
         }
+    }
+
+    /// Starts or prolongs a flow's throttling. It passes every call until there are replies to
+    /// measure its rate by.
+    pub(crate) fn throttle(&mut self, flow: Flow, has_replies: bool, now: Instant) {
+        self.0.entry(flow).or_insert_with(|| Rate { has_replies, ..Rate::new(now) }).last_shed =
+            now;
     }
 
     /// The throttled flow that a call belongs to, if any.
     pub(crate) fn throttled(&self, flows: Flows) -> Option<Flow> {
-        [flows.entity, flows.function].into_iter().find(|flow| self.0.contains_key(flow))
+        [flows.entity, flows.function].into_iter().find(|flow| self.has(*flow))
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(crate) fn has(&self, flow: Flow) -> bool {
+        self.0.contains_key(&flow)
     }
 
     pub(crate) fn adjust(&mut self, throttle: &Throttle, now: Instant) {
@@ -127,7 +136,15 @@ impl Rate {
         // The first replies cover a whole epoch.
         let seconds = TUNING.min_work.as_secs_f64();
         let limiter = Arc::default();
-        Self { limiter, calls: 0.0, seconds, updated: now, has_replies: false, last_shed: now }
+        Self {
+            limiter,
+            calls: 0.0,
+            seconds,
+            bytes: 0.0,
+            updated: now,
+            has_replies: false,
+            last_shed: now,
+        }
     }
 
     fn adjust(&mut self, now: Instant) {
@@ -135,6 +152,7 @@ impl Rate {
         let passed = (now - std::mem::replace(&mut self.updated, now)).min(rate_window);
         self.seconds += passed.as_secs_f64();
         let surplus = if now - self.last_shed < rate_window { surplus.0 } else { surplus.1 };
+        let min_rate = min_rate / (self.bytes / 1024.0).max(1.0);
         let interval =
             Duration::from_secs(1).div_f64(self.calls / self.seconds * surplus + min_rate);
         self.limiter.interval.store(interval.as_nanos() as u64, Relaxed);

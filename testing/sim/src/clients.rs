@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::{Preview, shard_reader};
 use epochwright_engine::testing::OwnedCall;
-use epochwright_engine::{Action, Answer, Backlog, BatchWriter, GatewayId, Reply, Request};
+use epochwright_engine::{Action, Answer, Backlog, BatchWriter, GatewayId, Reply, Request, Trend};
 
 use crate::checker::ClientRequest;
 use crate::log::Stream;
@@ -68,7 +68,9 @@ impl World {
             let mut batch = BatchWriter::new(GatewayId(gateway as u64));
             if self.is_fault_period() && self.one_in(4) {
                 let (age, throttled) = (self.millis(0..8000), self.below(1000) as u32);
-                batch.set_backlog(Backlog { age, throttled, ..Backlog::default() });
+                let trend =
+                    [Trend::Steady, Trend::Growing, Trend::Overloaded][throttled as usize % 3];
+                batch.set_backlog(Backlog { age, trend, throttled });
             }
             for (request, tickets) in &mut open {
                 let ticket = self.checker.borrow_mut().sent(request, self.cluster_time());

@@ -1,25 +1,28 @@
-//! Whose calls are shed.
+//! Sorts waiting calls into flows.
 //!
-//! A call belongs to the *flow* of its entity if that has a large part of all calls, and otherwise
-//! to that of its function. So a flood is one flow whether its calls name the hot entity or reach it
-//! inside the transaction. Flows are compared by the engines' time that they ask for. The smallest
-//! are *light*, and lose no call unless they keep being deferred. The others share the epoch's quota.
+//! A call belongs to the *flow* of its entity if that entity has a large part of all calls, and
+//! otherwise to the flow of its function. So the calls for a hot key form one flow, whether they
+//! name that entity or reach it inside the transaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use epochwright_engine::{Action, Request};
+use epochwright_engine::{Action, Batch};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::size::MIN_COST;
-use super::{EpochSizer, KEPT, Usage};
+use super::Tuning;
 
-/// The hash of a function's or an entity's name. It needs no secret: a client that makes two collide
-/// could as well have called the other.
+/// The hash of a function's or an entity's name. It needs no secret, because a client that makes
+/// two names collide could as well have called the other.
 pub type Flow = u32;
 
-/// About so many calls of a share are counted, to find the flows' sizes.
+/// The flow of requests that run nothing, such as lookups. They are never shed.
+pub(super) const NO_FLOW: Flow = 0;
+/// Hot entities are found among about this many of the most recently sampled calls.
 const SAMPLES: usize = 256;
+/// An upper bound on what naming one more part of a record adds to a cut, with a wide margin.
+const PART_BYTES: usize = 64;
 
 /// The two flows that a call may belong to.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,103 +39,104 @@ impl Flows {
     }
 }
 
-/// What one shard has lately been asked for. Older shares fade.
-#[derive(Default)]
-pub(super) struct Demand {
-    /// The calls at each entity that has many, and at all.
-    entities: BTreeMap<Flow, f64>,
-    calls: f64,
-    /// The cost of each flow's calls in a share, on average.
-    flows: BTreeMap<Flow, f64>,
-    /// When each flow last lost a call.
-    last_shed: BTreeMap<Flow, Duration>,
+/// A record with requests that no epoch has taken.
+#[derive(Clone)]
+pub struct Waiting {
+    /// The whole record.
+    pub batch: Batch,
+    pub read_at: Duration,
+    pub(super) requests: usize,
+    /// Empty until the record is sorted, which happens only if an epoch cannot take all calls.
+    pub(super) groups: Vec<Group>,
+    /// The calls for the next epoch, each with its flow if it is shed.
+    chosen: Vec<(Range<usize>, Option<Flow>)>,
 }
 
-impl Demand {
-    /// Chooses the requests to shed, by their index, so that `quota` calls of heavy flows are left.
-    pub(super) fn shed<'a>(
-        &mut self,
-        requests: impl Iterator<Item = Request<'a>>,
-        quota: usize,
-        waited: Duration,
-        size: &EpochSizer,
-        now: Duration,
-        usage: &mut Usage,
-    ) -> Vec<(usize, Flow)> {
-        let calls = Vec::from_iter(requests.enumerate().filter_map(|it| match it {
-            (index, Request { action: Action::Run(call), .. }) => {
-                Some((index, Flows::of(call.entity, call.key, call.function)))
-            }
-            _ => None,
-        }));
-        let hot = self.count(&calls, waited, size);
-        let mut heavy = self.heavy(size.spent / size.shards * size.tuning.light_share);
-        self.last_shed.retain(|_, at| now - *at < size.hold());
-        // A throttled flood may look smaller than the other flows, which are safe while epochs are short.
-        let is_calm = size.last_epoch < size.tuning.overload_wait;
-        if size.has_overloaded_flow(now) && is_calm && !self.last_shed.is_empty() {
-            heavy = self.last_shed.keys().copied().collect();
-        }
+/// The calls in one record that share a flow and a function, by their bytes in the record.
+#[derive(Clone)]
+pub(super) struct Group {
+    pub(super) flow: Flow,
+    pub(super) function: Flow,
+    pub(super) calls: VecDeque<Range<usize>>,
+}
 
-        let mut shed = Vec::new();
-        for (index, flows) in calls {
-            let flow = flow_of(flows, &hot);
-            if heavy.contains(&flow) || size.is_backed_up(flows.function) {
-                shed.push((index, flow));
-            } else if !self.last_shed.contains_key(&flow) {
-                usage.other_calls += 1;
-            }
-        }
-        // The newest calls run.
-        usage.metered += shed.len().min(quota) as u64;
-        shed.truncate(shed.len().saturating_sub(quota));
-        shed.iter().for_each(|(_, flow)| _ = self.last_shed.insert(*flow, now));
-        usage.refused += shed.len() as u64;
-        usage.shed_flows = usage.shed_flows.max(self.last_shed.len());
-        shed
+impl Waiting {
+    pub fn new(batch: Batch, read_at: Duration) -> Self {
+        let requests = batch.requests().count();
+        Self { batch, read_at, requests, groups: Vec::new(), chosen: Vec::new() }
     }
 
-    /// Adds a sample of a share's calls to the flows. Returns the hot entities.
-    fn count(
-        &mut self,
-        calls: &[(usize, Flows)],
-        waited: Duration,
-        size: &EpochSizer,
-    ) -> Vec<Flow> {
-        // Odd, so that it does not fall in step with clients that take turns.
-        let stride = (calls.len() / SAMPLES) | 1;
-        let (sample, weight) = (calls.iter().step_by(stride).map(|it| it.1), stride as f64);
-        self.entities.values_mut().chain(self.flows.values_mut()).for_each(|sum| *sum *= KEPT);
-        self.calls = self.calls * KEPT + calls.len() as f64;
-        sample.clone().for_each(|flows| *self.entities.entry(flows.entity).or_default() += weight);
-        self.entities.retain(|_, calls| *calls > self.calls / SAMPLES as f64);
-        let hot = self.entities.iter().filter(|it| *it.1 > self.calls * size.tuning.hot_share);
-        let hot = Vec::from_iter(hot.map(|(entity, _)| *entity));
-
-        // The first share of an overload is that of several epochs, and stands for all before it.
-        let first = size.last_epoch.div_duration_f64(waited).min(1.0);
-        let weight = weight * if self.flows.is_empty() { first } else { 1.0 - KEPT };
-        for flows in sample {
-            *self.flows.entry(flow_of(flows, &hot)).or_default() +=
-                size.cost(flows.function) * weight;
-        }
-        self.flows.retain(|_, cost| *cost > MIN_COST / SAMPLES as f64);
-        hot
+    pub fn is_empty(&self) -> bool {
+        self.requests == 0
     }
 
-    /// The largest flow, and all others but the smallest that fit in `room` together.
-    fn heavy(&self, mut room: f64) -> Vec<Flow> {
-        let mut flows = Vec::from_iter(&self.flows);
-        flows.sort_by(|a, b| a.1.total_cmp(b.1));
-        let largest = flows.pop();
-        flows.retain(|(_, cost)| {
-            room -= *cost;
-            room < 0.0
+    pub(super) fn is_sorted(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    pub(super) fn take_all(&mut self) -> Batch {
+        self.requests = 0;
+        self.batch.clone()
+    }
+
+    pub(super) fn sort(&mut self, entities: &mut HotEntities, tuning: &Tuning) {
+        if self.is_sorted() {
+            return;
+        }
+        let calls = self.batch.located().map(|(request, bytes)| match request.action {
+            Action::Run(call) => (Flows::of(call.entity, call.key, call.function), bytes),
+            _ => (Flows { entity: NO_FLOW, function: NO_FLOW }, bytes),
         });
-        flows.into_iter().chain(largest).map(|(flow, _)| *flow).collect()
+        let (calls, mut groups) = (Vec::from_iter(calls), BTreeMap::<_, VecDeque<_>>::new());
+        let hot = entities.count(&calls, tuning);
+        for (Flows { entity, function }, bytes) in calls {
+            let flow = if hot.contains(&entity) { entity } else { function };
+            groups.entry((flow, function)).or_default().push_back(bytes);
+        }
+        let group = |((flow, function), calls)| Group { flow, function, calls };
+        self.groups = groups.into_iter().map(group).collect();
+    }
+
+    /// Chooses as many of each group's first calls as `count` says. Returns the bytes to charge.
+    pub(super) fn choose(&mut self, sheds: bool, mut count: impl FnMut(&Group) -> usize) -> usize {
+        let before = self.chosen.len();
+        for group in &mut self.groups {
+            let (count, shed) = (count(group), sheds.then_some(group.flow));
+            self.chosen.extend(group.calls.drain(..count).map(|bytes| (bytes, shed)));
+        }
+        self.chosen[before..].iter().map(|(bytes, _)| bytes.len().max(PART_BYTES)).sum()
+    }
+
+    /// Returns the chosen calls in as few parts as possible. Numbers them from `next` on, and adds
+    /// those that are shed to `shed`.
+    pub(super) fn take_chosen(
+        &mut self,
+        next: &mut usize,
+        shed: &mut Vec<(usize, Flow)>,
+    ) -> Vec<Batch> {
+        let mut chosen = std::mem::take(&mut self.chosen);
+        chosen.sort_by_key(|(bytes, _)| bytes.start);
+        shed.extend((*next..).zip(&chosen).filter_map(|(index, it)| Some((index, it.1?))));
+        (*next, self.requests) = (*next + chosen.len(), self.requests - chosen.len());
+        let parts = chosen.chunk_by(|a, b| a.0.end == b.0.start);
+        parts.map(|it| self.batch.with_part(it[0].0.start..it[it.len() - 1].0.end)).collect()
     }
 }
 
-fn flow_of(flows: Flows, hot: &[Flow]) -> Flow {
-    if hot.contains(&flows.entity) { flows.entity } else { flows.function }
+/// How many of the sampled calls each entity had. Older samples decay.
+#[derive(Default)]
+pub(super) struct HotEntities(BTreeMap<Flow, f64>);
+
+impl HotEntities {
+    /// Adds a sample of one record's calls, and returns the hot entities.
+    fn count(&mut self, calls: &[(Flows, Range<usize>)], tuning: &Tuning) -> Vec<Flow> {
+        // The stride is odd, so that it does not fall in step with clients that take turns.
+        let sample = calls.iter().step_by((2 * calls.len() / SAMPLES) | 1);
+        let kept = (-(sample.len() as f64) / SAMPLES as f64).exp();
+        self.0.values_mut().for_each(|count| *count *= kept);
+        self.0.retain(|_, count| *count > 0.9);
+        sample.for_each(|(flows, _)| *self.0.entry(flows.entity).or_default() += 1.0);
+        let hot = self.0.iter().filter(|(_, count)| **count > SAMPLES as f64 * tuning.hot_share);
+        hot.map(|(entity, _)| *entity).collect()
+    }
 }

@@ -1,165 +1,213 @@
-//! How many calls an epoch takes from a shard, and which are shed when there are too many.
+//! Decides which of a shard's waiting calls an epoch runs, and which it sheds.
 //!
-//! Calls queue at their shard's reader, so that is where they are metered and shed. It needs no
-//! estimate of the network's or the log's latency, and it sees the calls of every gateway.
+//! Calls queue at their shard's reader. A long queue is not overload, because the queue that a burst
+//! or a pause leaves will drain. Only a queue that keeps growing is, and it takes time to tell the
+//! two apart. So the reader first changes the order of calls, which refuses nothing.
 //!
-//! **[`EpochSizer`].** The calls in progress, new and deferred, are limited to what the cluster has lately
+//! **Size.** The [`EpochSizer`] limits the calls in progress to what the cluster has recently
 //! finished in a fixed time of its busiest worker. That is a bandwidth-delay product, as in BBR
-//! (Cardwell et al., 2016). Where larger epochs conflict more, the rate falls and so does the size,
-//! so a backlog cannot make epochs less efficient.
+//! (Cardwell et al., 2016). If larger epochs conflict more, the rate falls and so does the size.
 //!
-//! **Overload**, for each shard's [`Shedder`]. A long queue alone is not overload: after a burst or
-//! a pause it drains. It is overload if calls still arrive faster than they are taken, and the
-//! cluster has been working at full size for most of the time that the oldest call has waited.
+//! **Fair queueing.** If not all calls fit, [flows](flows) get equal parts of the epoch's time
+//! (Demers et al., 1989). A small flow therefore never waits behind a large one.
 //!
-//! **Shedding.** An epoch then also takes every record that has waited too long, and refuses the
-//! calls beyond its size. They come from the largest [flows](flows). Each reply names its flow, and
-//! the gateway then refuses most of that flow's excess before it reaches the log.
+//! **Growth.** Each record reports its gateway's [`Trend`]. While a backlog is growing, calls that
+//! are already late give way to the others, so the calls that do run are quick. This is close to
+//! adaptive LIFO (Maurer, 2015). When the growth stops, the oldest calls go first again.
 //!
-//! **Floods.** If one flow is refused most of its calls while others lose none, it has little to
-//! lose. Epochs are then kept short and nothing waits, so that it hardly delays the others.
+//! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
+//! queues are shed. Each reply names its flow, and the gateway then throttles that flow.
 //!
-//! What is shed goes into the epoch's plan, so a replay needs none of this.
+//! **One overloaded flow.** If a flow is offered several times what it gets while others get all
+//! that they ask for, it has little to lose. Its part of each epoch is then kept small.
+//!
+//! The cut names the calls that an epoch took, and its plan names those that were shed. So a replay
+//! needs none of this.
 
 mod flows;
 mod size;
 mod usage;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use crate::tuning::overload::Tuning;
-use epochwright_engine::Batch;
-use flows::Demand;
-pub use flows::{Flow, Flows};
+use epochwright_engine::{Batch, Trend};
+pub use flows::{Flow, Flows, Waiting};
+use flows::{HotEntities, NO_FLOW};
 pub use size::EpochSizer;
 pub use usage::Usage;
 
-/// How much of an average is left after one more epoch.
+pub use crate::tuning::overload::Tuning;
+
+/// How much of a moving average is left after one more epoch.
 const KEPT: f64 = 0.875;
 
-/// A record that waits for an epoch, or what is left of it.
-#[derive(Clone)]
-pub struct Waiting {
-    pub batch: Batch,
-    pub read_at: Duration,
-    requests: usize,
-}
-
-impl Waiting {
-    pub fn new(batch: Batch, read_at: Duration) -> Self {
-        Self { requests: batch.requests().count(), batch, read_at }
-    }
-
-    /// Keeps the first so many requests, and returns any others.
-    pub fn split_off(&mut self, requests: usize) -> Option<Self> {
-        let others = self.requests.checked_sub(requests).filter(|others| *others > 0)?;
-        self.requests = requests;
-        Some(Self { batch: self.batch.split_off(requests), requests: others, ..*self })
-    }
-}
-
-/// What a shard gives one epoch.
+/// What a shard gives to one epoch.
+#[derive(Default)]
 pub struct Selection {
-    /// How many records from the front of the queue, and how many requests of the last one.
-    pub records: usize,
-    pub last_requests: usize,
-    /// The index among all those requests of each call that is shed, in order.
+    /// For each record in the queue, the parts that the epoch takes.
+    pub parts: Vec<Vec<Batch>>,
+    /// The calls that are shed, in order, by their index among the requests of all parts.
     pub shed: Vec<(usize, Flow)>,
 }
 
-/// Decides on one shard's queue.
+/// Schedules one shard's queue.
 #[derive(Default)]
-pub struct Shedder {
-    /// Since the queue was last empty: the cluster's working time at the start, and the calls taken.
-    busy: Option<(Duration, usize)>,
+pub struct Scheduler {
+    growing_until: Duration,
     shedding_until: Duration,
-    demand: Demand,
-    /// The quota that it has not used in a flood, and the epochs that this covers.
-    unused: (usize, u64),
+    /// The calls that gateways have reported as throttled since the last epoch.
+    throttled: u64,
+    hot_entities: HotEntities,
+    /// A moving average of the work that each flow left in the queue.
+    backlogs: BTreeMap<Flow, f64>,
+    /// How many epochs in a row have left calls in the queue.
+    backlogged_epochs: u32,
 }
 
-impl Shedder {
-    /// Decides on the next epoch's share of `queue`, and adds it to `usage`.
+impl Scheduler {
+    /// Call this once for each record that comes from the log.
+    pub fn note_record(&mut self, record: &Batch) {
+        self.throttled += u64::from(record.backlog().throttled);
+    }
+
+    /// Takes the next epoch's calls out of `queue`, oldest record first, and counts them in `usage`.
     pub fn take(
         &mut self,
-        queue: &[&Waiting],
+        queue: &mut [&mut Waiting],
         max_bytes: usize,
-        size: &EpochSizer,
+        sizer: &EpochSizer,
         now: Duration,
         usage: &mut Usage,
     ) -> Selection {
-        let queue_wait = size.tuning.queue_wait;
-        // Overload ends soon after the queue does, so that the next burst may wait. Beside a flood
-        // there is no queue.
-        let hold = if size.has_overloaded_flow(now) {
-            size.hold()
-        } else {
-            queue_wait + 2 * size.last_epoch
-        };
-        if self.is_overloaded(queue, size, now) {
-            self.shedding_until = now + hold;
+        let Tuning { queue_wait, hopeless_wait, .. } = sizer.tuning;
+        let horizon = 2 * (queue_wait + sizer.last_epoch);
+        for record in queue.iter() {
+            let (backlog, until) = (record.batch.backlog(), record.read_at + horizon);
+            if backlog.age.max(now - record.read_at) > hopeless_wait {
+                self.shedding_until = self.shedding_until.max(now + queue_wait);
+            } else if backlog.trend == Trend::Overloaded {
+                self.shedding_until = self.shedding_until.max(until);
+            } else if backlog.trend == Trend::Growing {
+                self.growing_until = self.growing_until.max(until);
+            }
         }
-        let is_shedding = now < self.shedding_until;
-        let has_overloaded_flow = is_shedding && size.has_overloaded_flow(now);
-        let mut quota = size.quota(has_overloaded_flow);
-        if has_overloaded_flow {
-            // Nothing waits, and so short an epoch finds records in only a few shards.
-            let (unused, epochs) = self.unused;
-            let most = quota * size.shards as usize;
-            quota = most.min(unused + quota * (size.epochs - epochs).min(256) as usize);
+        // The count of backlogged shards is two epochs old, so only then does it include this one.
+        let shards =
+            if self.backlogged_epochs > 2 { sizer.backlogged_shards } else { sizer.shards };
+        let quota = sizer.quota(false) / shards;
+        let fits = queue.iter().map(|record| record.requests).sum::<usize>() as f64 <= quota
+            && queue.iter().map(|record| record.batch.bytes()).sum::<usize>() <= max_bytes
+            && !queue.iter().any(|record| record.is_sorted());
+
+        let mut selection = Selection::default();
+        if fits && !sizer.has_overloaded_flow(now) {
+            self.backlogs.clear();
+            usage.started += queue.iter().map(|record| record.requests as u64).sum::<u64>();
+            selection.parts.extend(queue.iter_mut().map(|record| vec![record.take_all()]));
+        } else {
+            queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities, &sizer.tuning));
+            let limit = sizer.quota(sizer.has_overloaded_flow(now)) / shards;
+            let shares = self.share_out(queue, [quota, limit], sizer);
+            self.choose(queue, shares, max_bytes, sizer, now, usage);
+            let mut first = 0;
+            for record in queue.iter_mut() {
+                selection.parts.push(record.take_chosen(&mut first, &mut selection.shed));
+            }
         }
 
-        let (mut requests, mut bytes, mut records, mut last_requests) = (0, 0, 0, 0);
-        for record in queue {
-            // By the next epoch it would have waited too long.
-            let is_late = is_shedding && now - record.read_at + size.last_epoch > queue_wait
-                || has_overloaded_flow;
-            bytes += record.batch.bytes();
-            if records > 0 && (bytes > max_bytes || requests >= quota && !is_late) {
-                break;
-            }
-            last_requests =
-                if is_late { record.requests } else { record.requests.min(quota - requests) };
-            usage.refused += u64::from(record.batch.backlog().throttled);
-            (records, requests) = (records + 1, requests + last_requests);
-        }
-        let leaves_some = requests < queue.iter().map(|record| record.requests).sum();
-        let (since, taken) = self.busy.unwrap_or((size.working_time, 0));
-        self.busy = (leaves_some && !is_shedding).then_some((since, taken + requests));
-        if !is_shedding {
-            self.demand = Demand::default();
-            usage.metered += requests as u64;
-            return Selection { records, last_requests, shed: Vec::new() };
-        }
-        let share = queue.iter().flat_map(|record| record.batch.requests()).take(requests);
-        let metered = usage.metered;
-        let shed = self.demand.shed(share, quota, now - queue[0].read_at, size, now, usage);
-        let unused =
-            if has_overloaded_flow { quota - (usage.metered - metered) as usize } else { 0 };
-        self.unused = (unused, size.epochs);
-        if leaves_some || !shed.is_empty() {
-            self.shedding_until = now + hold;
-        }
-        Selection { records, last_requests, shed }
+        let left: usize = queue.iter().map(|record| record.requests).sum();
+        usage.refused += selection.shed.len() as u64 + std::mem::take(&mut self.throttled);
+        usage.queued += left as u64;
+        usage.backlogged_shards += u16::from(left > 0);
+        self.backlogged_epochs = if left > 0 { self.backlogged_epochs + 1 } else { 0 };
+        selection
     }
 
-    fn is_overloaded(&self, queue: &[&Waiting], size: &EpochSizer, now: Duration) -> bool {
-        let waited = now - queue[0].read_at;
-        let Some((since, taken)) = self.busy.filter(|_| waited > size.tuning.overload_wait) else {
-            return false;
-        };
-        // A pause of the log, or a recovery, shows only in the ages that gateways report.
-        let age = queue.iter().map(|record| record.batch.backlog().age).fold(waited, Duration::max);
-        let (time, window) = (size.working_time - since, waited / 2);
-        let is_recent = |it: &&&Waiting| now - it.read_at + it.batch.backlog().held < window;
-        let arrived: usize = queue.iter().filter(is_recent).map(|record| record.requests).sum();
-        // The quota is the better guide while epochs are still growing.
-        let epoch = size.last_epoch.max(size.tuning.min_work);
-        let rate =
-            (taken as f64 / time.as_secs_f64()).max(size.quota(false) as f64 / epoch.as_secs_f64());
-        // With a margin, since calls come unevenly.
-        let grows =
-            arrived as f64 > rate * (window + epoch.min(2 * size.tuning.min_work)).as_secs_f64();
-        age > size.tuning.hopeless_wait || grows && 3 * time > 2 * age
+    /// Divides `quota` among the flows by max-min fairness. The longest queue gets at most `limit`.
+    fn share_out(
+        &mut self,
+        queue: &[&mut Waiting],
+        [mut quota, limit]: [f64; 2],
+        sizer: &EpochSizer,
+    ) -> BTreeMap<Flow, f64> {
+        let mut demands = BTreeMap::<Flow, f64>::new();
+        for group in queue.iter().flat_map(|record| &record.groups) {
+            *demands.entry(group.flow).or_default() +=
+                group.calls.len() as f64 * sizer.weight(group.function);
+        }
+        let longest = self.longest().0;
+        let wanted = |flow, demand: f64| if flow == longest { demand.min(limit) } else { demand };
+        let mut demands = Vec::from_iter(demands.into_iter().map(|(f, d)| (f, wanted(f, d), d)));
+        demands.sort_by(|a, b| a.1.total_cmp(&b.1));
+        self.backlogs.values_mut().for_each(|backlog| *backlog *= KEPT);
+        let mut shares = BTreeMap::new();
+        for (index, &(flow, wanted, demand)) in demands.iter().enumerate() {
+            let share = wanted.min(quota / (demands.len() - index) as f64);
+            quota -= share;
+            shares.insert(flow, share);
+            *self.backlogs.entry(flow).or_default() += demand - share;
+        }
+        self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-9);
+        shares
+    }
+
+    /// Chooses each flow's share of calls to run, and in an overload the calls to shed.
+    fn choose(
+        &self,
+        queue: &mut [&mut Waiting],
+        mut shares: BTreeMap<Flow, f64>,
+        max_bytes: usize,
+        sizer: &EpochSizer,
+        now: Duration,
+        usage: &mut Usage,
+    ) {
+        let Tuning { queue_wait, heavy_share, shed_rate, min_work, .. } = sizer.tuning;
+        let (longest, max_backlog) = self.longest();
+        let is_heavy =
+            |flow| self.backlogs.get(&flow).is_some_and(|it| *it >= max_backlog * heavy_share);
+        let heavy_flows = self.backlogs.keys().filter(|flow| is_heavy(**flow)).count();
+        usage.heavy_flows = usage.heavy_flows.max(heavy_flows);
+        let is_shed = |flow| now < self.shedding_until && is_heavy(flow);
+
+        // A record is late if the next epoch would find that it has waited too long.
+        let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > queue_wait;
+        let gives_way = now < self.growing_until.max(self.shedding_until);
+        let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
+        let mut bytes = 0;
+        for index in (late..queue.len()).chain((0..late).rev()) {
+            let (record, is_full) = (&mut *queue[index], bytes > max_bytes);
+            bytes += record.choose(false, |group| {
+                let share = shares.get_mut(&group.flow).expect("every flow has a share");
+                if is_full || *share <= 0.0 {
+                    return 0;
+                }
+                let weight = sizer.weight(group.function);
+                let calls = group.calls.len().min((*share / weight).ceil() as usize);
+                *share -= calls as f64 * weight;
+                usage.started += calls as u64;
+                if max_backlog > 0.0 && ![longest, NO_FLOW].contains(&group.flow) {
+                    usage.other_calls += calls as u64;
+                }
+                calls
+            });
+        }
+        let seconds = sizer.last_epoch.max(min_work / 4).as_secs_f64();
+        let (mut room, mut bytes) = ((shed_rate * seconds / sizer.shards) as usize, 0);
+        for record in &mut queue[..late] {
+            let is_full = bytes > max_bytes / 4;
+            bytes += record.choose(true, |group| {
+                let calls =
+                    group.calls.len().min(room) * usize::from(is_shed(group.flow) && !is_full);
+                room -= calls;
+                calls
+            });
+        }
+    }
+
+    /// The flow that has recently left the most work in the queue, and how much.
+    fn longest(&self) -> (Flow, f64) {
+        let backlogs = self.backlogs.iter().map(|(flow, backlog)| (*flow, *backlog));
+        backlogs.max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or((NO_FLOW, 0.0))
     }
 }

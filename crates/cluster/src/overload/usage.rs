@@ -16,16 +16,18 @@ pub struct Usage {
     pub(super) took: Duration,
     /// The calls that were deferred to it, and those that it deferred.
     pub(super) deferred: [u64; 2],
-    /// The new calls that counted against the readers' quotas, and the timers that were started.
-    pub(crate) metered: u64,
-    /// Those that did not, and whose flows have lost no call lately.
+    /// The new calls that it ran, and the timers that it started.
+    pub(crate) started: u64,
+    /// Those of them that passed another flow's longer queue.
     pub(super) other_calls: u64,
+    /// The calls that it left in the readers' queues, and in how many shards.
+    pub(super) queued: u64,
+    pub(super) backlogged_shards: u16,
     /// The calls that readers shed, and that gateways throttled.
     pub(super) refused: u64,
-    /// The most flows of which one reader has lately shed calls.
-    pub(super) shed_flows: usize,
-    /// The call rate and the wait that workers with measurements expect, for workers that have
-    /// none.
+    /// The most flows with long queues at any one reader.
+    pub(super) heavy_flows: usize,
+    /// The calls a second and the wait that workers with experience expect, for those with none.
     pub(super) expected: Option<(u64, Duration)>,
     pub(super) costs: BTreeMap<Flow, Cost>,
 }
@@ -51,16 +53,17 @@ impl Usage {
         self.took = self.took.max(other.took);
         self.deferred = self.deferred.max(other.deferred);
         self.expected = self.expected.max(other.expected);
-        self.metered += other.metered;
+        self.started += other.started;
+        self.queued += other.queued;
+        self.backlogged_shards += other.backlogged_shards;
         self.other_calls += other.other_calls;
         self.refused += other.refused;
-        self.shed_flows = self.shed_flows.max(other.shed_flows);
-        for (flow, Cost { time, runs, finished, deferrals }) in &other.costs {
+        self.heavy_flows = self.heavy_flows.max(other.heavy_flows);
+        for (flow, Cost { time, runs, finished }) in &other.costs {
             let sum = self.costs.entry(*flow).or_default();
             sum.time += *time;
             sum.runs += runs;
             sum.finished += finished;
-            sum.deferrals = sum.deferrals.saturating_add(*deferrals);
         }
     }
 }

@@ -16,18 +16,27 @@ pub struct Tuning {
     pub min_calls: f64,
     /// The least work of an epoch beside a flood. It is otherwise half of that wait.
     pub overloaded_flow_work: Duration,
-    /// A queue in which calls have waited this long, and which still grows, is overload.
+    /// A gateway's backlog reaches a new high when it is this many times the previous one. The
+    /// margin hides the noise of a level backlog, and makes growth count for less after a long pause.
+    pub high_margin: f64,
+    /// Growth counts only once a call has waited this long, and each new high counts for at most
+    /// this long. A longer time without replies is a pause.
     pub overload_wait: Duration,
-    /// So is one that does not grow, once clients are about to give up. Gateways then take no more.
+    /// This much growth is overload. A burst that has arrived within this time is served whole.
+    pub overload_growth: Duration,
+    /// A call that has waited this long also shows overload, since its client is about to give up.
+    /// Gateways then take no more calls.
     pub hopeless_wait: Duration,
-    /// In overload, how long calls may wait. That queue keeps epochs full when traffic is uneven.
+    /// A call that has waited this long at a reader is late. A queue of this length keeps epochs
+    /// full when traffic is uneven.
     pub queue_wait: Duration,
-    /// A flood, or a flow's part in an overload, is over when nothing has been shed for this long.
+    /// A flow stays throttled until none of its calls has been shed for this long.
     pub hold: Duration,
-    /// The part of the engines' time that the smallest flows may take together, and not be shed.
-    pub light_share: f64,
-    /// Their calls may be deferred so often, on average.
-    pub light_deferrals: f64,
+    /// A flow's late calls are shed only if its queue is at least this part of the longest one.
+    pub heavy_share: f64,
+    /// The most calls that readers shed in a second. Refusing a large backlog at once would delay
+    /// every other reply.
+    pub shed_rate: f64,
     /// An entity with this part of all calls is a flow of its own.
     pub hot_share: f64,
     /// A flood has more calls than this refused for each that runs.
@@ -35,8 +44,12 @@ pub struct Tuning {
     /// A gateway passes this many times the calls of a flow that have lately run. It is the second
     /// figure while none are being shed.
     pub surplus: (f64, f64),
-    /// It passes so many more a second, which cost a worker nothing to shed.
+    /// It also passes this many more calls a second, or kilobytes if its calls are larger. Those
+    /// cost a worker nothing to shed.
     pub min_rate: f64,
+    /// An idle gateway appends this many calls at once, and each reply allows the second `surplus`
+    /// more. It covers the first round trip of a sudden peak load.
+    pub idle_credit: f64,
     /// The time over which a gateway measures that rate, and for which it may be saved up.
     pub rate_window: Duration,
 }
@@ -49,16 +62,25 @@ impl Tuning {
         first_rate: 20_000.0,
         min_calls: 128.0,
         overloaded_flow_work: Duration::from_millis(4),
+        high_margin: 1.125,
         overload_wait: Duration::from_millis(100),
+        overload_growth: Duration::from_millis(800),
         hopeless_wait: Duration::from_millis(3500),
         queue_wait: Duration::from_millis(80),
         hold: Duration::from_millis(750),
-        light_share: 2.0 / 3.0,
-        light_deferrals: 2.0,
+        heavy_share: 0.25,
+        shed_rate: 1e6,
         hot_share: 0.125,
         overloaded_flow_refusals: 5.0,
         surplus: (1.1, 1.5),
         min_rate: 1000.0,
+        idle_credit: 16_384.0,
         rate_window: Duration::from_millis(150),
     };
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
 }

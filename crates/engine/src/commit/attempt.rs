@@ -85,8 +85,8 @@ pub(super) struct MissingInput {
     is_blocked: bool,
     /// It had to guess a result.
     has_guessed: bool,
-    /// An entity whose large value it lacks.
-    pub(super) value: Option<(EntityKey, CopyExtent)>,
+    /// The entities whose large values it lacks.
+    pub(super) values: Vec<(EntityKey, CopyExtent)>,
     /// An entity of whose sorted maps it lacks a part.
     pub(super) entries: Option<Box<EntityKey>>,
 }
@@ -98,7 +98,7 @@ impl MissingInput {
         match self {
             Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
-            Self { value: Some((key, extent)), .. } if is_final(key, *extent) => {
+            Self { values, .. } if values.first().is_some_and(|(key, it)| is_final(key, *it)) => {
                 DeferReason::AwaitsStore
             }
             Self { reach, .. } => DeferReason::Lacks { reach: *reach },
@@ -311,9 +311,8 @@ impl Attempt {
         missing.has_guessed |=
             touches().any(|it| it.is_read && it.copy.is_none() || it.map_reads.has_gap);
         missing.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
-        if let Some((key, touch)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
-            missing.value = Some((key.clone(), touch.extent));
-        }
+        let lacking = run.touches.iter().filter(|(_, touch)| touch.lacks_value);
+        missing.values.splice(..0, lacking.map(|(key, touch)| (key.clone(), touch.extent)));
         if let Some((key, _)) = run.touches.iter().find(|(_, touch)| touch.map_reads.has_gap) {
             missing.entries.get_or_insert_with(|| key.clone().into());
         }
@@ -327,7 +326,7 @@ pub(super) fn dry_run_again<'a>(
     view: &mut impl View,
     cx: &mut Context,
 ) {
-    let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true);
+    let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true, cx.policy.epoch_wait);
     let scratch = &mut Scratch::default();
     for attempt in attempts {
         if attempt.second_dry_run.is_some() && budget.has_room(attempt.budget_key()) {

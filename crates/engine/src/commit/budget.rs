@@ -35,12 +35,9 @@ enum Name {
 }
 
 impl BudgetKey {
-    fn accounts(self) -> [(Name, Duration); 2] {
+    fn accounts(self, per_entity: Duration) -> [(Name, Duration); 2] {
         let function = Name::Function(self.function, self.order.lane());
-        [
-            (Name::Entity(self.entity), TUNING.budget.per_entity),
-            (function, TUNING.budget.per_function),
-        ]
+        [(Name::Entity(self.entity), per_entity), (function, TUNING.budget.per_function)]
     }
 }
 
@@ -74,11 +71,16 @@ pub(crate) struct Budget {
     pub(super) since: Duration,
     /// False in a replay, which has no choice of what to run.
     is_enforced: bool,
+    per_entity: Duration,
 }
 
 impl Budget {
-    pub(crate) fn new(now: Duration, is_enforced: bool) -> Self {
-        Self { accounts: BTreeMap::new(), since: now, is_enforced }
+    /// `epoch_wait` is the time of each epoch in which nothing runs. A longer wait allows an entity
+    /// more time, or a slow entity would run for only a small part of each second.
+    pub(crate) fn new(now: Duration, is_enforced: bool, epoch_wait: Duration) -> Self {
+        let per_entity =
+            (epoch_wait / 2).clamp(TUNING.budget.per_entity, TUNING.budget.per_function);
+        Self { accounts: BTreeMap::new(), since: now, is_enforced, per_entity }
     }
 
     /// Leaves out the time since the last charge.
@@ -100,7 +102,7 @@ impl Budget {
             u32::try_from(bytes.saturating_sub(TUNING.budget.free_bytes)).unwrap_or(u32::MAX);
         let cost =
             time.saturating_sub(TUNING.budget.free_time) + TUNING.budget.time_per_byte * bytes;
-        for (name, _) in budget_key.accounts() {
+        for (name, _) in budget_key.accounts(self.per_entity) {
             if !cost.is_zero() {
                 let account = self.accounts.entry(name).or_default();
                 account.first.get_or_insert(budget_key.order);
@@ -117,7 +119,7 @@ impl Budget {
     pub(crate) fn has_room(&self, budget_key: BudgetKey) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
-        self.accounts.is_empty() || !budget_key.accounts().into_iter().any(is_spent)
+        self.accounts.is_empty() || !budget_key.accounts(self.per_entity).into_iter().any(is_spent)
     }
 
     /// Refuses a transaction if one of its accounts is exhausted.
@@ -126,7 +128,7 @@ impl Budget {
             return Ok(());
         }
         let mut cause = Cause::Busy;
-        for (name, budget) in budget_key.accounts() {
+        for (name, budget) in budget_key.accounts(self.per_entity) {
             if let Some(account) = self.accounts.get_mut(&name).filter(|it| it.is_spent(budget)) {
                 if account.first == Some(budget_key.order) {
                     return Err(Cause::TooLong);

@@ -260,7 +260,11 @@ impl Optimistic {
             cx.state.warm(some.iter().map(|packed| packed.root.hash()));
             some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
         }
-        let budget = &mut Budget::new(cx.runner.monitor.elapsed(), !cx.directives.is_replay());
+        let budget = &mut Budget::new(
+            cx.runner.monitor.elapsed(),
+            !cx.directives.is_replay(),
+            cx.policy.epoch_wait,
+        );
         let scratch = &mut Scratch::default();
         for packed in transactions {
             // Its ID's owner is about to cancel this repeat, which would use up the new calls' time.

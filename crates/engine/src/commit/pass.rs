@@ -73,7 +73,11 @@ impl<'a, 'b> Pass<'a, 'b> {
     pub(super) fn make(rules: Rules, input: PassInput<'a>, cx: &'a mut Context<'b>) -> bool {
         let PassInput { local, remote_visits, entities, groups, arena, failures, copies } = input;
         entities.begin_pass();
-        let budget = Budget::new(cx.runner.monitor.elapsed(), !cx.directives.is_replay());
+        let budget = Budget::new(
+            cx.runner.monitor.elapsed(),
+            !cx.directives.is_replay(),
+            cx.policy.epoch_wait,
+        );
         let (mut unpacked, has_postponed) = (BTreeMap::new(), false);
         groups.begin_pass(entities, &mut unpack_into(&mut unpacked, arena));
         let mut pass =

@@ -8,6 +8,7 @@
 //! strict.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Status;
 use super::loans::Lent;
@@ -39,6 +40,8 @@ pub(super) enum DeferReason {
 /// What a worker has learned from earlier epochs.
 #[derive(Default)]
 pub(crate) struct Policy {
+    /// See [`EpochInput::wait`](crate::EpochInput::wait).
+    pub(crate) epoch_wait: Duration,
     epoch: Epoch,
     /// The last epoch in which a first pass did not settle everything.
     last_failure: Option<Epoch>,

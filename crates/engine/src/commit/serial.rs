@@ -76,7 +76,11 @@ impl Serial {
     }
 
     fn round(&mut self, cx: &mut Context) {
-        let budget = &mut Budget::new(cx.runner.monitor.elapsed(), !cx.directives.is_replay());
+        let budget = &mut Budget::new(
+            cx.runner.monitor.elapsed(),
+            !cx.directives.is_replay(),
+            cx.policy.epoch_wait,
+        );
         let (scratch, asked) = (&mut Scratch::default(), &mut KeyMap::default());
         self.queue.sort_by_key(|attempt| attempt.transaction.order);
         let mut rest = std::mem::take(&mut self.queue).into_iter();
@@ -90,7 +94,7 @@ impl Serial {
                 !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
                     && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
             if attempt.must_finish || has_earned {
-                self.fetch(&attempt, missing.value.as_ref(), asked, cx);
+                self.fetch(&attempt, &missing.values, asked, cx);
                 missing.entries.inspect(|key| self.fetch_blind_writes(&attempt, key, cx));
                 self.queue.push(attempt);
                 break;
@@ -114,7 +118,7 @@ impl Serial {
                     budget,
                     cx,
                 );
-                self.fetch(&attempt, None, asked, cx);
+                self.fetch(&attempt, &[], asked, cx);
             }
             self.queue.push(attempt);
         }
@@ -166,11 +170,12 @@ impl Serial {
     }
 
     /// Requests the part of a footprint that the lane lacks. A value that was in the store is
-    /// requested `again`, since in a replay its owner then waits for it.
+    /// requested `again`, since in a replay its owner then waits for it. So are the values that the
+    /// plan's hints name, or a long transaction would wait for the store once for each of them.
     fn fetch(
         &self,
         attempt: &Attempt,
-        again: Option<&(EntityKey, CopyExtent)>,
+        again: &[(EntityKey, CopyExtent)],
         asked: &mut KeyMap<(CopyExtent, bool)>,
         cx: &mut Context,
     ) {
@@ -181,11 +186,11 @@ impl Serial {
         let lacking = copy_requests.filter(|(copy_request, spans)| {
             !self.copies.satisfies(*copy_request) || !spans.is_empty()
         });
-        let again = again.map(|(key, extent)| {
-            (
-                CopyRequest { may_write: false, ..CopyRequest::to_write(key.as_ref(), *extent) },
-                Vec::new(),
-            )
+        let hints = cx.directives.hints().filter(|_| !again.is_empty() && self.rounds == 0);
+        let hints = hints.filter(|hint| sublane == 0 && hint.extent > CopyExtent::Row);
+        let again = again.iter().map(|(key, extent)| (key.as_ref(), *extent));
+        let again = again.chain(hints.map(|hint| (hint.key, hint.extent))).map(|(key, extent)| {
+            (CopyRequest { may_write: false, ..CopyRequest::to_write(key, extent) }, Vec::new())
         });
         for (copy_request @ CopyRequest { key, extent, may_write, .. }, spans) in
             lacking.chain(again)

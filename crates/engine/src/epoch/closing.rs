@@ -206,9 +206,7 @@ pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
             _ => continue,
         };
         *count += is_call;
-        let cost = stats.cost(transaction.function);
-        cost.finished += 1;
-        cost.deferrals = cost.deferrals.saturating_add(transaction.order.age());
+        stats.cost(transaction.function).finished += 1;
         let last = stats.epochs_to_finish.len() - 1;
         stats.epochs_to_finish[last.min(transaction.order.age() as usize)] += is_call;
     }

@@ -23,10 +23,20 @@ pub struct GatewayId(pub u64);
 pub struct Backlog {
     /// The age of its oldest call that has not run.
     pub age: Duration,
-    /// The age of this record's oldest call.
-    pub held: Duration,
-    /// How many calls it has throttled since its last record.
+    pub trend: Trend,
+    /// How many calls it has throttled or held back since its last record.
     pub throttled: u32,
+}
+
+/// How the number of a gateway's unanswered calls has been changing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Trend {
+    #[default]
+    Steady,
+    /// It has just risen, although replies are coming.
+    Growing,
+    /// It has kept rising, or calls are still being shed because it did.
+    Overloaded,
 }
 
 /// What a client asks to run.
@@ -119,10 +129,10 @@ impl BatchWriter {
         Self { bytes, requests: 0 }
     }
 
-    pub fn set_backlog(&mut self, Backlog { age, held, throttled }: Backlog) {
-        let millis = |time: Duration| u16::try_from(time.as_millis()).unwrap_or(u16::MAX);
-        self.bytes[17..19].copy_from_slice(&millis(age).to_le_bytes());
-        self.bytes[19..21].copy_from_slice(&millis(held).to_le_bytes());
+    pub fn set_backlog(&mut self, Backlog { age, trend, throttled }: Backlog) {
+        let millis = u16::try_from(age.as_millis()).unwrap_or(u16::MAX);
+        self.bytes[17..19].copy_from_slice(&millis.to_le_bytes());
+        self.bytes[20] = trend as u8;
         self.bytes[21..25].copy_from_slice(&throttled.to_le_bytes());
     }
 
@@ -169,14 +179,6 @@ impl Batch {
         self.part.len()
     }
 
-    /// Keeps the first `requests` requests, and returns the others.
-    pub fn split_off(&mut self, requests: usize) -> Self {
-        let kept: usize = self.encoded().take(requests).map(|(_, bytes)| bytes.len()).sum();
-        let rest = self.with_part(self.part.start + kept..self.part.end);
-        self.part.end = rest.part.start;
-        rest
-    }
-
     /// Which bytes of its record it has, unless it has all.
     pub fn part(&self) -> Option<Range<usize>> {
         Some(self.part.clone()).filter(|part| *part != (HEADER_BYTES..self.record.len()))
@@ -197,16 +199,24 @@ impl Batch {
         GatewayId(u64::from_le_bytes(self.record[9..17].try_into().expect("eight bytes")))
     }
 
-    /// Only the first part of a record counts its throttled calls.
     pub fn backlog(&self) -> Backlog {
-        let millis = |at: usize| u16::from_le_bytes([self.record[at], self.record[at + 1]]);
-        let [age, held] = [17, 19].map(|at| Duration::from_millis(millis(at).into()));
+        let millis = u16::from_le_bytes([self.record[17], self.record[18]]);
+        let trend = match self.record[20] {
+            1 => Trend::Growing,
+            2 => Trend::Overloaded,
+            _ => Trend::Steady,
+        };
         let throttled = u32::from_le_bytes(*self.record[21..].first_chunk().expect("a header"));
-        Backlog {
-            age,
-            held,
-            throttled: if self.part.start == HEADER_BYTES { throttled } else { 0 },
-        }
+        Backlog { age: Duration::from_millis(millis.into()), trend, throttled }
+    }
+
+    /// Each request with its place in the record, which is a valid [`part`](Self::part).
+    pub fn located(&self) -> impl Iterator<Item = (Request<'_>, Range<usize>)> {
+        let mut end = self.part.start;
+        self.encoded().map(move |(request, bytes)| {
+            end += bytes.len();
+            (request, end - bytes.len()..end)
+        })
     }
 
     pub fn requests(&self) -> impl Iterator<Item = Request<'_>> {

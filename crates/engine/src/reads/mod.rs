@@ -33,6 +33,7 @@ mod router;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
@@ -127,7 +128,7 @@ impl Reads {
             wanted: Default::default(),
             versions: Versions::default(),
             pins: Pins::default(),
-            budget: Budget::new(Default::default(), true),
+            budget: Budget::new(Duration::ZERO, true, Duration::ZERO),
             guesses: Guesses::new(runner.application.functions().len()),
             answers: Answers::new(Reservation::default()),
             answered: 0,
@@ -407,7 +408,7 @@ impl Reads {
         }
         self.resume(cx);
         self.ready = std::mem::take(&mut self.postponed);
-        self.budget = Budget::new(Default::default(), true);
+        self.budget = Budget::new(Duration::ZERO, true, Duration::ZERO);
         let answers = std::mem::replace(&mut self.answers, Answers::new(Reservation::default()));
         (answers.finish(), std::mem::take(&mut self.answered))
     }

@@ -43,6 +43,8 @@ pub struct EpochInput {
     pub decisions: Vec<(RequestHash, QuarantineDecision)>,
     /// A replay ignores it.
     pub cool_down: CoolDown,
+    /// How long recent epochs waited for the network and the log. It only scales time budgets.
+    pub wait: Duration,
 }
 
 /// What every worker must know after a step.
@@ -202,6 +204,4 @@ pub struct Cost {
     pub time: Duration,
     pub runs: u32,
     pub finished: u32,
-    /// How often those that finished had been deferred, in all.
-    pub deferrals: u32,
 }

@@ -189,7 +189,7 @@ impl InFlightReads {
         }
         let Reads { backpressure, metrics, .. } = &self.reads;
         let Submission { calls, client, .. } = &mut pending.submission;
-        let Some((label, _, tag)) = calls.answer(index as usize) else { return };
+        let Some((label, .., tag)) = calls.answer(index as usize) else { return };
         if !client.has_lines() {
             client.expect(pending.unanswered);
             self.unflushed.push(number);

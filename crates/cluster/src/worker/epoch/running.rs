@@ -297,6 +297,7 @@ impl Running {
             timer_budget: if takes_input { self.timer_budget } else { Duration::ZERO },
             decisions,
             cool_down,
+            wait: cx.size.wait(),
             ..EpochInput::default()
         };
         self.membership.begin(cx, epoch_input, status);
@@ -352,7 +353,7 @@ impl Running {
             &report.stats.costs,
             functions,
         );
-        input_reader.usage.metered += report.stats.timers.started;
+        input_reader.usage.started += report.stats.timers.started;
         self.timer_due = report.stats.timers.next_in.map(|delay| self.last_start + delay);
         self.timer_budget = (took.mul_f64(TUNING.worker.timer_share))
             .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);

@@ -1,7 +1,6 @@
 //! One shard as its reader sees it. [`input_reader`](super::input_reader) has the rules.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +8,7 @@ use epochwright_engine::{Batch, Epoch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::input_reader::Logged;
-use crate::overload::{Flow, Selection, Shedder, Usage, Waiting};
+use crate::overload::{Flow, Scheduler, Selection, Usage, Waiting};
 use crate::tuning::TUNING;
 use crate::worker::checkpoint::spill;
 use crate::worker::{Context, Effect, Observation, Wake};
@@ -17,7 +16,7 @@ use crate::{InputRecord, Preview};
 
 pub(crate) struct Shard {
     pub(crate) number: u16,
-    shedder: Shedder,
+    scheduler: Scheduler,
     /// The offset of the next record to come from the log.
     next: u64,
     /// The records from the log that no epoch has taken, by offset.
@@ -41,15 +40,15 @@ struct Record {
 
 /// Where a record is that an epoch has taken.
 enum Place {
-    /// With the part that was taken, unless that is all of it.
-    Logged(u64, Option<Range<usize>>),
+    /// With the parts that were taken.
+    Logged(u64, Vec<Batch>),
     Awaited(Awaited),
 }
 
 struct Awaited {
     bytes: Bytes,
     /// What was taken of it. The rest waits until the record is in the log.
-    batch: Batch,
+    parts: Vec<Batch>,
     rest: Option<Record>,
     /// From then on it goes into the cut instead.
     late_at: Duration,
@@ -57,8 +56,9 @@ struct Awaited {
 
 impl Shard {
     pub(crate) fn new(number: u16, next: u64) -> Self {
-        let (shedder, waiting, waiting_bytes, paused, recent, previews, taken) = Default::default();
-        Self { number, shedder, next, waiting, waiting_bytes, paused, recent, previews, taken }
+        let (scheduler, waiting, waiting_bytes, paused, recent, previews, taken) =
+            Default::default();
+        Self { number, scheduler, next, waiting, waiting_bytes, paused, recent, previews, taken }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -92,14 +92,16 @@ impl Shard {
         let mut places = self.taken.iter_mut().flat_map(|(_, places)| places);
         let place = places.find(|place| place.awaited().is_some_and(|it| it.bytes == bytes));
         let record = if let Some(place) = place {
-            let Awaited { batch, rest, .. } = place.awaited().expect("it was found so");
+            let Awaited { parts, rest, .. } = place.awaited().expect("it was found so");
+            self.scheduler.note_record(&parts[0]);
             let rest = rest.clone();
-            *place = Place::Logged(offset, batch.part());
+            *place = Place::Logged(offset, parts.clone());
             let Some(rest) = rest else { return Ok(()) };
             rest
         } else {
             let batch = Batch::verify(bytes.clone());
             let batch = batch.map_err(|error| format!("{error}, at offset {offset}"))?;
+            self.scheduler.note_record(&batch);
             Record { bytes, part: Waiting::new(batch, read_at) }
         };
         self.waiting_bytes += record.bytes.len();
@@ -129,37 +131,33 @@ impl Shard {
         }
     }
 
-    /// Takes as many requests as the shedder says. Previews come after all that is in the log.
+    /// Takes as many requests as the scheduler says. Previews come after all that is in the log.
     /// Those that do not fit are dropped, and their records come through the log.
     pub(crate) fn take_share(
         &mut self,
         cx: &mut Context,
         usage: &mut Usage,
     ) -> (Vec<Batch>, Vec<(usize, Flow)>) {
-        let all = self.waiting.iter().map(|(_, record)| record).chain(&self.previews);
-        let queue = Vec::from_iter(all.map(|record| &record.part));
+        let all = self.waiting.iter_mut().map(|(_, record)| record).chain(&mut self.previews);
+        let mut queue = Vec::from_iter(all.map(|record| &mut record.part));
         let max_bytes = cx.settings.epoch_bytes / usize::from(cx.identity.shards);
-        let Selection { records, last_requests, shed } =
-            self.shedder.take(&queue, max_bytes, &cx.size, cx.now.elapsed, usage);
-        let logged = self.remove(cx, records.min(self.waiting.len())).into_iter();
-        let logged = logged.map(|(offset, record)| (Some(offset), record));
-        let previewed = self.previews.drain(..).map(|record| (None, record));
-        let taken = Vec::from_iter(logged.chain(previewed).take(records));
-        let (mut places, mut batches) = (Vec::new(), Vec::new());
-        for (number, (offset, mut record)) in (1..).zip(taken) {
-            let rest = (number == records).then(|| record.part.split_off(last_requests)).flatten();
-            let rest = rest.map(|part| Record { bytes: record.bytes.clone(), part });
-            let (bytes, batch) = (record.bytes.clone(), record.take(cx));
-            places.push(if let Some(offset) = offset {
-                self.waiting_bytes += rest.as_ref().map_or(0, |rest| rest.bytes.len());
-                rest.into_iter().for_each(|rest| self.waiting.push_front((offset, rest)));
-                Place::Logged(offset, batch.part())
-            } else {
-                let late_at = cx.now.elapsed + cx.settings.preview_timeout;
-                Place::Awaited(Awaited { bytes, batch: batch.clone(), rest, late_at })
-            });
-            batches.push(batch);
+        let Selection { parts, shed } =
+            self.scheduler.take(&mut queue, max_bytes, &cx.size, cx.now.elapsed, usage);
+        let batches = parts.concat();
+        let (mut parts, mut places) = (parts.into_iter(), Vec::new());
+        let logged = self.waiting.iter().zip(&mut parts);
+        for ((offset, record), parts) in logged.filter(|(_, parts)| !parts.is_empty()) {
+            record.observe(cx);
+            places.push(Place::Logged(*offset, parts));
         }
+        for (record, parts) in self.previews.drain(..).zip(parts).filter(|it| !it.1.is_empty()) {
+            record.observe(cx);
+            let (bytes, rest) =
+                (record.bytes.clone(), Some(record).filter(|it| !it.part.is_empty()));
+            let late_at = cx.now.elapsed + cx.settings.preview_timeout;
+            places.push(Place::Awaited(Awaited { bytes, parts, rest, late_at }));
+        }
+        self.remove(cx, |_, record| record.part.is_empty());
         self.taken.push_back((None, places));
         (batches, shed)
     }
@@ -190,14 +188,16 @@ impl Shard {
             InputRecord::At(offset, part) => {
                 let index = self.waiting.binary_search_by_key(offset, |(offset, _)| *offset);
                 let index = index.expect("no cut lists a record before the previous cut's end");
-                let whole = self.waiting[index].1.clone().take(cx);
+                let record = &self.waiting[index].1;
+                record.observe(cx);
+                let whole = record.part.batch.clone();
                 part.clone().map(|part| whole.with_part(part)).unwrap_or(whole)
             }
             InputRecord::Inline(bytes) => {
                 Batch::verify(bytes.clone()).expect("it was verified, and a cut has a checksum")
             }
         }));
-        self.remove(cx, self.waiting.partition_point(|(offset, _)| *offset < end));
+        self.remove(cx, |offset, _| offset < end);
         batches
     }
 
@@ -205,8 +205,10 @@ impl Shard {
     pub(crate) fn next_logged(&mut self, cx: &mut Context) -> Option<Logged> {
         let (epoch, places) = self.taken.front()?;
         let (epoch, now) = ((*epoch)?, cx.now.elapsed);
-        let records: Vec<_> =
-            places.iter().map(|place| place.for_cut(now)).collect::<Option<_>>()?;
+        if !places.iter().filter_map(Place::awaited).all(|it| it.late_at <= now) {
+            return None;
+        }
+        let records = places.iter().flat_map(Place::for_cut).collect();
         let late = places.iter().filter_map(Place::awaited);
         cx.effects.extend(late.map(|_| Effect::Observe(Observation::LateRecord)));
         self.taken.pop_front();
@@ -225,13 +227,12 @@ impl Shard {
         self.taken.iter().flat_map(|(_, places)| places).filter_map(Place::awaited)
     }
 
-    fn remove(&mut self, cx: &mut Context, count: usize) -> Vec<(u64, Record)> {
-        let records = Vec::from_iter(self.waiting.drain(..count));
-        self.waiting_bytes -= records.iter().map(|(_, record)| record.bytes.len()).sum::<usize>();
+    fn remove(&mut self, cx: &mut Context, is_done: impl Fn(u64, &Record) -> bool) {
+        self.waiting.retain(|(offset, record)| !is_done(*offset, record));
+        self.waiting_bytes = self.waiting.iter().map(|(_, record)| record.bytes.len()).sum();
         if self.waiting_bytes <= cx.settings.read_ahead_bytes / 2 {
             self.pause(cx, false);
         }
-        records
     }
 
     fn pause(&mut self, cx: &mut Context, paused: bool) {
@@ -242,25 +243,24 @@ impl Shard {
 }
 
 impl Record {
-    fn take(self, cx: &mut Context) -> Batch {
-        let Waiting { batch, read_at, .. } = self.part;
+    /// Reports that an epoch has taken some of it.
+    fn observe(&self, cx: &mut Context) {
+        let Waiting { ref batch, read_at, .. } = self.part;
         if let Some(first) = batch.requests().next() {
             let (gateway, first_ticket) = (batch.gateway(), first.ticket);
             let taken = Observation::Taken { gateway, first_ticket, read_at };
             cx.effects.push_back(Effect::Observe(taken));
         }
-        batch
     }
 }
 
 impl Place {
-    fn for_cut(&self, now: Duration) -> Option<InputRecord> {
-        match self {
-            Self::Logged(offset, part) => Some(InputRecord::At(*offset, part.clone())),
-            Self::Awaited(it) => {
-                (it.late_at <= now).then(|| InputRecord::Inline(it.batch.to_record()))
-            }
-        }
+    fn for_cut(&self) -> impl Iterator<Item = InputRecord> {
+        let (Self::Logged(_, parts) | Self::Awaited(Awaited { parts, .. })) = self;
+        parts.iter().map(|batch| match self.offset() {
+            Some(offset) => InputRecord::At(offset, batch.part()),
+            None => InputRecord::Inline(batch.to_record()),
+        })
     }
 
     fn offset(&self) -> Option<u64> {

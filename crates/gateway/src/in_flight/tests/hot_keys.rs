@@ -1,6 +1,6 @@
 //! Hot keys: many calls to one entity.
 
-use epochwright_cluster::overload::{EpochSizer, Shedder, Tuning, Usage, Waiting};
+use epochwright_cluster::overload::{EpochSizer, Scheduler, Tuning, Usage, Waiting};
 use epochwright_engine::{Action, Backlog, BatchWriter, Call, Request};
 
 use super::*;
@@ -12,7 +12,7 @@ use crate::validate::{Catalog, Unchecked, Validator};
 fn a_hot_key_is_refused_while_other_calls_pass_and_every_call_is_answered_once() {
     for cluster in [Cluster::new(200), Cluster { append: 100, ..Cluster::new(4000) }] {
         let load = |time| if time < 1000 { [1998, 1] } else { [0, 0] };
-        let run = Run::through([|| 0, rand::random], cluster, 3000, 0..0, load);
+        let run = Run::through([|| 0, any_key], cluster, 3000, 0..0, load);
         let refused = run.total(0..3000, |seen| seen.refused_at[0]);
         assert!(refused > 0);
         assert_eq!(run.total(0..3000, |seen| seen.refused_at[1] + seen.timed_out), 0);
@@ -42,7 +42,7 @@ fn an_overloaded_entity_that_delays_no_other_call_keeps_the_whole_cluster() {
 
 /// Nearly all calls are for one entity.
 fn with_bystanders() -> Key {
-    if rand::random_ratio(1, 200) { rand::random() } else { 0 }
+    if any_key().is_multiple_of(200) { any_key() } else { 0 }
 }
 
 /// The calls per millisecond that are served for two gateways, once `load` has lasted a while.
@@ -67,7 +67,7 @@ fn other_calls_at_one_gateway_throttle_an_overloaded_key_at_another_but_its_own_
         let run = Run::through([|| 0, others], Cluster::new(20), 7000, 0..0, load);
         run.total(6000..7000, |seen| seen.committed)
     };
-    assert!(served(rand::random) < 16_000);
+    assert!(served(any_key) < 16_000);
     assert!(served(|| 0) > 17_000);
 }
 
@@ -132,10 +132,13 @@ fn a_lookup_does_not_count_as_another_flow_and_is_never_shed() {
         record.push(&Request { ticket, id: "i", action });
     }
     let record = Waiting::new(Batch::verify(record.finish().into()).unwrap(), Duration::ZERO);
-    let (mut size, mut shedder) = (EpochSizer::new(Tuning::DEFAULT, 1), Shedder::default());
+    let (mut size, mut scheduler) = (
+        EpochSizer::new(Tuning { shed_rate: f64::INFINITY, ..Tuning::DEFAULT }, 1),
+        Scheduler::default(),
+    );
     let shares = [0, 200, 210, 220].map(|time| {
         let (mut usage, now) = (Usage::default(), Duration::from_millis(time));
-        let share = shedder.take(&[&record], usize::MAX, &size, now, &mut usage);
+        let share = scheduler.take(&mut [&mut record.clone()], usize::MAX, &size, now, &mut usage);
         usage.work = Duration::from_millis(10);
         usage.add_epoch(usage.work, [0; 2], &[], &[]);
         size.epoch_finished(&usage, usage.work, 0, now);

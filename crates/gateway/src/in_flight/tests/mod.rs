@@ -4,6 +4,7 @@ mod hot_keys;
 mod model;
 mod overload;
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,8 @@ use epochwright_engine::{
 };
 use futures::channel::mpsc;
 use model::{Cluster, Run};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::InFlight;
 use crate::backpressure::Backpressure;
@@ -26,6 +29,12 @@ const SHARDS: u16 = 8;
 
 /// An entity's key.
 type Key = u32;
+
+/// Each test runs on a thread of its own, and so always draws the same keys.
+fn any_key() -> Key {
+    thread_local!(static RANDOM: RefCell<StdRng> = StdRng::seed_from_u64(0).into());
+    RANDOM.with_borrow_mut(|random| random.random())
+}
 
 struct TwoFunctions([Function; 2]);
 
@@ -63,7 +72,7 @@ fn submit(
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> bool {
-    submit_at((rand::random, 0), in_flight, count, to, now) == count
+    submit_at((any_key, 0), in_flight, count, to, now) == count
 }
 
 /// Submits valid calls as a connection thread does. Returns how many were accepted.
@@ -180,7 +189,7 @@ fn refusals_end_after_a_stall_though_calls_come_in_bursts() {
 fn refusals_end_after_a_stall_though_even_small_epochs_are_slow() {
     for empty_epoch in [100, 200, 300] {
         let cluster = Cluster { empty_epoch, ..Cluster::new(200) };
-        let run = Run::at(rand::random, cluster, 16_000, 3000..7000, |_| 20);
+        let run = Run::at(any_key, cluster, 16_000, 3000..7000, |_| 20);
         assert_eq!(run.retries(0..3000), 0, "it can carry the load");
         assert!(run.retries(3000..7000) > 0);
         assert_eq!(run.retries(12_000..16_000), 0, "with epochs of {empty_epoch} ms");
@@ -309,4 +318,27 @@ fn large_errors_are_replaced_by_retry_as_large_results_are() {
     let answer = Answer::Aborted { position, code: "long", message };
     in_flight.replied([Reply { ticket: 0, answer }].into_iter(), now);
     assert_eq!(chunks.try_recv().unwrap().lines[0].status, 503);
+}
+
+/// The bursts hold up to three seconds of work, and take up to half a second to arrive.
+#[test]
+fn a_burst_is_not_refused_however_far_it_exceeds_the_capacity() {
+    for (capacity, load, millis) in [(20, 10_000, 6), (90, 600, 100), (100, 500, 500), (4, 24, 500)]
+    {
+        let load = |time| [if (1000..1000 + millis).contains(&time) { load } else { 0 }, 1];
+        let cluster = Cluster { first_cost: Some(1.0), ..Cluster::new(capacity * 3 / 2) };
+        let run = Run::through([any_key; 2], cluster, 5000, 0..0, load);
+        assert_eq!(run.retries(0..5000), 0, "at a capacity of {capacity}");
+        assert!(run.p99(1..2, 1000..2000) < 150, "other calls do not wait behind it");
+    }
+}
+
+/// For a while after each pause the cluster is slower than its load, as with cold caches.
+#[test]
+fn a_slow_recovery_is_not_refused() {
+    for (pause, slow) in [(150, 500), (400, 1000), (1500, 2000)] {
+        let cluster = Cluster { slow: 1000..1000 + pause + slow, ..Cluster::new(200) };
+        let run = Run::at(any_key, cluster, 12_000, 1000..1000 + pause, |_| 125);
+        assert_eq!(run.retries(0..12_000), 0, "after {pause} ms");
+    }
 }

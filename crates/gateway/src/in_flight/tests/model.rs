@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use epochwright_cluster::overload::{EpochSizer, Selection, Shedder, Tuning, Usage, Waiting};
+use epochwright_cluster::overload::{EpochSizer, Scheduler, Selection, Tuning, Usage, Waiting};
 use epochwright_engine::Cost;
 use futures::stream::FusedStream;
 
@@ -23,6 +23,8 @@ pub(super) struct Cluster {
     pub(super) append: usize,
     /// During this time no append finishes, so no cut is accepted.
     pub(super) log_pause: Range<usize>,
+    /// During this time the cluster has half its capacity.
+    pub(super) slow: Range<usize>,
     /// In an epoch of this many calls, conflicts double the work of each.
     pub(super) contention: f64,
     /// If set, the first gateway's calls use a separate function, with this multiple of the usual
@@ -37,6 +39,7 @@ impl Cluster {
             empty_epoch: 5,
             append: 9,
             log_pause: 0..0,
+            slow: 0..0,
             contention: f64::INFINITY,
             first_cost: None,
         }
@@ -45,9 +48,9 @@ impl Cluster {
 
 #[derive(Default)]
 struct Reader {
-    shedder: Shedder,
-    /// The waiting records, each with its gateway.
-    queue: VecDeque<(usize, Waiting)>,
+    scheduler: Scheduler,
+    /// The waiting records, each with its offset and gateway.
+    queue: Vec<(u64, usize, Waiting)>,
 }
 
 struct State {
@@ -82,9 +85,10 @@ impl State {
         {
             let end = &mut self.log_ends[usize::from(shard)];
             in_flights[gateway].appended(shard, Some(*end), now);
-            *end += 1;
+            self.readers[usize::from(shard)].scheduler.note_record(&batch);
             let record = Waiting::new(batch, millis(time));
-            self.readers[usize::from(shard)].queue.push_back((gateway, record));
+            self.readers[usize::from(shard)].queue.push((*end, gateway, record));
+            *end += 1;
         }
         for (gateway, in_flight) in in_flights.iter_mut().enumerate() {
             while let Some((shard, record)) = in_flight.next_record(now) {
@@ -110,22 +114,21 @@ impl State {
         let (mut usage, mut runs, mut refused) = (Usage::default(), [0; 2], 0);
         let committed =
             Answer::Committed { position: Position { epoch: 1, rank: 0 }, result: b"0" };
-        for (Reader { shedder, queue }, taken) in self.readers.iter_mut().zip(&mut self.taken) {
-            let records = Vec::from_iter(queue.iter().map(|(_, record)| record));
+        for (shard, Reader { scheduler, queue }) in self.readers.iter_mut().enumerate() {
+            let mut records = Vec::from_iter(queue.iter_mut().map(|(.., record)| record));
             if records.is_empty() {
                 continue;
             }
-            let Selection { records, last_requests, shed } =
-                shedder.take(&records, 2 << 20, &self.size, millis(time), &mut usage);
+            let Selection { parts, shed } =
+                scheduler.take(&mut records, 2 << 20, &self.size, millis(time), &mut usage);
             refused += shed.len();
             let (mut shed, mut indexes) = (shed.into_iter().peekable(), 0..);
-            let mut share = Vec::from_iter(queue.drain(..records));
-            let (gateway, last) = &mut share[records - 1];
-            let rest = last.split_off(last_requests);
-            *taken += records as u64 - u64::from(rest.is_some());
-            rest.into_iter().for_each(|rest| queue.push_front((*gateway, rest)));
-            for (gateway, record) in share {
-                let replies = record.batch.requests().zip(&mut indexes).map(|(request, index)| {
+            let taken = Vec::from_iter(queue.iter().map(|(_, gateway, _)| *gateway).zip(parts));
+            queue.retain(|(.., record)| !record.is_empty());
+            self.taken[shard] = queue.first().map_or(self.log_ends[shard], |(offset, ..)| *offset);
+            for (gateway, parts) in taken {
+                let requests = parts.iter().flat_map(Batch::requests);
+                let replies = requests.zip(&mut indexes).map(|(request, index)| {
                     let flow = shed.next_if(|(at, _)| *at == index).map(|(_, flow)| flow);
                     let function = request.action.call().unwrap().function;
                     runs[usize::from(function == "g")] += u32::from(flow.is_none());
@@ -137,6 +140,7 @@ impl State {
         }
 
         let Cluster { capacity, empty_epoch, contention, first_cost, .. } = self.cluster;
+        let capacity = capacity / if self.cluster.slow.contains(&time) { 2 } else { 1 };
         let work = |calls: f64| millis(1).mul_f64(calls / capacity as f64);
         let conflicts = 1.0 + f64::from(runs[0] + runs[1]) / contention;
         let costs = [(0, 1.0), (1, first_cost.unwrap_or(1.0))].map(|(function, cost)| {
@@ -144,12 +148,7 @@ impl State {
             let time = work(f64::from(runs) * cost * conflicts);
             (
                 FunctionId(function),
-                Cost {
-                    time,
-                    runs: (f64::from(runs) * conflicts) as u32,
-                    finished: runs,
-                    deferrals: 0,
-                },
+                Cost { time, runs: (f64::from(runs) * conflicts) as u32, finished: runs },
             )
         });
         usage.work = costs[0].1.time + costs[1].1.time + SHED_WORK * refused as u32;
@@ -189,7 +188,7 @@ impl Run {
         pause: Range<usize>,
         load: impl Fn(usize) -> usize,
     ) -> Self {
-        Self::at(rand::random, Cluster::new(capacity), length, pause, load)
+        Self::at(any_key, Cluster::new(capacity), length, pause, load)
     }
 
     pub(super) fn at(

@@ -20,7 +20,7 @@ fn overload_costs_neither_goodput_nor_latency_and_passes_quickly() {
         for (name, cluster, best) in clusters() {
             let [calm, excess] = [0.25, times / 2.0].map(|part| (best * part).ceil() as usize);
             let load = |time| [if (1000..7000).contains(&time) { excess } else { calm }; 2];
-            let run = Run::through([rand::random; 2], cluster, 10_000, 0..0, load);
+            let run = Run::through([any_key; 2], cluster, 10_000, 0..0, load);
             let goodput = run.total(1100..7100, |seen| seen.committed) as f64 / 6000.0 / best;
             let [usual, first, rest, after] =
                 [500..900, 1000..2000, 2000..7000, 9000..9500].map(|times| run.p99(0..2, times));
@@ -44,7 +44,7 @@ fn overload_costs_neither_goodput_nor_latency_and_passes_quickly() {
 fn a_pause_near_capacity_does_not_tip_a_contended_cluster_over() {
     for pause in [150, 500, 2000] {
         let [.., (_, cluster, _), _] = clusters();
-        let run = Run::at(rand::random, cluster, 24_000, 1000..1000 + pause, |_| 11);
+        let run = Run::at(any_key, cluster, 24_000, 1000..1000 + pause, |_| 11);
         let committed = run.total(3000..24_000, |seen| seen.committed);
         assert!(committed >= 11 * 21_000 * 95 / 100, "{committed} after {pause} ms");
         assert!(run.p99(0..1, 23_000..23_500) <= 250, "after {pause} ms");
@@ -57,7 +57,7 @@ fn an_idle_cluster_that_jumps_to_most_of_its_capacity_refuses_nothing() {
         for (empty_epoch, append, capacity) in [(2, 9, 300), (25, 40, 500), (40, 80, 800)] {
             let cluster = Cluster { empty_epoch, append, ..Cluster::new(capacity) };
             let load = |time| if time < 1000 { trickle * usize::from(time % 50 == 0) } else { 250 };
-            assert_eq!(Run::at(rand::random, cluster, 2500, 0..0, load).retries(0..2500), 0);
+            assert_eq!(Run::at(any_key, cluster, 2500, 0..0, load).retries(0..2500), 0);
         }
     }
 }
@@ -66,11 +66,11 @@ fn an_idle_cluster_that_jumps_to_most_of_its_capacity_refuses_nothing() {
 #[test]
 fn a_tenfold_overload_at_most_doubles_the_latency_of_other_calls_and_refuses_none_of_them() {
     let cases: [(fn() -> Key, _, _); 3] =
-        [(|| 0, None, 1000), (rand::random, Some(1.0), 1000), (rand::random, Some(50.0), 20)];
+        [(|| 0, None, 1000), (any_key, Some(1.0), 1000), (any_key, Some(50.0), 20)];
     for (key, first_cost, rate) in cases {
         let cluster = Cluster { empty_epoch: 4, append: 12, first_cost, ..Cluster::new(100) };
         let load = |time| [if time < 1000 { 0 } else { rate }, 5];
-        let run = Run::through([key, rand::random], cluster, 5000, 0..0, load);
+        let run = Run::through([key, any_key], cluster, 5000, 0..0, load);
         let [alone, beside] = [0..900, 2000..4500].map(|times| run.p99(1..2, times));
         assert!(beside <= 2 * alone, "{beside} ms against {alone}, at {first_cost:?}");
         assert_eq!(run.total(0..5000, |seen| seen.refused_at[1] + seen.timed_out), 0);
@@ -100,7 +100,7 @@ fn a_log_that_is_the_bottleneck_is_kept_busy_and_delays_no_call_for_long() {
     let cluster = Cluster { append: 100, ..Cluster::new(4000) };
     let load = |time| if time < 500 { 5 } else { 1500 };
     let run = Run::at(
-        || if rand::random_ratio(1, 50) { rand::random() } else { 0 },
+        || if any_key().is_multiple_of(50) { any_key() } else { 0 },
         cluster,
         3000,
         0..0,
@@ -114,6 +114,6 @@ fn a_log_that_is_the_bottleneck_is_kept_busy_and_delays_no_call_for_long() {
 fn calls_that_queue_while_the_log_pauses_are_not_refused() {
     for pause in [150, 600, 3000] {
         let cluster = Cluster { log_pause: 1000..1000 + pause, ..Cluster::new(200) };
-        assert_eq!(Run::at(rand::random, cluster, 10_000, 0..0, |_| 125).retries(0..10_000), 0);
+        assert_eq!(Run::at(any_key, cluster, 10_000, 0..0, |_| 125).retries(0..10_000), 0);
     }
 }

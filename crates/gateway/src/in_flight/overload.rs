@@ -1,0 +1,186 @@
+//! Tells overload from a burst or a pause, and orders the calls that wait for the log.
+//!
+//! The gateway's backlog includes every queue on a call's way, and each call joins it when its
+//! client sends it. A burst or a pause raises the backlog once, and clients with a fixed number of
+//! calls in flight keep it level. Only overload makes it reach new highs again and again while
+//! replies are coming. The gateway reports that [`Trend`] in each record, and the shards' readers
+//! act on it: see [`overload`](epochwright_cluster::overload).
+//!
+//! Readers cannot see the queue for the log, so the gateway treats that queue in the same way. It
+//! also holds back the longest queue while calls come much faster than replies. Appending those
+//! calls would make them no quicker, and would slow the log for all others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use epochwright_cluster::overload::{Flow, Tuning};
+use epochwright_engine::{Answer, Reply, Trend};
+
+use super::{InFlight, Pending, Stage, TICKETS_EACH};
+use crate::tuning::TUNING;
+
+const OVERLOAD: Tuning = Tuning::DEFAULT;
+
+pub(super) struct Detector {
+    /// Whether workers have answered any call since the last sample.
+    pub(super) has_replies: bool,
+    sampled: Instant,
+    /// The time between the last two samples.
+    gap: Duration,
+    /// The last new high of the backlog, as a fraction of its limit.
+    high: f64,
+    /// These three leave out pauses.
+    growth: Duration,
+    since_high: Duration,
+    pub(super) since_shed: Duration,
+}
+
+impl Detector {
+    pub(super) fn new(now: Instant) -> Self {
+        let (has_replies, gap, high, growth) = Default::default();
+        let (since_high, since_shed) = (OVERLOAD.hold, OVERLOAD.hold);
+        Self { has_replies, sampled: now, gap, high, growth, since_high, since_shed }
+    }
+
+    pub(super) fn trend(&self, now: Instant) -> Trend {
+        let is_working = now - self.sampled < OVERLOAD.queue_wait.max(2 * self.gap);
+        if self.since_shed < 2 * OVERLOAD.rate_window {
+            Trend::Overloaded
+        } else if self.since_high < 2 * OVERLOAD.overload_wait && is_working {
+            Trend::Growing
+        } else {
+            Trend::Steady
+        }
+    }
+
+    /// Takes the backlog and the wait of its oldest call. Returns whether this shows an overload.
+    fn sample(&mut self, backlog: f64, wait: Duration, now: Instant) -> bool {
+        let Tuning { overload_wait, overload_growth, high_margin, .. } = OVERLOAD;
+        if !std::mem::take(&mut self.has_replies) && backlog > 0.0 {
+            return false;
+        }
+        let gap = now - std::mem::replace(&mut self.sampled, now);
+        if gap > overload_wait.max(2 * std::mem::replace(&mut self.gap, gap)) {
+            (self.high, self.since_high) = (self.high.max(backlog), OVERLOAD.hold);
+            return false;
+        }
+        self.since_high += gap.min(overload_wait);
+        self.since_shed += gap.min(overload_wait);
+        if backlog < self.high / 2.0 {
+            (self.high, self.growth, self.since_high) = (backlog, Duration::ZERO, OVERLOAD.hold);
+        } else if backlog > (self.high * high_margin).min(0.98) {
+            self.high = backlog;
+            self.growth += std::mem::take(&mut self.since_high).min(overload_wait.max(gap));
+        }
+        // A backlog that is half full will soon have every call refused, so there is less time.
+        let is_overloaded = self.growth * if backlog > 0.5 { 4 } else { 1 } > overload_growth;
+        if is_overloaded || wait < overload_wait {
+            self.growth = Duration::ZERO;
+        }
+        if is_overloaded {
+            self.since_shed = Duration::ZERO;
+        }
+        is_overloaded
+    }
+}
+
+/// The submissions that wait for a record, by their main flow.
+#[derive(Default)]
+pub(super) struct Queue {
+    flows: BTreeMap<Flow, FlowQueue>,
+    bytes: usize,
+    /// How many more calls may be appended before the longest queue is held back.
+    pub(super) credit: f64,
+    /// Late submissions of throttled flows. They have left the queues, and are refused in turn.
+    late: VecDeque<u64>,
+}
+
+#[derive(Default)]
+struct FlowQueue {
+    /// The size of each submission, oldest first.
+    sizes: BTreeMap<u64, usize>,
+    bytes: usize,
+}
+
+impl Queue {
+    pub(super) fn new() -> Self {
+        Self { credit: OVERLOAD.idle_credit, ..Self::default() }
+    }
+
+    /// The bytes that are not held back.
+    pub(super) fn ready_bytes(&self) -> usize {
+        let held = self.flows.values().filter(|_| self.credit <= 0.0).map(|queue| queue.bytes);
+        self.bytes - held.max().unwrap_or(0)
+    }
+
+    pub(super) fn push(&mut self, number: u64, pending: &mut Pending) {
+        pending.stage = Stage::Queued;
+        let size = pending.submission.calls.text_bytes();
+        let queue = self.flows.entry(pending.flow).or_default();
+        if queue.sizes.insert(number, size).is_none() {
+            (queue.bytes, self.bytes) = (queue.bytes + size, self.bytes + size);
+        }
+    }
+
+    /// Takes from the shortest queue. That is its oldest submission, unless the backlog is growing.
+    pub(super) fn pop(&mut self, trend: Trend) -> Option<u64> {
+        if self.credit <= 0.0 && self.flows.len() == 1 {
+            return None;
+        }
+        let (&flow, queue) = self.flows.iter().min_by_key(|(_, queue)| queue.bytes)?;
+        let mut numbers = queue.sizes.keys();
+        let number = *if trend == Trend::Steady { numbers.next() } else { numbers.next_back() }?;
+        self.remove(number, flow);
+        Some(number)
+    }
+
+    pub(super) fn remove(&mut self, number: u64, flow: Flow) {
+        let Some(queue) = self.flows.get_mut(&flow) else { return };
+        let size = queue.sizes.remove(&number).unwrap_or(0);
+        (queue.bytes, self.bytes) = (queue.bytes - size, self.bytes - size);
+        if queue.sizes.is_empty() {
+            self.flows.remove(&flow);
+        }
+    }
+}
+
+impl InFlight {
+    /// Updates the trend, and sheds the throttled flows' calls that have waited too long for the log.
+    pub(super) fn control_overload(&mut self, now: Instant) {
+        let renewed = TUNING.replies.sweep_interval.div_duration_f64(2 * OVERLOAD.rate_window);
+        self.queue.credit += (OVERLOAD.idle_credit - self.queue.credit) * renewed;
+        let late = |queue: &FlowQueue| {
+            let pending = queue.sizes.keys().map(|number| (*number, &self.pending[number]));
+            let late = pending.take_while(|(_, it)| now - it.entered > OVERLOAD.queue_wait);
+            Vec::from_iter(late.map(|(number, it)| (number, it.flow)))
+        };
+        // If the log is the bottleneck, no reader has a call to shed, so none names a flow.
+        if self.detector.sample(self.backpressure.backlog_fraction(), self.longest_wait, now)
+            && let Some((flow, queue)) = self.queue.flows.iter().max_by_key(|it| it.1.bytes)
+            && !late(queue).is_empty()
+        {
+            self.rates.throttle(*flow, false, now);
+        }
+        let throttled = self.queue.flows.iter().filter(|(flow, _)| self.rates.has(**flow));
+        for (number, flow) in Vec::from_iter(throttled.flat_map(|(_, queue)| late(queue))) {
+            self.queue.remove(number, flow);
+            self.queue.late.push_back(number);
+        }
+
+        let max = (OVERLOAD.shed_rate / 2.0 * TUNING.replies.sweep_interval.as_secs_f64()) as usize;
+        let mut replies = Vec::new();
+        while replies.len() < max
+            && let Some(number) = self.queue.late.pop_front()
+        {
+            let Some(pending) = self.pending.get_mut(&number) else { continue };
+            replies.extend(pending.submission.calls.flows().filter_map(|(index, flows)| {
+                let answer = Answer::Overloaded(self.rates.throttled(flows)?);
+                Some(Reply { ticket: number * TICKETS_EACH + index as u64, answer })
+            }));
+            // Any calls of other flows go on.
+            self.queue.remove(number, std::mem::take(&mut pending.flow));
+            self.queue.push(number, pending);
+        }
+        self.pass_on(replies.into_iter(), now);
+    }
+}
