@@ -61,6 +61,8 @@ pub struct Scheduler {
     hot_entities: HotEntities,
     /// A moving average of the work that each flow left in the queue.
     backlogs: BTreeMap<Flow, f64>,
+    /// Each flow's part of the quota. The last call may overdraw it, and the next epoch repays that.
+    shares: BTreeMap<Flow, f64>,
     /// How many epochs in a row have left calls in the queue.
     backlogged_epochs: u32,
 }
@@ -108,8 +110,8 @@ impl Scheduler {
         } else {
             queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities, &sizer.tuning));
             let limit = sizer.quota(sizer.has_overloaded_flow(now)) / shards;
-            let shares = self.share_out(queue, [quota, limit], sizer);
-            self.choose(queue, shares, max_bytes, sizer, now, usage);
+            self.share_out(queue, [quota, limit], sizer);
+            self.choose(queue, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
                 selection.parts.push(record.take_chosen(&mut first, &mut selection.shed));
@@ -130,7 +132,7 @@ impl Scheduler {
         queue: &[&mut Waiting],
         [mut quota, limit]: [f64; 2],
         sizer: &EpochSizer,
-    ) -> BTreeMap<Flow, f64> {
+    ) {
         let mut demands = BTreeMap::<Flow, f64>::new();
         for group in queue.iter().flat_map(|record| &record.groups) {
             *demands.entry(group.flow).or_default() +=
@@ -141,22 +143,21 @@ impl Scheduler {
         let mut demands = Vec::from_iter(demands.into_iter().map(|(f, d)| (f, wanted(f, d), d)));
         demands.sort_by(|a, b| a.1.total_cmp(&b.1));
         self.backlogs.values_mut().for_each(|backlog| *backlog *= KEPT);
-        let mut shares = BTreeMap::new();
+        let (earlier, max_debt) = (std::mem::take(&mut self.shares), quota * sizer.shards);
         for (index, &(flow, wanted, demand)) in demands.iter().enumerate() {
             let share = wanted.min(quota / (demands.len() - index) as f64);
             quota -= share;
-            shares.insert(flow, share);
+            let debt = earlier.get(&flow).map_or(0.0, |left| (-left).clamp(0.0, max_debt));
+            self.shares.insert(flow, if share < demand { share - debt } else { f64::INFINITY });
             *self.backlogs.entry(flow).or_default() += demand - share;
         }
         self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-9);
-        shares
     }
 
     /// Chooses each flow's share of calls to run, and in an overload the calls to shed.
     fn choose(
-        &self,
+        &mut self,
         queue: &mut [&mut Waiting],
-        mut shares: BTreeMap<Flow, f64>,
         max_bytes: usize,
         sizer: &EpochSizer,
         now: Duration,
@@ -178,7 +179,7 @@ impl Scheduler {
         for index in (late..queue.len()).chain((0..late).rev()) {
             let (record, is_full) = (&mut *queue[index], bytes > max_bytes);
             bytes += record.choose(false, |group| {
-                let share = shares.get_mut(&group.flow).expect("every flow has a share");
+                let share = self.shares.get_mut(&group.flow).expect("every flow has a share");
                 if is_full || *share <= 0.0 {
                     return 0;
                 }
