@@ -61,6 +61,8 @@ pub struct Scheduler {
     hot_entities: HotEntities,
     /// A moving average of the work that each flow left in the queue.
     backlogs: BTreeMap<Flow, f64>,
+    /// The flows that left the most.
+    heavy: Vec<Flow>,
     /// Each flow's part of the quota. The last call may overdraw it, and the next epoch repays that.
     shares: BTreeMap<Flow, f64>,
     /// How many epochs in a row have left calls in the queue.
@@ -104,14 +106,18 @@ impl Scheduler {
 
         let mut selection = Selection::default();
         if fits && !sizer.has_overloaded_flow(now) {
-            self.backlogs.clear();
+            (self.backlogs, self.heavy) = Default::default();
             usage.started += queue.iter().map(|record| record.requests as u64).sum::<u64>();
             selection.parts.extend(queue.iter_mut().map(|record| vec![record.take_all()]));
         } else {
             queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities, &sizer.tuning));
             let limit = sizer.quota(sizer.has_overloaded_flow(now)) / shards;
-            self.share_out(queue, [quota, limit], sizer);
-            self.choose(queue, max_bytes, sizer, now, usage);
+            // A record is late if the next epoch would find that it has waited too long.
+            let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > queue_wait;
+            let gives_way = now < self.growing_until.max(self.shedding_until);
+            let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
+            self.share_out(queue, late, [quota, limit], sizer);
+            self.choose(queue, late, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
                 selection.parts.push(record.take_chosen(&mut first, &mut selection.shed));
@@ -127,54 +133,60 @@ impl Scheduler {
     }
 
     /// Divides `quota` among the flows by max-min fairness. The longest queue gets at most `limit`.
+    /// The heavy flows' calls in the first `late` records get only what all others leave.
     fn share_out(
         &mut self,
         queue: &[&mut Waiting],
+        late: usize,
         [mut quota, limit]: [f64; 2],
         sizer: &EpochSizer,
     ) {
-        let mut demands = BTreeMap::<Flow, f64>::new();
-        for group in queue.iter().flat_map(|record| &record.groups) {
-            *demands.entry(group.flow).or_default() +=
-                group.calls.len() as f64 * sizer.weight(group.function);
+        let (longest, max_debt) = (self.longest().0, quota * sizer.shards);
+        // For each flow: what it asks for at once, what it asks for in all, and its share.
+        let mut flows = BTreeMap::<Flow, [f64; 3]>::new();
+        for (index, record) in queue.iter().enumerate() {
+            for group in &record.groups {
+                let work = group.calls.len() as f64 * sizer.weight(group.function);
+                let [first, all, _] = flows.entry(group.flow).or_default();
+                *first += if index < late && self.heavy.contains(&group.flow) { 0.0 } else { work };
+                *all += work;
+            }
         }
-        let longest = self.longest().0;
-        let wanted = |flow, demand: f64| if flow == longest { demand.min(limit) } else { demand };
-        let mut demands = Vec::from_iter(demands.into_iter().map(|(f, d)| (f, wanted(f, d), d)));
-        demands.sort_by(|a, b| a.1.total_cmp(&b.1));
+        for round in 0..2 {
+            let mut wants = Vec::from_iter(flows.iter_mut().map(|(flow, it)| {
+                (it[round].min(if *flow == longest { limit } else { f64::MAX }) - it[2], &mut it[2])
+            }));
+            wants.sort_by(|a, b| b.0.total_cmp(&a.0));
+            while let Some((wanted, share)) = wants.pop() {
+                let more = wanted.min(quota / (wants.len() + 1) as f64);
+                (*share, quota) = (*share + more, quota - more);
+            }
+        }
+
+        let earlier = std::mem::take(&mut self.shares);
         self.backlogs.values_mut().for_each(|backlog| *backlog *= KEPT);
-        let (earlier, max_debt) = (std::mem::take(&mut self.shares), quota * sizer.shards);
-        for (index, &(flow, wanted, demand)) in demands.iter().enumerate() {
-            let share = wanted.min(quota / (demands.len() - index) as f64);
-            quota -= share;
+        for (flow, [_, all, share]) in flows {
             let debt = earlier.get(&flow).map_or(0.0, |left| (-left).clamp(0.0, max_debt));
-            self.shares.insert(flow, if share < demand { share - debt } else { f64::INFINITY });
-            *self.backlogs.entry(flow).or_default() += demand - share;
+            self.shares.insert(flow, if share < all - 1e-6 { share - debt } else { f64::MAX });
+            *self.backlogs.entry(flow).or_default() += all - share;
         }
-        self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-9);
+        self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-6);
+        let min = self.longest().1 * sizer.tuning.heavy_share;
+        self.heavy = self.backlogs.iter().filter(|it| *it.1 >= min).map(|it| *it.0).collect();
     }
 
     /// Chooses each flow's share of calls to run, and in an overload the calls to shed.
     fn choose(
         &mut self,
         queue: &mut [&mut Waiting],
+        late: usize,
         max_bytes: usize,
         sizer: &EpochSizer,
         now: Duration,
         usage: &mut Usage,
     ) {
-        let Tuning { queue_wait, heavy_share, shed_rate, min_work, .. } = sizer.tuning;
-        let (longest, max_backlog) = self.longest();
-        let is_heavy =
-            |flow| self.backlogs.get(&flow).is_some_and(|it| *it >= max_backlog * heavy_share);
-        let heavy_flows = self.backlogs.keys().filter(|flow| is_heavy(**flow)).count();
-        usage.heavy_flows = usage.heavy_flows.max(heavy_flows);
-        let is_shed = |flow| now < self.shedding_until && is_heavy(flow);
-
-        // A record is late if the next epoch would find that it has waited too long.
-        let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > queue_wait;
-        let gives_way = now < self.growing_until.max(self.shedding_until);
-        let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
+        let (Tuning { shed_rate, min_work, .. }, longest) = (sizer.tuning, self.longest().0);
+        usage.heavy_flows = usage.heavy_flows.max(self.heavy.len());
         let mut bytes = 0;
         for index in (late..queue.len()).chain((0..late).rev()) {
             let (record, is_full) = (&mut *queue[index], bytes > max_bytes);
@@ -187,7 +199,7 @@ impl Scheduler {
                 let calls = group.calls.len().min((*share / weight).ceil() as usize);
                 *share -= calls as f64 * weight;
                 usage.started += calls as u64;
-                if max_backlog > 0.0 && ![longest, NO_FLOW].contains(&group.flow) {
+                if longest != NO_FLOW && ![longest, NO_FLOW].contains(&group.flow) {
                     usage.other_calls += calls as u64;
                 }
                 calls
@@ -195,11 +207,11 @@ impl Scheduler {
         }
         let seconds = sizer.last_epoch.max(min_work / 4).as_secs_f64();
         let (mut room, mut bytes) = ((shed_rate * seconds / sizer.shards) as usize, 0);
-        for record in &mut queue[..late] {
+        for record in queue[..late].iter_mut().filter(|_| now < self.shedding_until) {
             let is_full = bytes > max_bytes / 4;
             bytes += record.choose(true, |group| {
-                let calls =
-                    group.calls.len().min(room) * usize::from(is_shed(group.flow) && !is_full);
+                let calls = group.calls.len().min(room)
+                    * usize::from(self.heavy.contains(&group.flow) && !is_full);
                 room -= calls;
                 calls
             });

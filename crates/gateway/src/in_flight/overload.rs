@@ -43,10 +43,11 @@ impl Detector {
     }
 
     pub(super) fn trend(&self, now: Instant) -> Trend {
+        // New highs get rarer as the backlog grows.
         let is_working = now - self.sampled < OVERLOAD.queue_wait.max(2 * self.gap);
         if self.since_shed < 2 * OVERLOAD.rate_window {
             Trend::Overloaded
-        } else if self.since_high < 2 * OVERLOAD.overload_wait && is_working {
+        } else if self.since_high < 2 * OVERLOAD.overload_wait + self.growth / 4 && is_working {
             Trend::Growing
         } else {
             Trend::Steady
