@@ -346,7 +346,8 @@ async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused:
         }
         match read {
             Ok(records) => records.into_iter().for_each(|bytes| {
-                host.tell(Event::Input { view, shard, offset, bytes, read_at: Duration::ZERO });
+                let read_at = world.scheduler.now();
+                host.tell(Event::Input { view, shard, offset, bytes, read_at });
                 offset += 1;
             }),
             Err(Trimmed) => {
