@@ -148,16 +148,16 @@ impl Policy {
             DeferReason::Failed(Cause::Overloaded) | DeferReason::TopicBlocked => {
                 return Status::Shed;
             }
-            DeferReason::Failed(Cause::Busy) if history.waits >= TUNING.commit.max_budget_waits => {
-                return Status::Shed;
-            }
             DeferReason::AwaitsStore if self.room_to_wait == 0 => return Status::Shed,
-            DeferReason::AwaitsStore if history.waits >= TUNING.max_store_waits => {
-                return Status::Shed;
-            }
             DeferReason::Failed(Cause::Busy) | DeferReason::AwaitsStore => {
-                self.room_to_wait -= u32::from(matches!(reason, DeferReason::AwaitsStore));
-                history.waits += 1;
+                if history.waits >= TUNING.max_store_waits {
+                    return Status::Shed;
+                }
+                // Each kind of wait uses up its own part of one allowance.
+                let awaits_store = matches!(reason, DeferReason::AwaitsStore);
+                let per_budget_wait = TUNING.max_store_waits / TUNING.commit.max_budget_waits;
+                history.waits += if awaits_store { 1 } else { per_budget_wait };
+                self.room_to_wait -= u32::from(awaits_store);
                 false
             }
             DeferReason::TooLarge | DeferReason::Failed(Cause::TooLong) => true,
