@@ -20,7 +20,9 @@ pub type Flow = u32;
 /// The flow of requests that run nothing, such as lookups. They are never shed.
 pub(super) const NO_FLOW: Flow = 0;
 /// Hot entities are found among about this many of the most recently sampled calls.
-const SAMPLES: usize = 256;
+const SAMPLES: usize = 1024;
+/// Fewer samples say too little about an entity's part of the calls.
+const MIN_SAMPLES: f64 = 256.0;
 /// An upper bound on what naming one more part of a record adds to a cut, with a wide margin.
 const PART_BYTES: usize = 64;
 
@@ -125,18 +127,23 @@ impl Waiting {
 
 /// How many of the sampled calls each entity had. Older samples decay.
 #[derive(Default)]
-pub(super) struct HotEntities(BTreeMap<Flow, f64>);
+pub(super) struct HotEntities {
+    counts: BTreeMap<Flow, f64>,
+    total: f64,
+}
 
 impl HotEntities {
     /// Adds a sample of one record's calls, and returns the hot entities.
     fn count(&mut self, calls: &[(Flows, Range<usize>)], tuning: &Tuning) -> Vec<Flow> {
         // The stride is odd, so that it does not fall in step with clients that take turns.
-        let sample = calls.iter().step_by((2 * calls.len() / SAMPLES) | 1);
+        let sample = calls.iter().step_by((4 * calls.len() / SAMPLES) | 1);
         let kept = (-(sample.len() as f64) / SAMPLES as f64).exp();
-        self.0.values_mut().for_each(|count| *count *= kept);
-        self.0.retain(|_, count| *count > 0.9);
-        sample.for_each(|(flows, _)| *self.0.entry(flows.entity).or_default() += 1.0);
-        let hot = self.0.iter().filter(|(_, count)| **count > SAMPLES as f64 * tuning.hot_share);
+        self.total = self.total * kept + sample.len() as f64;
+        self.counts.values_mut().for_each(|count| *count *= kept);
+        self.counts.retain(|_, count| *count > 0.9);
+        sample.for_each(|(flows, _)| *self.counts.entry(flows.entity).or_default() += 1.0);
+        let min = self.total.max(MIN_SAMPLES) * tuning.hot_share;
+        let hot = self.counts.iter().filter(|(_, count)| **count > min);
         hot.map(|(entity, _)| *entity).collect()
     }
 }

@@ -48,6 +48,8 @@ struct Account {
     /// has been charged.
     first: Option<Order>,
     spent: Duration,
+    /// The largest single charge.
+    longest: Duration,
     charged: u32,
     free: u32,
     waiting: u32,
@@ -107,6 +109,7 @@ impl Budget {
                 let account = self.accounts.entry(name).or_default();
                 account.first.get_or_insert(budget_key.order);
                 account.spent += cost;
+                account.longest = account.longest.max(cost);
                 account.charged += 1;
             } else if let Some(account) = self.accounts.get_mut(&name) {
                 account.free += 1;
@@ -134,7 +137,9 @@ impl Budget {
                     return Err(Cause::TooLong);
                 }
                 account.waiting += 1;
-                let backlog = account.spent / account.charged * account.waiting;
+                // The longest call may have been preempted, and must not get all others shed.
+                let usual = (account.spent - account.longest) / (account.charged - 1).max(1);
+                let backlog = usual * account.waiting;
                 if account.is_expensive() && backlog > TUNING.budget.max_backlog {
                     cause = Cause::Overloaded;
                 }
