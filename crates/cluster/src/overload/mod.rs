@@ -84,7 +84,7 @@ impl Scheduler {
         now: Duration,
         usage: &mut Usage,
     ) -> Selection {
-        let Tuning { queue_wait, hopeless_wait, .. } = sizer.tuning;
+        let Tuning { queue_wait, growing_queue_wait, hopeless_wait, .. } = sizer.tuning;
         let horizon = 2 * (queue_wait + sizer.last_epoch);
         for record in queue.iter() {
             let (backlog, until) = (record.batch.backlog(), record.read_at + horizon);
@@ -112,8 +112,9 @@ impl Scheduler {
         } else {
             queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities, &sizer.tuning));
             let limit = sizer.quota(sizer.has_overloaded_flow(now)) / shards;
+            let max_wait = if now < self.shedding_until { queue_wait } else { growing_queue_wait };
             // A record is late if the next epoch would find that it has waited too long.
-            let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > queue_wait;
+            let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
             let gives_way = now < self.growing_until.max(self.shedding_until);
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
             self.share_out(queue, late, [quota, limit], sizer);

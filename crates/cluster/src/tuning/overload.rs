@@ -23,6 +23,7 @@ pub struct Tuning {
     /// this long. A longer time without replies is a pause.
     pub overload_wait: Duration,
     /// This much growth is overload. A burst that has arrived within this time is served whole.
+    /// A pause adds its own length, since a cluster is often slow just after one.
     pub overload_growth: Duration,
     /// A call that has waited this long also shows overload, since its client is about to give up.
     /// Gateways then take no more calls.
@@ -30,6 +31,9 @@ pub struct Tuning {
     /// A call that has waited this long at a reader is late. A queue of this length keeps epochs
     /// full when traffic is uneven.
     pub queue_wait: Duration,
+    /// The same before an overload is certain. It is longer, because the oldest call should go
+    /// first after a mere hiccup.
+    pub growing_queue_wait: Duration,
     /// A flow stays throttled until none of its calls has been shed for this long.
     pub hold: Duration,
     /// A flow's late calls are shed only if its queue is at least this part of the longest one.
@@ -64,9 +68,10 @@ impl Tuning {
         overloaded_flow_work: Duration::from_millis(4),
         high_margin: 1.125,
         overload_wait: Duration::from_millis(100),
-        overload_growth: Duration::from_millis(800),
+        overload_growth: Duration::from_millis(500),
         hopeless_wait: Duration::from_millis(3500),
         queue_wait: Duration::from_millis(80),
+        growing_queue_wait: Duration::from_millis(150),
         hold: Duration::from_millis(750),
         heavy_share: 0.25,
         shed_rate: 1e6,

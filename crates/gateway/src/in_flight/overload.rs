@@ -29,6 +29,8 @@ pub(super) struct Detector {
     gap: Duration,
     /// The last new high of the backlog, as a fraction of its limit.
     high: f64,
+    /// The length of the pauses since the backlog was last normal.
+    paused: Duration,
     /// These three leave out pauses.
     growth: Duration,
     since_high: Duration,
@@ -37,9 +39,9 @@ pub(super) struct Detector {
 
 impl Detector {
     pub(super) fn new(now: Instant) -> Self {
-        let (has_replies, gap, high, growth) = Default::default();
+        let (has_replies, gap, high, paused, growth) = Default::default();
         let (since_high, since_shed) = (OVERLOAD.hold, OVERLOAD.hold);
-        Self { has_replies, sampled: now, gap, high, growth, since_high, since_shed }
+        Self { has_replies, sampled: now, gap, high, paused, growth, since_high, since_shed }
     }
 
     pub(super) fn trend(&self, now: Instant) -> Trend {
@@ -63,6 +65,7 @@ impl Detector {
         let gap = now - std::mem::replace(&mut self.sampled, now);
         if gap > overload_wait.max(2 * std::mem::replace(&mut self.gap, gap)) {
             (self.high, self.since_high) = (self.high.max(backlog), OVERLOAD.hold);
+            self.paused = (self.paused + gap).min(2 * overload_growth);
             return false;
         }
         self.since_high += gap.min(overload_wait);
@@ -74,9 +77,10 @@ impl Detector {
             self.growth += std::mem::take(&mut self.since_high).min(overload_wait.max(gap));
         }
         // A backlog that is half full will soon have every call refused, so there is less time.
-        let is_overloaded = self.growth * if backlog > 0.5 { 4 } else { 1 } > overload_growth;
+        let is_overloaded =
+            self.growth * if backlog > 0.5 { 2 } else { 1 } > overload_growth + self.paused;
         if is_overloaded || wait < overload_wait {
-            self.growth = Duration::ZERO;
+            (self.growth, self.paused) = Default::default();
         }
         if is_overloaded {
             self.since_shed = Duration::ZERO;
