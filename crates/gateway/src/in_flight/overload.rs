@@ -25,7 +25,7 @@ pub(super) struct Detector {
     /// Whether workers have answered any call since the last sample.
     pub(super) has_replies: bool,
     sampled: Instant,
-    /// The time between the last two samples.
+    /// The longest recent time between two samples.
     gap: Duration,
     /// The last new high of the backlog, as a fraction of its limit.
     high: f64,
@@ -63,7 +63,9 @@ impl Detector {
             return false;
         }
         let gap = now - std::mem::replace(&mut self.sampled, now);
-        if gap > overload_wait.max(2 * std::mem::replace(&mut self.gap, gap)) {
+        let is_pause = gap > overload_wait.max(2 * self.gap);
+        self.gap = gap.max(self.gap * 7 / 8);
+        if is_pause {
             (self.high, self.since_high) = (self.high.max(backlog), OVERLOAD.hold);
             self.paused = (self.paused + gap).min(2 * overload_growth);
             return false;
@@ -78,7 +80,7 @@ impl Detector {
         }
         // A backlog that is half full will soon have every call refused, so there is less time.
         let is_overloaded =
-            self.growth * if backlog > 0.5 { 2 } else { 1 } > overload_growth + self.paused;
+            self.growth * if backlog > 0.5 { 3 } else { 1 } > overload_growth + self.paused;
         if is_overloaded || wait < overload_wait {
             (self.growth, self.paused) = Default::default();
         }
