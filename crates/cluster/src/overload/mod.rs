@@ -125,11 +125,9 @@ impl Scheduler {
             }
         }
 
-        let left: usize = queue.iter().map(|record| record.requests).sum();
+        let is_backlogged = usage.add_queue(queue.iter().map(|record| &**record));
         usage.refused += selection.shed.len() as u64 + std::mem::take(&mut self.throttled);
-        usage.queued += left as u64;
-        usage.backlogged_shards += u16::from(left > 0);
-        self.backlogged_epochs = if left > 0 { self.backlogged_epochs + 1 } else { 0 };
+        self.backlogged_epochs = if is_backlogged { self.backlogged_epochs + 1 } else { 0 };
         selection
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_engine::{Cost, Function, FunctionId};
 use serde::{Deserialize, Serialize};
 
-use super::{Flow, Flows};
+use super::{Flow, Flows, Waiting};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -46,6 +46,14 @@ impl Usage {
             let Function { entity, name, .. } = functions.get(usize::from(*index))?;
             Some((Flows::of(entity, "", name).function, *cost))
         }));
+    }
+
+    /// Adds the calls that the epoch leaves in one shard's queue. Returns whether there are any.
+    pub(crate) fn add_queue<'a>(&mut self, queue: impl Iterator<Item = &'a Waiting>) -> bool {
+        let calls: u64 = queue.map(|record| record.requests as u64).sum();
+        self.queued += calls;
+        self.backlogged_shards += u16::from(calls > 0);
+        calls > 0
     }
 
     pub fn merge(&mut self, other: &Self) {

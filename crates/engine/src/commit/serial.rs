@@ -30,6 +30,8 @@ pub(super) struct Serial {
     is_waiting: bool,
     /// The transaction that blocked the lane in the last round.
     holder: Option<Order>,
+    /// Whether it has requested any large value a second time.
+    has_asked_again: bool,
 }
 
 impl Serial {
@@ -110,15 +112,10 @@ impl Serial {
             if dry_runs && is_ready && budget.has_room(attempt.budget_key()) {
                 let view = &mut |key: &EntityKey, _: &State| self.copies.read(key);
                 attempt.footprint = Default::default();
-                attempt.dry_run(
-                    RunMode::Exact,
-                    view,
-                    scratch,
-                    &mut MissingInput::default(),
-                    budget,
-                    cx,
-                );
-                self.fetch(&attempt, &[], asked, cx);
+                let mut missing = MissingInput::default();
+                attempt.dry_run(RunMode::Exact, view, scratch, &mut missing, budget, cx);
+                missing.values.retain(|_| attempt.must_finish);
+                self.fetch(&attempt, &missing.values, asked, cx);
             }
             self.queue.push(attempt);
         }
@@ -173,7 +170,7 @@ impl Serial {
     /// requested `again`, since in a replay its owner then waits for it. So are the values that the
     /// plan's hints name, or a long transaction would wait for the store once for each of them.
     fn fetch(
-        &self,
+        &mut self,
         attempt: &Attempt,
         again: &[(EntityKey, CopyExtent)],
         asked: &mut KeyMap<(CopyExtent, bool)>,
@@ -186,7 +183,8 @@ impl Serial {
         let lacking = copy_requests.filter(|(copy_request, spans)| {
             !self.copies.satisfies(*copy_request) || !spans.is_empty()
         });
-        let hints = cx.directives.hints().filter(|_| !again.is_empty() && self.rounds == 0);
+        let is_first = !again.is_empty() && !std::mem::replace(&mut self.has_asked_again, true);
+        let hints = cx.directives.hints().filter(|_| is_first);
         let hints = hints.filter(|hint| sublane == 0 && hint.extent > CopyExtent::Row);
         let again = again.iter().map(|(key, extent)| (key.as_ref(), *extent));
         let again = again.chain(hints.map(|hint| (hint.key, hint.extent))).map(|(key, extent)| {

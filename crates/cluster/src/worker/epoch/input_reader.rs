@@ -108,6 +108,11 @@ impl InputReader {
         (input, refusals)
     }
 
+    /// Counts the waiting calls for an epoch that takes no input.
+    pub(crate) fn take_nothing(&mut self) {
+        self.shards.iter().for_each(|shard| _ = self.usage.add_queue(shard.queue()));
+    }
+
     /// Assigns the newest input to `epoch`, and returns its shards. The input may have waited to be
     /// screened.
     pub(crate) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {

@@ -265,6 +265,7 @@ impl Running {
         let (shards, refusals) = if takes_input && !is_stale {
             self.screening.take(cx, &mut self.membership, running_for).begin_reads(cx)
         } else {
+            self.membership.input_reader.take_nothing();
             Default::default()
         };
         self.last_start = now;

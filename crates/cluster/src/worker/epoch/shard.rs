@@ -162,6 +162,10 @@ impl Shard {
         (batches, shed)
     }
 
+    pub(crate) fn queue(&self) -> impl Iterator<Item = &Waiting> {
+        self.waiting.iter().map(|(_, record)| &record.part)
+    }
+
     pub(crate) fn give(&mut self, epoch: Epoch) {
         let (given_to, _) = self.taken.back_mut().expect("a share was taken");
         assert!(given_to.replace(epoch).is_none(), "a share was given to two epochs");
