@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Parser;
-use epochwright::client::{Client, Options, Outcome};
+use epochwright::client::{Client, Entities, Error, Options, Outcome};
 use hdrhistogram::Histogram;
-use payments::Charge;
+use payments::{Charge, Order, Status};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -23,6 +23,9 @@ struct Args {
     /// The time at the start that is checked but not measured
     #[arg(long, default_value = "3s")]
     warm_up: humantime::Duration,
+    /// Also check, again and again, that a stream which ends has the event of the last reply
+    #[arg(long)]
+    probe: bool,
     #[arg(default_value = "http://127.0.0.1:7400")]
     gateways: Vec<String>,
 }
@@ -45,8 +48,10 @@ async fn main() -> anyhow::Result<()> {
     let reader = tokio::spawn(read(client.clone(), start, stopped));
 
     let (run, began, mut calls) = (rand::random::<u32>(), Instant::now(), JoinSet::new());
+    let end = began + *args.warm_up + *args.duration;
+    let probes = args.probe.then(|| tokio::spawn(probe(client.clone(), run, end)));
     let (mut orders, mut replies, mut number) = (0, Vec::new(), 0);
-    while began.elapsed() < *args.warm_up + *args.duration {
+    while Instant::now() < end {
         tokio::time::sleep(Duration::from_micros(rand::random_range(0..2000))).await;
         while orders < (began.elapsed().as_secs_f64() * args.rate as f64) as u64 {
             let due = began + Duration::from_secs_f64(orders as f64 / args.rate as f64);
@@ -61,6 +66,9 @@ async fn main() -> anyhow::Result<()> {
     }
     while let Some(reply) = calls.join_next().await {
         replies.push(reply);
+    }
+    if let Some(probes) = probes {
+        println!("{} streams that end were complete", probes.await??);
     }
     stop.send(()).ok();
     let (mut events, repeats) = reader.await??;
@@ -145,4 +153,26 @@ async fn read(
             ensure!(first.position == event.position, "{} has two different events", first.key);
         }
     }
+}
+
+/// Settles one order after another, and looks for each receipt. Returns how many it found.
+async fn probe(client: Client, run: u32, end: Instant) -> anyhow::Result<u64> {
+    let (mut cursor, mut found) = (client.backlog("receipts", None).await?.end, 0);
+    while Instant::now() < end {
+        let (key, status) =
+            (format!("{run:x}-{}", found + 1), Status::Paid { reference: "r".into() });
+        match client.entity::<Order>(&key).settle(status).await {
+            // It has not been checked out yet.
+            Err(Error::Aborted(_)) => continue,
+            settled => settled?,
+        }
+        let (mut receipts, mut is_there) =
+            (client.events("receipts").after(Some(cursor.clone())).until_now(), false);
+        while let Some(event) = receipts.next().await? {
+            (is_there, cursor) = (is_there || event.key == key, event.cursor);
+        }
+        ensure!(is_there, "a stream ended without the receipt of {key}");
+        found += 1;
+    }
+    Ok(found)
 }
