@@ -13,6 +13,12 @@ use payments::{Charge, Order, Status};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// One task cannot start 250,000 calls a second.
+const SENDERS: usize = 4;
+
 #[derive(Parser)]
 struct Args {
     /// Events a second. A tenth more calls are sent, which abort
@@ -38,7 +44,10 @@ struct Seen {
     key: String,
 }
 
-#[tokio::main(worker_threads = 6)]
+/// For a call that committed, its number, when it was due, and its reply.
+type Reply = anyhow::Result<Option<(usize, Instant, Seen)>>;
+
+#[tokio::main(worker_threads = 8)]
 async fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let options = Options { id_lifetime: Some(Duration::from_secs(120)), ..Options::default() };
@@ -47,26 +56,13 @@ async fn main() -> anyhow::Result<()> {
     let start = client.backlog("charges", None).await?.end;
     let reader = tokio::spawn(read(client.clone(), start, stopped));
 
-    let (run, began, mut calls) = (rand::random::<u32>(), Instant::now(), JoinSet::new());
-    let end = began + *args.warm_up + *args.duration;
-    let probes = args.probe.then(|| tokio::spawn(probe(client.clone(), run, end)));
-    let (mut orders, mut replies, mut number) = (0, Vec::new(), 0);
-    while Instant::now() < end {
-        tokio::time::sleep(Duration::from_micros(rand::random_range(0..2000))).await;
-        while orders < (began.elapsed().as_secs_f64() * args.rate as f64) as u64 {
-            let due = began + Duration::from_secs_f64(orders as f64 / args.rate as f64);
-            let is_repeat = orders > 100 && rand::random_ratio(1, 11);
-            orders += u64::from(!is_repeat);
-            let key =
-                format!("{run:x}-{}", orders - u64::from(is_repeat) * rand::random_range(0..100));
-            calls.spawn(check_out(client.clone(), key, number, due));
-            number += 1;
-        }
-        replies.extend(std::iter::from_fn(|| calls.try_join_next()));
-    }
-    while let Some(reply) = calls.join_next().await {
-        replies.push(reply);
-    }
+    let (run, began, length) = (rand::random(), Instant::now(), *args.warm_up + *args.duration);
+    let probes = args.probe.then(|| tokio::spawn(probe(client.clone(), run, began + length)));
+    let rate = args.rate as f64 / SENDERS as f64;
+    let orders = (rate * length.as_secs_f64()) as u64;
+    let senders =
+        (0..SENDERS).map(|sender| send(client.clone(), (run, sender), began, rate, orders));
+    let replies = JoinSet::from_iter(senders).join_all().await;
     if let Some(probes) = probes {
         println!("{} streams that end were complete", probes.await??);
     }
@@ -75,8 +71,8 @@ async fn main() -> anyhow::Result<()> {
 
     let mut times = [(); 3].map(|()| Histogram::<u64>::new(3).expect("three digits are allowed"));
     let mut committed = 0;
-    for reply in replies {
-        let Some((number, due, call)) = reply?? else { continue };
+    for reply in replies.into_iter().flatten() {
+        let Some((number, due, call)) = reply? else { continue };
         let event = events.get_mut(number).and_then(Option::take);
         let event = event.with_context(|| format!("the event of {} is missing", call.key))?;
         ensure!(
@@ -94,6 +90,7 @@ async fn main() -> anyhow::Result<()> {
         }
     }
     ensure!(events.iter().all(Option::is_none), "a call that aborted has an event");
+    let orders = orders * SENDERS as u64;
     ensure!(committed == orders, "{committed} calls committed, for {orders} orders");
     println!("{committed} events checked, at {} a second; {repeats} appeared again", args.rate);
     for (name, times) in ["send to reply", "reply to event", "send to event"].iter().zip(times) {
@@ -104,13 +101,38 @@ async fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The call's number is its amount, by which its event is found.
-async fn check_out(
+/// Checks out so many orders, each when it is due.
+async fn send(
     client: Client,
-    key: String,
-    number: usize,
-    due: Instant,
-) -> anyhow::Result<Option<(usize, Instant, Seen)>> {
+    (run, sender): (u32, usize),
+    began: Instant,
+    rate: f64,
+    orders: u64,
+) -> Vec<Reply> {
+    let (mut calls, mut replies, mut order) = (JoinSet::new(), Vec::new(), 0);
+    for number in (sender..).step_by(SENDERS) {
+        let due = began + Duration::from_secs_f64(order as f64 / rate);
+        if order == orders {
+            break;
+        } else if due > Instant::now() {
+            let burst = Duration::from_micros(rand::random_range(0..2000));
+            tokio::time::sleep_until((due + burst).into()).await;
+            replies.extend(std::iter::from_fn(|| calls.try_join_next()?.ok()));
+        }
+        let is_repeat = order > 100 && rand::random_ratio(1, 11);
+        order += u64::from(!is_repeat);
+        let key = format!(
+            "{run:x}-{sender}-{}",
+            order - u64::from(is_repeat) * rand::random_range(0..100)
+        );
+        calls.spawn(check_out(client.clone(), key, number, due));
+    }
+    replies.extend(calls.join_all().await);
+    replies
+}
+
+/// The call's number is its amount, by which its event is found.
+async fn check_out(client: Client, key: String, number: usize, due: Instant) -> Reply {
     let charge = Charge { card: "tok_4242424242424242".into(), cents: number as u64 };
     let reply = client.send(client.prepare("order", &key, "check_out", &charge)?).await?;
     match (reply.outcome, reply.position) {
@@ -160,7 +182,7 @@ async fn probe(client: Client, run: u32, end: Instant) -> anyhow::Result<u64> {
     let (mut cursor, mut found) = (client.backlog("receipts", None).await?.end, 0);
     while Instant::now() < end {
         let (key, status) =
-            (format!("{run:x}-{}", found + 1), Status::Paid { reference: "r".into() });
+            (format!("{run:x}-0-{}", found + 1), Status::Paid { reference: "r".into() });
         match client.entity::<Order>(&key).settle(status).await {
             // It has not been checked out yet.
             Err(Error::Aborted(_)) => continue,
