@@ -53,6 +53,7 @@ services:
     command:
       - gateway
       - --listen=0.0.0.0:7400
+      - &store --store=s3://development?endpoint=http://store:7070
       - &log --log=kafka://kafka-1:9092,kafka-2:9092,kafka-3:9092/development
 
   coordinator:
@@ -70,7 +71,7 @@ services:
       - &listen --listen=0.0.0.0:7500
       - &metrics --metrics-listen=0.0.0.0:7600
       - &coordinators --coordinators=coordinator:7300
-      - &store --store=s3://development?endpoint=http://store:7070
+      - *store
       - &scratch --data-dir=/tmp/worker
       - *log
 

@@ -25,6 +25,7 @@ def test_the_services_commit_and_keep_their_data_when_they_are_replaced(network:
                 http("http://gateway:7400/v1/status")["checkpoint_epoch"] >= epoch
             ),
         )
+        assert "ada" in str(http("http://gateway:7400/v1/entities/wallet"))
         for node in nodes:
             node.terminate()
         for node in nodes:

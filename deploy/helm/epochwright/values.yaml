@@ -14,7 +14,7 @@ partitions: 1024
 secrets:
   # A Secret with the files that `APP credentials` made. Required, unless `insecure` is true.
   credentials: ""
-  # A Secret whose keys become the workers' environment variables, such as AWS_ACCESS_KEY_ID.
+  # A Secret whose keys become environment variables wherever the store is used, such as AWS_ACCESS_KEY_ID.
   environment: ""
   # A Secret that is mounted at /run/secrets/files, for the files that `log` and `store` name.
   files: ""
@@ -53,6 +53,8 @@ gateways:
     requests: { cpu: "1", memory: 1Gi }
     limits: { memory: 2Gi }
   serviceType: ClusterIP
+  # Let the console browse entities. The gateways then get the store's address and credentials.
+  browse: true
   nodeSelector: {}
   tolerations: []
   affinity: {}

@@ -30,8 +30,14 @@ spec:
       {{- include "epochwright.spread" $me | nindent 6 }}
       containers:
         - {{ include "epochwright.container" $me | nindent 10 | trim }}
+          {{- if .Values.gateways.browse }}
+          {{- include "epochwright.storeEnvironment" . | nindent 10 }}
+          {{- end }}
           args:
             - gateway
+            {{- if .Values.gateways.browse }}
+            - {{ include "epochwright.store" . }}
+            {{- end }}
             - --listen=0.0.0.0:7400
             - {{ include "epochwright.log" . }}
           ports:
