@@ -5,6 +5,7 @@ mod chart;
 mod compare;
 mod deploy;
 mod figures;
+mod jobs;
 mod large;
 mod links;
 mod mutants;
@@ -23,6 +24,8 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use clap::Parser;
 use epochwright_infra::{ceph, kafka, tools};
+
+use crate::jobs::Job;
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -48,7 +51,11 @@ enum Task {
     /// Check the links in all documents
     Links,
     /// Install the Python package into .venv, and run only its checks
-    Python,
+    Python {
+        /// Leave out the slow tests
+        #[arg(long)]
+        quick: bool,
+    },
     /// Follow docs/guide/tutorial.md in an empty folder
     Tutorial,
     /// Check the TypeScript client, and test it against a cluster
@@ -75,7 +82,7 @@ fn main() -> anyhow::Result<()> {
         Task::Test { quick } => test(quick),
         Task::Product => product::check(),
         Task::Links => links::check(),
-        Task::Python => python::test(false),
+        Task::Python { quick } => python::test(quick),
         Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
         Task::Typescript => typescript::test(),
         Task::Packages => packages::check(),
@@ -99,20 +106,23 @@ fn test(quick: bool) -> anyhow::Result<()> {
     links::check()?;
     cargo("clippy --workspace --all-targets --locked -- -D warnings")?;
     product::check()?;
-    // Cargo runs one test program at a time, so only tests within a program compete.
-    cargo("test --workspace --locked --no-fail-fast")?;
+    let programs = Job::test_programs()?;
+    let mut all = vec![Job::tasks(&[if quick { "python --quick" } else { "python" }])?];
     if !quick {
         let tools = tools::default_dir();
         kafka::install(&tools)?;
         ceph::install(&tools)?;
+        // Both use the same npm folder.
+        all.push(Job::tasks(&["packages", "typescript"])?);
+        all.push(Job::tasks(&["deploy"])?);
     }
-    python::test(quick)?;
+    all.extend(programs);
+    all.push(Job::doc_tests());
+    let at_once = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST);
+    jobs::run(all, at_once)?;
     if !quick {
         tutorial::follow()?;
-        typescript::test()?;
-        packages::check()?;
-        deploy::test()?;
-        let at_once = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST);
+        // The slow tests time faults on Kafka and Ceph, so nothing else runs beside them.
         cargo(&format!(
             "test --workspace --locked --no-fail-fast --tests -- --ignored --test-threads {at_once}"
         ))?;
@@ -152,8 +162,16 @@ fn run(command: &mut Command) -> anyhow::Result<()> {
     let words = [command.get_program()].into_iter().chain(command.get_args());
     let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
     println!("\n$ {line}");
-    // Cargo describes this package to us in these variables. Build scripts that watch them would
-    // rebuild their crates whenever someone alternates between this task and plain cargo.
+    let status = without_cargo_variables(command)
+        .status()
+        .with_context(|| format!("cannot run `{line}`"))?;
+    ensure!(status.success(), "`{line}` failed");
+    Ok(())
+}
+
+/// Cargo describes this package to us in these variables. Build scripts that watch them would
+/// rebuild their crates whenever someone alternates between this task and plain cargo.
+fn without_cargo_variables(command: &mut Command) -> &mut Command {
     for (name, _) in std::env::vars_os() {
         let ours =
             |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
@@ -161,7 +179,5 @@ fn run(command: &mut Command) -> anyhow::Result<()> {
             command.env_remove(name);
         }
     }
-    let status = command.status().with_context(|| format!("cannot run `{line}`"))?;
-    ensure!(status.success(), "`{line}` failed");
-    Ok(())
+    command
 }
