@@ -102,7 +102,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a late proposal is accepted as a view",
-        edits: &[("cluster/src/control/mod.rs", "= view.number == self.view_number() + 1", "= true")],
+        edits: &[("cluster/src/control/mod.rs", "view.number == self.view_number() + 1 && view.has", "view.has")],
     },
     Mutant {
         bug: "a restarted worker carries on in its predecessor's view",
@@ -714,7 +714,7 @@ const MAP_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a preload misses the entries of later checkpoints",
-        edits: &[("engine/src/state/partition/entries.rs", "self.set_entries([(EntryKey::parse(rest)?, value)])", "_ = (rest, value)")],
+        edits: &[("engine/src/state/partition/entries.rs", "self.set_entries([(EntryKey::check(rest, value)?, value)])", "_ = (rest, value)")],
     },
 ];
 

@@ -11,7 +11,7 @@
 
 use epochwright_engine::Secret;
 
-use crate::name::ObjectName;
+use crate::name::{ObjectName, without_put_number};
 use crate::{Error, Part, Snapshots};
 
 pub(crate) const OBJECT: &str = "cluster";
@@ -28,7 +28,8 @@ impl Snapshots {
         let bid = format!("{BID}{ours}");
         self.store.put(&bid, Default::default()).await?;
         let is_another = |name: &String| {
-            name.starts_with(BID) && *name != bid || ObjectName::parse(name).is_some()
+            name.starts_with(BID) && without_put_number(name) != bid
+                || ObjectName::parse(name).is_some()
         };
         let names = self.store.list().await?.into_iter().map(|object| object.name);
         let Some(object) = names.filter(is_another).min() else {

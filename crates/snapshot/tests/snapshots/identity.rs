@@ -66,6 +66,17 @@ fn two_logs_cannot_both_claim_a_store_in_any_order_of_their_calls() {
     assert_eq!(race([1, 2], 0), [true, false]);
 }
 
+/// A folder lists the file that a PUT is still writing.
+#[test]
+fn a_claim_tells_its_own_unfinished_bid_from_another() {
+    for (bidder, succeeds) in [(1, true), (2, false)] {
+        let store = Arc::new(MemoryStore::default());
+        block_on(store.put(&format!("bid-{}#4", Secret::new(bidder)), Bytes::new())).unwrap();
+        let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), Tuning::TINY);
+        assert_eq!(block_on(snapshots.claim(Secret::new(1))).is_ok(), succeeds);
+    }
+}
+
 #[test]
 fn a_new_log_does_not_claim_snapshots_that_have_lost_their_claim() {
     let mut cluster = Cluster::new(Tuning::TINY, Placement::even(2, 2));
