@@ -466,6 +466,38 @@ const DELETION_MUTANTS: &[Mutant] = &[
     },
 ];
 
+/// These are found by `run --restores`.
+const RESTORE_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a restored cluster finishes the calls that were unfinished at the backup",
+        edits: &[("snapshot/src/backup/take.rs", "remove(&kind::DEFERRED)", "remove(&0)")],
+    },
+    Mutant {
+        bug: "a backup leaves out the events that were not yet published",
+        edits: &[(
+            "snapshot/src/backup/take.rs",
+            "stacks.remove(&kind::DEFERRED)",
+            "(stacks.remove(&kind::DEFERRED), stacks.remove(&kind::OUTBOX))",
+        )],
+    },
+    Mutant {
+        bug: "a restored cluster gives out positions that the original has used",
+        edits: &[("cluster/src/control/restore.rs", "unix_millis.max(", "0.max(")],
+    },
+    Mutant {
+        bug: "a restored cluster's time starts again from its clocks",
+        edits: &[("cluster/src/control/restore.rs", "{ time: self.time,", "{ time: 0,")],
+    },
+    Mutant {
+        bug: "a restored cluster counts its views from the start, and so reuses objects' names",
+        edits: &[("cluster/src/control/restore.rs", "view: self.view + 1", "view: 1")],
+    },
+    Mutant {
+        bug: "a prune keeps only the objects of the newest backup",
+        edits: &[("snapshot/src/backup/prune.rs", "used.extend(", "used.clear(); used.extend(")],
+    },
+];
+
 /// These need a store that gives a wrong answer with a right checksum, or that holds one read
 /// through a whole compaction. The simulated one does neither. The snapshots' own tests must find them.
 const STORE_MUTANTS: &[Mutant] = &[
@@ -733,6 +765,7 @@ pub(crate) fn run() -> anyhow::Result<()> {
         + survivors(copy, TIMER_MUTANTS, failed_timer)?
         + survivors(copy, EVENT_MUTANTS, failed_event)?
         + survivors(copy, DELETION_MUTANTS, failed_deletion)?
+        + survivors(copy, RESTORE_MUTANTS, failed_restore)?
         + survivors(copy, MUTANTS, failed_seed)?
         + survivors(copy, MAP_MUTANTS, failed_map)?
         + survivors(copy, ADDITION_MUTANTS, failed_addition)?;
@@ -741,6 +774,7 @@ pub(crate) fn run() -> anyhow::Result<()> {
         + MAP_MUTANTS.len()
         + DELETION_MUTANTS.len()
         + TIMER_MUTANTS.len()
+        + RESTORE_MUTANTS.len()
         + EVENT_MUTANTS.len()
         + ADDITION_MUTANTS.len();
     let tested = STORE_MUTANTS.len() + COMMIT_MUTANTS.len() + DETECTION_MUTANTS.len();
@@ -808,6 +842,12 @@ fn failed_map(sources: &Path) -> anyhow::Result<Option<String>> {
     // The simulator's `MAP_SEEDS`.
     let seeds = format!("--first {} --seeds {SEEDS}", 1u64 << 34);
     let run = format!("run --package epochwright-sim -- run --additions {seeds} --max-failures 1");
+    failure(sources, &run, |line| line.starts_with("seed "))
+}
+
+fn failed_restore(sources: &Path) -> anyhow::Result<Option<String>> {
+    let run =
+        format!("run --package epochwright-sim -- run --restores --seeds {SEEDS} --max-failures 1");
     failure(sources, &run, |line| line.starts_with("seed "))
 }
 
