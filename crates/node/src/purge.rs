@@ -19,7 +19,7 @@ use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, Purpose};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Request};
 use epochwright_gateway::cursor_offsets;
-use epochwright_log::{Log, Stream};
+use epochwright_log::Stream;
 use epochwright_snapshot::{Error, Snapshots};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -40,7 +40,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |cluster| {
         let (snapshots, began) = (cluster.snapshots().await?, Instant::now());
         for option in &args.events {
-            drop_events(&*cluster.log, option).await?;
+            drop_events(cluster, option).await?;
         }
         let (checkpoint, lease) = cluster.fresh_checkpoint().await?;
         eprintln!(
@@ -147,15 +147,15 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
 }
 
 /// The cluster does not know its consumers, so the operator says which events have been delivered.
-async fn drop_events(log: &dyn Log, option: &str) -> anyhow::Result<()> {
+async fn drop_events(cluster: &Cluster, option: &str) -> anyhow::Result<()> {
     let wrong = || {
         format!(
             "--events {option} is not a topic of this cluster, `=` and the cursor of one of its events"
         )
     };
     let (topic, cursor) = option.split_once('=').with_context(wrong)?;
-    let mut firsts = cursor_offsets(cursor, topic, log).with_context(wrong)?;
-    let topics = log.topics();
+    let firsts = cursor_offsets(cursor, topic, &*cluster.log, &cluster.control.borrow());
+    let (mut firsts, topics) = (firsts.with_context(wrong)?, cluster.log.topics());
     let bounds = until_available(|| topics.bounds(topic)).await?;
     firsts.resize(bounds.len(), 0);
     ensure!(

@@ -275,8 +275,8 @@ pub(crate) struct RemoteTuning {
 
 /// The `backup` and `restore` commands.
 pub(crate) struct BackupTuning {
-    /// The default limit on a backup's reads, in MB a second. `journal/backup.md` has what higher rates
-    /// cost a call.
+    /// The default limit on a backup's reads, in MB a second. With everything on one disk, 50
+    /// raised the sale's p99 by a tenth, which is all that is allowed: see `journal/backup.md`.
     pub(crate) megabytes_per_second: u32,
     /// How many checkpoints a backup tries. A command that was paused loses its pin, and starts again
     /// from a newer one. If that keeps happening, an object is really lost.
@@ -459,7 +459,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         progress_interval: Duration::from_secs(2),
         export_bytes: 128 << 20,
     },
-    backup: BackupTuning { megabytes_per_second: 100, attempts: 3, parallel_moves: 16 },
+    backup: BackupTuning { megabytes_per_second: 40, attempts: 3, parallel_moves: 16 },
     upgrade: UpgradeTuning {
         timeout: Duration::from_secs(15),
         stop_timeout: Duration::from_secs(3),

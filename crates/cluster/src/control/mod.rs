@@ -107,6 +107,7 @@ pub struct CheckpointMetadata {
     /// The types and fields that the checkpoint may contain.
     schema: Box<SchemaHistory>,
     topic_ends: TopicEnds,
+    restored_epoch: Epoch,
 }
 
 impl CheckpointMetadata {
@@ -364,6 +365,11 @@ impl ControlLog {
 
     pub(crate) fn all_topic_ends(&self) -> &TopicEnds {
         &self.metadata.topic_ends
+    }
+
+    /// The epoch at which a [restore] began this log, or else 0. `None` until the log has a view.
+    pub fn restored_epoch(&self) -> Option<Epoch> {
+        self.view.as_ref().map(|_| self.metadata.restored_epoch)
     }
 
     /// The schema history of the newest checkpoint.

@@ -74,7 +74,11 @@ impl RestorePoint {
             quiesced: false,
             events: Default::default(),
             checkpoint: Some(self.checkpoint()),
-            metadata: CheckpointMetadata { schema, ..Default::default() },
+            metadata: CheckpointMetadata {
+                schema,
+                restored_epoch: self.epoch,
+                ..Default::default()
+            },
         })
     }
 }
@@ -83,5 +87,38 @@ impl Checkpoint {
     /// Whether a restore stored it. It then has no redo logs.
     pub(crate) fn is_restored(&self) -> bool {
         self.view.members.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, next_view};
+
+    fn first_view() -> View {
+        next_view(None, vec![Member::default()], 4, Secret::PUBLIC)
+    }
+
+    fn point() -> RestorePoint {
+        let checkpoint = Checkpoint { epoch: 7, view: first_view() };
+        RestorePoint::new(&checkpoint, 0, SchemaHistory::default()).restored_at(1000)
+    }
+
+    /// The restore's cut then has the right view and predecessor for an ordinary cut.
+    #[test]
+    fn a_restore_cannot_take_over_a_log_that_has_a_view() {
+        let mut log = ControlLog::default();
+        assert!(log.accept(0, &ControlRecord::View(first_view())));
+        assert!(log.accept(1, &ControlRecord::View(View { number: 2, ..first_view() })));
+        assert!(!log.accept(2, &point().first_record(1)));
+        assert_eq!((log.checkpoint(), log.restored_epoch()), (None, Some(0)));
+    }
+
+    #[test]
+    fn later_checkpoints_remember_the_restore() {
+        let mut log = ControlLog::default();
+        assert_eq!(log.restored_epoch(), None);
+        assert!(log.accept(0, &point().first_record(1)));
+        assert_eq!((log.restored_epoch(), log.metadata(1005).restored_epoch), (Some(1000), 1000));
     }
 }

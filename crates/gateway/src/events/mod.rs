@@ -99,7 +99,7 @@ impl Events {
                 Some(("after", "") | ("heartbeat", "false") | ("follow", "true")) => {}
                 Some(("after", cursor)) => {
                     let cursor = percent_decode_str(cursor).decode_utf8_lossy();
-                    query.after = Some(Cursor::parse(&cursor, topic, log.topics().identity())?);
+                    query.after = Some(Cursor::parse(&cursor, topic, self.identity(&**log)?)?);
                 }
                 Some(("follow", "false")) => query.follows = false,
                 Some(("heartbeat", "true")) => query.heartbeat = TUNING.events.fast_heartbeat,
@@ -111,6 +111,10 @@ impl Events {
             }
         }
         Ok((log, query))
+    }
+
+    fn identity(&self, log: &dyn Log) -> Result<u64, Refusal> {
+        identity(log, &self.control.borrow()).ok_or(UNAVAILABLE)
     }
 
     /// Where a reader starts, and what the topic holds. That is `complete` if the caller says so.
@@ -137,7 +141,8 @@ impl Events {
             return Err(cursor::expired("the topic was deleted since this cursor was made"));
         }
         let oldest = bounds.iter().map(|kept| kept.start).collect();
-        let cursor = after.unwrap_or_else(|| Cursor::new(topic, log.topics().identity(), oldest));
+        let identity = self.identity(log)?;
+        let cursor = after.unwrap_or_else(|| Cursor::new(topic, identity, oldest));
         cursor.check(&bounds)?;
         Ok((cursor, bounds))
     }
@@ -173,7 +178,18 @@ const UNAVAILABLE: Refusal = Refusal::fixed(
     "the log does not have this topic's events ready; ask again",
 );
 
+/// Says which log a cursor is of. A restore may go into new Kafka topics with the old names, and the
+/// old offsets mean nothing there.
+fn identity(log: &dyn Log, control: &ControlLog) -> Option<u64> {
+    Some(log.topics().identity() ^ control.restored_epoch()?)
+}
+
 /// For each partition of a topic, the first offset that a reader with this cursor has not read.
-pub fn cursor_offsets(cursor: &str, topic: &str, log: &dyn Log) -> Option<Vec<Offset>> {
-    Cursor::parse(cursor, topic, log.topics().identity()).ok().map(|cursor| cursor.next)
+pub fn cursor_offsets(
+    cursor: &str,
+    topic: &str,
+    log: &dyn Log,
+    control: &ControlLog,
+) -> Option<Vec<Offset>> {
+    Cursor::parse(cursor, topic, identity(log, control)?).ok().map(|cursor| cursor.next)
 }

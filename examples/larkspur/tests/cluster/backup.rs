@@ -172,6 +172,7 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
         Client::of(cluster, 0).call("a", "wallet/ada/deposit", r#"{"amount": 5}"#)
     };
     let reply = deposit(&original);
+    let cursor = Client::of(&original, 0).get("/v1/topics/tickets").body["end"].clone();
     let worker = original.manifest().with_role(Role::Worker).next().unwrap().clone();
     let [log, store] = ["--log", "--store"].map(|name| worker.option(name).unwrap());
     let position = run(&["backup", "--log", log, "--store", store, "--to", &to]);
@@ -191,11 +192,18 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
     let into = |store| ["restore", "--from", &to, "--log", log, "--store", store];
     assert_refused(&into(&empty_store), "never used");
     original.kill_everything().unwrap();
+    // The new log gets the old one's identity, as new Kafka topics with the old names do.
+    let identity = dir.path().join("log-0/identity");
+    let old_identity = fs::read(&identity).unwrap();
     original.wipe("log-0").unwrap();
     original.revive("log-0").unwrap();
     assert_refused(&into(store), "needs an empty store");
     assert_eq!(run(&into(&empty_store)), position);
     original.kill_everything().unwrap();
+    fs::write(identity, old_identity).unwrap();
     fs::rename(dir.path().join("log-0"), format!("{new}/log-0")).unwrap();
-    assert_eq!(deposit(&Cluster::start(LARKSPUR, new.as_ref(), &[]).unwrap()), reply);
+    let restored = Cluster::start(LARKSPUR, new.as_ref(), &[]).unwrap();
+    assert_eq!(deposit(&restored), reply);
+    let after = format!("/v1/topics/tickets?after={}", cursor.as_str().unwrap());
+    assert_eq!(Client::of(&restored, 0).get(&after).status, 410);
 }
