@@ -24,7 +24,7 @@ parser.add_argument("--port", default="7400")
 parser.add_argument("--rate", default="250k")
 parser.add_argument("--seconds", type=int, default=90)
 parser.add_argument("--pause", type=int, default=8)
-parser.add_argument("--max-rates", default="100,0,50", help="in MB a second; 0 is no limit")
+parser.add_argument("--max-rates", default="40,100,0", help="in MB a second; 0 is no limit")
 parser.add_argument("--profiles", default="5000", help="of 100 KB, stored before the sale")
 args = parser.parse_args()
 

@@ -19,7 +19,16 @@ from ._fingerprint import fingerprint
 
 #: So that the order of a set, and local time, are the same on every worker.
 WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
-_NEED_AN_APPLICATION = {"up", "upgrade", "export", "worker", "gateway", "openapi", "version"}
+_NEED_AN_APPLICATION = {
+    "up",
+    "upgrade",
+    "export",
+    "restore",
+    "worker",
+    "gateway",
+    "openapi",
+    "version",
+}
 
 
 def main() -> NoReturn:
