@@ -11,6 +11,7 @@ pub enum Operation {
     /// Sets a key to a value, without reading it.
     Put(u64, u64),
     Remove(u64),
+    Clear,
     /// Adds to the value of a key, and returns the entry.
     Add(u64, u64),
     /// Adds a value after the last key.
@@ -44,6 +45,7 @@ impl Queue {
             }
             Operation::Put(key, value) => self.entries.insert(key, value),
             Operation::Remove(key) => self.entries.remove(key),
+            Operation::Clear => self.entries.clear(),
             Operation::Add(key, amount) => {
                 let sum = self.entries.get(key).unwrap_or(0) + amount;
                 self.entries.insert(key, sum);

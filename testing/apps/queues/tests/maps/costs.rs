@@ -208,6 +208,13 @@ fn rivals_for_an_empty_range_see_no_phantoms() {
 }
 
 #[test]
+fn clearing_another_workers_map_copies_none_of_it() {
+    let mut rig = Rig::new(10_000);
+    let cost = rig.run(&[ask(&rig.others[0], Clear)]);
+    assert!(cost.checkpoint_entries == 10_000 && cost.sent_bytes < 1_000, "{cost:?}");
+}
+
+#[test]
 fn loops_over_another_workers_map_take_few_epochs() {
     let mut rig = Rig::new(100_000);
     let other = rig.others[0].clone();

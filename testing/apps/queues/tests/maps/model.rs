@@ -83,6 +83,7 @@ impl Model {
             }
             Operation::Put(key, value) => writes.push((key, Some(value))),
             Operation::Remove(key) => writes.push((key, None)),
+            Operation::Clear => writes.extend(map.keys().map(|key| (*key, None))),
             Operation::Add(key, amount) => {
                 result.push((key, map.get(&key).unwrap_or(&0) + amount));
                 writes.push((key, Some(result[0].1)));
