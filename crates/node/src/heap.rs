@@ -6,7 +6,7 @@
 //!
 //! - A background thread keeps a reserve, by touching the memory that the allocator will hand out
 //!   next. The reserve covers what an idle process needs when it suddenly becomes busy.
-//! - Freed memory is kept, unless a burst has left far more than the state needs.
+//! - Freed memory is kept, unless a burst has left far more than the state needs, or the state has shrunk.
 //!
 //! Both cost memory, so both stop well below the process's limit. Near the limit, free memory is
 //! returned to the system at once. Each thread has to release its own pages, because no other
@@ -42,6 +42,9 @@ static EXPECTED: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// Whether the process is near its limit.
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
+
+/// Whether the state has just become much smaller.
+static HAS_SHRUNK: AtomicBool = AtomicBool::new(false);
 
 static IS_PAUSED: AtomicBool = AtomicBool::new(false);
 
@@ -114,13 +117,15 @@ pub(crate) fn set_limit(limit: u64) {
     LIMIT.store(limit, Relaxed);
 }
 
-/// Frees this thread's empty pages, if the process is near its limit. Until then, blocks that other
-/// threads have freed still count as used. Every long-lived thread calls this before it waits.
+/// Frees this thread's empty pages, if the process is near its limit or its state has shrunk. Until
+/// then, blocks that other threads have freed still count as used.
+/// Every long-lived thread calls this before it waits.
 pub(crate) fn release_own_pages() {
     thread_local! {
         static MAY_RELEASE_AT: Cell<Option<Instant>> = const { Cell::new(None) };
     }
-    if IS_TIGHT.load(Relaxed) && MAY_RELEASE_AT.get().is_none_or(|at| at <= Instant::now()) {
+    let is_wanted = IS_TIGHT.load(Relaxed) || HAS_SHRUNK.load(Relaxed);
+    if is_wanted && MAY_RELEASE_AT.get().is_none_or(|at| at <= Instant::now()) {
         // SAFETY: Any thread may call it at any time.
         unsafe { mi_collect(false) };
         MAY_RELEASE_AT.set(Some(Instant::now() + TUNING.heap.tick));
@@ -133,6 +138,7 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
     unsafe { mi_option_set_default(PURGE_DELAY, A_DAY_IN_MILLIS) };
     let work = move || {
         let (mut may_trim_at, mut may_trim_c_at) = (Instant::now(), Instant::now());
+        let mut shrinkage = Shrinkage::default();
         loop {
             let limit = LIMIT.load(Relaxed);
             thread::sleep(if resident_bytes() as u64 > limit / 2 {
@@ -150,7 +156,9 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
                 give_back_c_heap();
                 may_trim_c_at = Instant::now() + TUNING.heap.c_trim_interval;
             }
-            if is_tight || is_bloated && may_trim_at <= Instant::now() {
+            let has_shrunk = shrinkage.is_due(EXPECTED.load(Relaxed), Instant::now());
+            HAS_SHRUNK.store(shrinkage.since.is_some(), Relaxed);
+            if is_tight || has_shrunk || is_bloated && may_trim_at <= Instant::now() {
                 give_back();
                 may_trim_at = Instant::now() + TUNING.heap.trim_interval;
             } else if used as u64 <= limit / 2 {
@@ -159,6 +167,32 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("heap".into()).spawn(work).map(drop)
+}
+
+/// Notices that the state has become much smaller, as it does when many entities are deleted.
+#[derive(Default)]
+struct Shrinkage {
+    /// The largest state since memory was last returned for this reason.
+    peak: usize,
+    /// When it noticed. The other threads release their own pages from then on.
+    since: Option<Instant>,
+}
+
+impl Shrinkage {
+    /// Takes the state's expected size, and returns whether to return memory now.
+    fn is_due(&mut self, bytes: usize, now: Instant) -> bool {
+        let bytes = if bytes == usize::MAX { 0 } else { bytes };
+        self.peak = self.peak.max(bytes);
+        if bytes + TUNING.heap.min_shrinkage_bytes < self.peak / 2 {
+            self.since.get_or_insert(now);
+        }
+        let is_due =
+            self.since.take_if(|since| now - *since >= TUNING.heap.shrinkage_delay).is_some();
+        if is_due {
+            self.peak = bytes;
+        }
+        is_due
+    }
 }
 
 /// Touches the memory that will be allocated next. It finds that memory by allocating it, and frees

@@ -95,6 +95,12 @@ pub(crate) struct HeapTuning {
     /// More than a busy worker needs besides its state, for buffers, compaction and the reserve.
     /// Memory beyond it is returned.
     pub(crate) slack_bytes: usize,
+    /// Free memory is also returned once the state is this much less than half of its peak. A scale-out
+    /// or the end of a burst seldom takes that much away, and so causes no page faults.
+    pub(crate) min_shrinkage_bytes: usize,
+    /// The time that the other threads get to release their pages first. Even an idle worker's engine
+    /// thread wakes several times in it.
+    pub(crate) shrinkage_delay: Duration,
     /// Memory is returned rarely, because it may have to be faulted in again.
     pub(crate) trim_interval: Duration,
     /// The same for the C library's heap, whose trim blocks the threads that use it.
@@ -260,6 +266,10 @@ pub(crate) struct PacingTuning {
 
 /// The commands that reach a cluster through its log and its store.
 pub(crate) struct RemoteTuning {
+    /// The threads for requests, and those for decoding and files. A command may share a machine with
+    /// workers, so it does not take every core.
+    pub(crate) threads: usize,
+    pub(crate) blocking_threads: usize,
     /// The wait for the log, and for its first checkpoint. After that the address is probably wrong.
     pub(crate) connect_timeout: Duration,
     /// How long a command waits for a checkpoint, or for the store. It outlasts any failover.
@@ -382,6 +392,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         tick: Duration::from_millis(100),
         tick_near_limit: Duration::from_millis(10),
         slack_bytes: 512 << 20,
+        min_shrinkage_bytes: 8 << 20,
+        shrinkage_delay: Duration::from_secs(2),
         trim_interval: Duration::from_secs(30),
         c_trim_interval: Duration::from_secs(1),
     },
@@ -453,6 +465,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_slowdown: 2.0,
     },
     remote: RemoteTuning {
+        threads: 4,
+        blocking_threads: 8,
         connect_timeout: Duration::from_secs(15),
         outage_timeout: Duration::from_secs(60),
         retry_pause: Duration::from_millis(250),

@@ -69,6 +69,8 @@ impl ClusterArgs {
         };
         let runtime = Builder::new_multi_thread()
             .thread_stack_size(TUNING.upgrade.check_stack_bytes)
+            .worker_threads(TUNING.remote.threads)
+            .max_blocking_threads(TUNING.remote.blocking_threads)
             .enable_all()
             .build()?;
         let outcome = runtime.block_on(async {

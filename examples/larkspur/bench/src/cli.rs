@@ -36,6 +36,8 @@ enum Command {
     Reports(RunArgs),
     /// Reads and rewrites of random profiles, half of each
     Profiles(RunArgs),
+    /// Wallets that are emptied, closed and used again
+    Closings(RunArgs),
     /// Every function, with duplicates, reused IDs and lookups, on few entities
     Mixed(RunArgs),
     /// Holds that are confirmed, lapse or fail to, with every timer and event checked
@@ -88,6 +90,7 @@ impl BenchArgs {
             Command::Transfer(arguments) => arguments.run(Workload::Transfer),
             Command::Reports(arguments) => arguments.run(Workload::Reports),
             Command::Profiles(arguments) => arguments.run(Workload::Profiles),
+            Command::Closings(arguments) => arguments.run(Workload::Closings),
             Command::Mixed(arguments) => arguments.run(Workload::Mixed),
             Command::Hold(arguments) => arguments.run(Workload::Hold),
             Command::Lapse(arguments) => arguments.run(Workload::Lapse),
