@@ -21,3 +21,11 @@ def test_the_example_of_timers_works(tmp_path: Path, monkeypatch: pytest.MonkeyP
     (tmp_path / "timers_guide.py").write_text(example)
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("timers_guide").test_a_reservation_ends()
+
+
+def test_the_example_of_deletion_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    text = GUIDE.with_stem("deletion").read_text()
+    [example] = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
+    (tmp_path / "deletion_guide.py").write_text(example)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("deletion_guide").test_a_closed_account_has_no_address()

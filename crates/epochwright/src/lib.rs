@@ -126,6 +126,10 @@ struct ExamplesInTheGuide;
 struct ExamplesOfClients;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/deletion.md")]
+struct ExamplesOfDeletion;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/events.md")]
 struct ExamplesOfEvents;
 
