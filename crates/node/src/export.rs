@@ -49,7 +49,7 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
     let exporter =
         Exporter::new(Arc::clone(&application), &args.entity).map_err(anyhow::Error::msg)?;
     let mut output = Output::open(args.to.as_deref())?;
-    let position = args.cluster.run(async |cluster| {
+    let position = args.cluster.with_few_threads().run(async |cluster| {
         let snapshots = cluster.snapshots().await?;
         let pinned = cluster.pin_checkpoint().await?;
         let version = pinned.control.last_cut().map(|cut| cut.application);

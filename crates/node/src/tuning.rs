@@ -266,8 +266,8 @@ pub(crate) struct PacingTuning {
 
 /// The commands that reach a cluster through its log and its store.
 pub(crate) struct RemoteTuning {
-    /// The threads for requests, and those for decoding and files. A command may share a machine with
-    /// workers, so it does not take every core.
+    /// An export's threads for requests, and those for decoding and files. It may share a machine with
+    /// workers, and its memory grows with its threads.
     pub(crate) threads: usize,
     pub(crate) blocking_threads: usize,
     /// The wait for the log, and for its first checkpoint. After that the address is probably wrong.

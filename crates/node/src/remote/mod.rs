@@ -37,9 +37,16 @@ pub(crate) struct ClusterArgs {
     /// That cluster's credentials, if it has any
     #[arg(long, env = "EPOCHWRIGHT_CREDENTIALS", value_name = "DIR")]
     credentials: Option<PathBuf>,
+    #[arg(skip)]
+    has_few_threads: bool,
 }
 
 impl ClusterArgs {
+    /// For a command that should not take every core.
+    pub(crate) fn with_few_threads(self) -> Self {
+        Self { has_few_threads: true, ..self }
+    }
+
     /// The folder of `up`, unless the nodes were started separately.
     pub(crate) fn dir(&self) -> Option<PathBuf> {
         self.log.is_none().then(|| self.dir.clone())
@@ -67,12 +74,13 @@ impl ClusterArgs {
             })?;
             Addresses::of(manifest.with_role(Role::Worker).next().context("it has no workers")?)?
         };
-        let runtime = Builder::new_multi_thread()
-            .thread_stack_size(TUNING.upgrade.check_stack_bytes)
-            .worker_threads(TUNING.remote.threads)
-            .max_blocking_threads(TUNING.remote.blocking_threads)
-            .enable_all()
-            .build()?;
+        let mut builder = Builder::new_multi_thread();
+        if self.has_few_threads {
+            builder.worker_threads(TUNING.remote.threads);
+            builder.max_blocking_threads(TUNING.remote.blocking_threads);
+        }
+        let runtime =
+            builder.thread_stack_size(TUNING.upgrade.check_stack_bytes).enable_all().build()?;
         let outcome = runtime.block_on(async {
             const SILENCE: &str = "the log does not answer, or has no checkpoint yet";
             let mut connecting = std::pin::pin!(Cluster::connect(&addresses));
