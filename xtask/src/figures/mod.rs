@@ -2,6 +2,7 @@
 
 mod overload;
 mod rig;
+mod timers;
 
 use std::fs;
 use std::path::PathBuf;
@@ -97,6 +98,8 @@ enum Part {
     Overload,
     /// Transfers alone, beside a floor overloaded at @RATE, and beside very long transactions
     Bystanders,
+    /// The lateness of 100,000 timers a second, and of a million that fall due beside a sale
+    Timers,
     /// 100 calls a second, and none
     Light,
 }
@@ -174,6 +177,7 @@ impl Figures {
                 return self.workloads.iter().try_for_each(measure);
             }
             Part::Bystanders => return self.bystanders(&fresh()?, given.unwrap_or(2_000_000)),
+            Part::Timers => return timers::measure(&fresh()?, given.unwrap_or(100_000)),
             Part::Light => return self.light(&fresh()?),
         };
         let shared = self.one_cluster.then(fresh).transpose()?;

@@ -199,6 +199,14 @@ impl Run {
         )
     }
 
+    /// From when each hold should have lapsed until a reader had its event.
+    pub(super) fn lateness(&self) -> String {
+        let holds = &self.report["check"]["holds"];
+        let [p50, p99, max] =
+            ["p50", "p99", "max"].map(|figure| number(&holds[format!("lateness_{figure}_ms")]));
+        format!("{} timers, late by p50 {p50:.0} p99 {p99:.0} at most {max:.0} ms", holds["lapsed"])
+    }
+
     pub(super) fn each_second(&self, figure: &'static str) -> impl Iterator<Item = f64> {
         let seconds = self.report["timeline"].as_array().into_iter().flatten();
         seconds.map(move |second| number(&second[figure]))
