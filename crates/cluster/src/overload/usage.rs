@@ -21,7 +21,7 @@ pub struct Usage {
     /// Those of them that passed another flow's longer queue.
     pub(super) other_calls: u64,
     /// The calls that it left in the readers' queues, and in how many shards.
-    pub(super) queued: u64,
+    pub(crate) queued: u64,
     pub(super) backlogged_shards: u16,
     /// The calls that readers shed, and that gateways throttled.
     pub(super) refused: u64,

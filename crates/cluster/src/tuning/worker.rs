@@ -15,7 +15,7 @@ pub(crate) struct Worker {
     /// A worker spends about this share of an epoch's time on its timers. Calls then wait about a
     /// third longer while timers have a backlog.
     pub(crate) timer_share: f64,
-    /// The least that it may spend, which is what a backlog gets where epochs are short.
+    /// The least that it may spend, which is what a backlog gets where epochs are short or calls queue.
     pub(crate) min_timer_budget: Duration,
     /// The most, so that the epoch after a stall is not a long one too.
     pub(crate) max_timer_budget: Duration,

@@ -356,9 +356,11 @@ impl Running {
         );
         input_reader.usage.started += report.stats.timers.started;
         self.timer_due = report.stats.timers.next_in.map(|delay| self.last_start + delay);
-        self.timer_budget = (took.mul_f64(TUNING.worker.timer_share))
-            .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
         let usage = status.usage.as_ref().expect("every worker tells it");
+        // Timers give way while calls queue, since a late timer only waits and a late call is refused.
+        let share = if usage.queued > 0 { 0.0 } else { TUNING.worker.timer_share };
+        self.timer_budget = (took.mul_f64(share).min(2 * self.timer_budget))
+            .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
         cx.size.epoch_finished(usage, took, report.deferred, now);
         (self.deferred, self.anyone_full) = (report.deferred, status.full);
         self.is_hurried = report.deferred * 200 > report.finished;
