@@ -67,12 +67,19 @@ pub struct Scheduler {
     shares: BTreeMap<Flow, f64>,
     /// How many epochs in a row have left calls in the queue.
     backlogged_epochs: u32,
+    /// How many epochs in a row took no input although calls were waiting.
+    missed_epochs: u32,
 }
 
 impl Scheduler {
     /// Call this once for each record that comes from the log.
     pub fn note_record(&mut self, record: &Batch) {
         self.throttled += u64::from(record.backlog().throttled);
+    }
+
+    /// Notes an epoch that takes no input, as while a checkpoint is late. The next may take more.
+    pub(crate) fn skip<'a>(&mut self, queue: impl Iterator<Item = &'a Waiting>, usage: &mut Usage) {
+        self.missed_epochs += u32::from(usage.add_queue(queue));
     }
 
     /// Takes the next epoch's calls out of `queue`, oldest record first, and counts them in `usage`.
@@ -99,7 +106,9 @@ impl Scheduler {
         // The count of backlogged shards is two epochs old, so only then does it include this one.
         let shards =
             if self.backlogged_epochs > 2 { sizer.backlogged_shards } else { sizer.shards };
-        let quota = sizer.quota(false) / shards;
+        let missed = std::mem::take(&mut self.missed_epochs).min(sizer.tuning.saved_epochs);
+        let part = f64::from(1 + missed) / shards;
+        let quota = sizer.quota(false) * part;
         let fits = queue.iter().map(|record| record.requests).sum::<usize>() as f64 <= quota
             && queue.iter().map(|record| record.batch.bytes()).sum::<usize>() <= max_bytes
             && !queue.iter().any(|record| record.is_sorted());
@@ -111,7 +120,7 @@ impl Scheduler {
             selection.parts.extend(queue.iter_mut().map(|record| vec![record.take_all()]));
         } else {
             queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities, &sizer.tuning));
-            let limit = sizer.quota(sizer.has_overloaded_flow(now)) / shards;
+            let limit = sizer.quota(sizer.has_overloaded_flow(now)) * part;
             let max_wait = if now < self.shedding_until { queue_wait } else { growing_queue_wait };
             // A record is late if the next epoch would find that it has waited too long.
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;

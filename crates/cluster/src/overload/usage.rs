@@ -49,7 +49,7 @@ impl Usage {
     }
 
     /// Adds the calls that the epoch leaves in one shard's queue. Returns whether there are any.
-    pub(crate) fn add_queue<'a>(&mut self, queue: impl Iterator<Item = &'a Waiting>) -> bool {
+    pub(super) fn add_queue<'a>(&mut self, queue: impl Iterator<Item = &'a Waiting>) -> bool {
         let calls: u64 = queue.map(|record| record.requests as u64).sum();
         self.queued += calls;
         self.backlogged_shards += u16::from(calls > 0);

@@ -14,6 +14,8 @@ pub struct Tuning {
     pub first_rate: f64,
     /// So many calls may be in progress, except in a flood. Time budgets hold them if they are slow.
     pub min_calls: f64,
+    /// An epoch may use the quota of up to this many before it that could take no input.
+    pub saved_epochs: u32,
     /// The least work of an epoch beside a flood. It is otherwise half of that wait.
     pub overloaded_flow_work: Duration,
     /// A gateway's backlog reaches a new high when it is this many times the previous one. The
@@ -65,6 +67,7 @@ impl Tuning {
         work_per_wait: 16.0,
         first_rate: 20_000.0,
         min_calls: 128.0,
+        saved_epochs: 3,
         overloaded_flow_work: Duration::from_millis(4),
         high_margin: 1.125,
         overload_wait: Duration::from_millis(100),

@@ -110,7 +110,7 @@ impl InputReader {
 
     /// Counts the waiting calls for an epoch that takes no input.
     pub(crate) fn take_nothing(&mut self) {
-        self.shards.iter().for_each(|shard| _ = self.usage.add_queue(shard.queue()));
+        self.shards.iter_mut().for_each(|shard| shard.take_nothing(&mut self.usage));
     }
 
     /// Assigns the newest input to `epoch`, and returns its shards. The input may have waited to be

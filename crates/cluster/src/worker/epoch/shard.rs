@@ -162,8 +162,8 @@ impl Shard {
         (batches, shed)
     }
 
-    pub(crate) fn queue(&self) -> impl Iterator<Item = &Waiting> {
-        self.waiting.iter().map(|(_, record)| &record.part)
+    pub(crate) fn take_nothing(&mut self, usage: &mut Usage) {
+        self.scheduler.skip(self.waiting.iter().map(|(_, record)| &record.part), usage);
     }
 
     pub(crate) fn give(&mut self, epoch: Epoch) {
