@@ -89,6 +89,9 @@ because it writes 32 files at a time.
 ## How it is checked
 
 - **The simulator**, with `--restores`, takes backups under faults, loses the whole cluster, and goes on from one of them under new faults. The oracle checks both histories as one, with timers and events.
-  In 600 seeds it took 3,911 backups, and 239 more died. Of the restores, 150 dropped unfinished calls and 188 had unpublished events. It found no bug, and it finds each of six planted ones within 48 seeds.
+  In 2,000 seeds it took 13,278 backups, and 809 more died. Of the restores, 503 dropped unfinished calls and 634 had unpublished events. It found no bug, and it finds each of six planted ones within 48 seeds.
 - **The snapshot crate's tests** damage every file of a backup in seven ways, and fail a backup, a prune and a restore at every request in turn.
 - **Real clusters** are backed up under load while a worker and a log node are killed. `bench check-restored` then sends the whole history to the restored cluster again, and gives both to the checker.
+  The quick ones also pass with the Python Larkspur.
+- **By hand**, a history of 1.1 million transfers passed that check after a restore from 4 workers to 7, and failed it when given another backup's position. A killed backup's checkpoint left the store after 31 s,
+  and a backup that was paused for that long started again and finished. The Python Larkspur took over the Rust one's backup, and an unrelated application refused it.
