@@ -6,6 +6,7 @@ mod compare;
 mod deploy;
 mod figures;
 mod jobs;
+mod fixture;
 mod large;
 mod links;
 mod mutants;
@@ -66,6 +67,8 @@ enum Task {
     Deploy,
     /// Time changes in the number of workers during a sale
     Rescale(rescale::Rescale),
+    /// Record this release's stored data and wire formats, which later builds are tested against
+    Fixture,
     /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
     Mutants,
 }
@@ -87,6 +90,7 @@ fn main() -> anyhow::Result<()> {
         Task::Typescript => typescript::test(),
         Task::Packages => packages::check(),
         Task::Deploy => deploy::test(),
+        Task::Fixture => fixture::record(),
         Task::Mutants => mutants::run(),
         Task::Figures(figures) => figures.run(),
         Task::Compare(comparison) => comparison.run(),

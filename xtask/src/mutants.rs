@@ -498,6 +498,45 @@ const RESTORE_MUTANTS: &[Mutant] = &[
     },
 ];
 
+/// These are found by `run --handovers`.
+const HANDOVER_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a new version does not check what changed after its preload began",
+        edits: &[("cluster/src/worker/recovery/preload.rs", "let schema = self.schema.clone();", "let schema = None;")],
+    },
+    Mutant {
+        bug: "a new version does not check large values",
+        edits: &[("engine/src/run/schema_check.rs", "[ENTITY, FIELD, ENTRY];", "[ENTITY, ENTRY, ENTRY];")],
+    },
+    Mutant {
+        bug: "a new version does not check the entries of sorted maps",
+        edits: &[("engine/src/run/schema_check.rs", "[ENTITY, FIELD, ENTRY];", "[ENTITY, FIELD, FIELD];")],
+    },
+    Mutant {
+        bug: "a new version does not check what it loads without a preload",
+        edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.schema_to_check()", "None")],
+    },
+    Mutant {
+        bug: "worker 0 hands over as soon as the drain begins",
+        edits: &[("cluster/src/worker/recovery/planned_view.rs", "is_upgrade && quiesced", "is_upgrade && (quiesced || planned_view.is_draining)")],
+    },
+    Mutant {
+        bug: "the members go on taking calls in a handover",
+        edits: &[("cluster/src/worker/context.rs", "self.is_handing_over || ", "")],
+    },
+    Mutant {
+        bug: "old workers go on draining after a failed handover",
+        edits: &[
+            ("cluster/src/worker/epoch/running.rs", "cx.is_handing_over = status.hands_over;", "cx.is_handing_over |= status.hands_over;"),
+            ("cluster/src/worker/reactions.rs", "is_handing_over) = (None, false);", "is_handing_over) = (None, self.context.is_handing_over);"),
+        ],
+    },
+    Mutant {
+        bug: "a view may have workers of two versions",
+        edits: &[("cluster/src/control/mod.rs", " && view.has_one_version()", "")],
+    },
+];
+
 /// These need a store that gives a wrong answer with a right checksum, or that holds one read
 /// through a whole compaction. The simulated one does neither. The snapshots' own tests must find them.
 const STORE_MUTANTS: &[Mutant] = &[
@@ -515,6 +554,14 @@ const STORE_MUTANTS: &[Mutant] = &[
 /// simulator and of the coordinators must find them.
 #[rustfmt::skip]
 const DETECTION_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "waiting workers of any version restart a cluster that has lost its members",
+        edits: &[("cluster/src/coordinator/versions.rs", "commonest.filter(|_| allows_any)", "commonest.filter(|_| allows_any || true)")],
+    },
+    Mutant {
+        bug: "a coordinator forces the view of an upgrade whose preload is slow",
+        edits: &[("cluster/src/coordinator/moves.rs", " && view.version() == health.version", "")],
+    },
     Mutant {
         bug: "a stalled step does not hasten pings and heartbeats",
         edits: &[("cluster/src/health/liveness.rs", "(condition.step > 0)", "false")],
@@ -766,6 +813,7 @@ pub(crate) fn run() -> anyhow::Result<()> {
         + survivors(copy, EVENT_MUTANTS, failed_event)?
         + survivors(copy, DELETION_MUTANTS, failed_deletion)?
         + survivors(copy, RESTORE_MUTANTS, failed_restore)?
+        + survivors(copy, HANDOVER_MUTANTS, failed_handover)?
         + survivors(copy, MUTANTS, failed_seed)?
         + survivors(copy, MAP_MUTANTS, failed_map)?
         + survivors(copy, ADDITION_MUTANTS, failed_addition)?;
@@ -775,6 +823,7 @@ pub(crate) fn run() -> anyhow::Result<()> {
         + DELETION_MUTANTS.len()
         + TIMER_MUTANTS.len()
         + RESTORE_MUTANTS.len()
+        + HANDOVER_MUTANTS.len()
         + EVENT_MUTANTS.len()
         + ADDITION_MUTANTS.len();
     let tested = STORE_MUTANTS.len() + COMMIT_MUTANTS.len() + DETECTION_MUTANTS.len();
@@ -834,6 +883,13 @@ fn failed_event(sources: &Path) -> anyhow::Result<Option<String>> {
 fn failed_deletion(sources: &Path) -> anyhow::Result<Option<String>> {
     let run = format!(
         "run --package epochwright-sim -- run --deletions --seeds {SEEDS} --max-failures 1"
+    );
+    failure(sources, &run, |line| line.starts_with("seed "))
+}
+
+fn failed_handover(sources: &Path) -> anyhow::Result<Option<String>> {
+    let run = format!(
+        "run --package epochwright-sim -- run --handovers --seeds {SEEDS} --max-failures 1"
     );
     failure(sources, &run, |line| line.starts_with("seed "))
 }

@@ -157,14 +157,14 @@ fn the_formats_are_those_of_the_protocols_number() {
     }
 
     let path = format!("tests/protocols/{PROTOCOL}");
-    let Ok(recorded) = fs::read_to_string(&path) else {
-        fs::write(&path, found).unwrap();
-        panic!("protocol {PROTOCOL} is new, and has now been recorded; commit {path}");
-    };
+    if std::env::var_os("RECORD_PROTOCOL").is_some() {
+        fs::write(&path, &found).unwrap();
+    }
+    let recorded = fs::read_to_string(&path).unwrap_or_default();
     let changed = Vec::from_iter(found.lines().filter(|line| !recorded.contains(line)));
     assert!(
         changed.is_empty(),
-        "these formats have changed: {changed:#?}. Raise PROTOCOL in crates/link/src/greeting.rs. If \
-         no release has protocol {PROTOCOL} yet, you may delete {path} instead"
+        "these formats are not those in {path}: {changed:#?}. If a release has protocol {PROTOCOL}, \
+         raise PROTOCOL in crates/link/src/greeting.rs. Then run this test with RECORD_PROTOCOL=1"
     );
 }

@@ -56,6 +56,7 @@ pub use crate::events::events;
 pub use crate::poison::poison;
 pub use crate::restores::restores;
 pub use crate::timers::timers;
+pub use crate::upgrade::handovers;
 use crate::world::World;
 
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.

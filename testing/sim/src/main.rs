@@ -58,6 +58,9 @@ struct Kind {
     /// Take backups, lose the whole cluster, and go on from one of them
     #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions", "timers"])]
     restores: bool,
+    /// Hand the cluster over to workers of other versions
+    #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions", "timers", "restores"])]
+    handovers: bool,
 }
 
 impl Kind {
@@ -69,6 +72,7 @@ impl Kind {
             Self { deletions: true, .. } => epochwright_sim::deletions,
             Self { timers: true, .. } => epochwright_sim::timers,
             Self { restores: true, .. } => epochwright_sim::restores,
+            Self { handovers: true, .. } => epochwright_sim::handovers,
             _ => epochwright_sim::run,
         }
     }

@@ -14,6 +14,7 @@ use crate::log::Stream;
 use crate::network::{NetworkFault, Node};
 use crate::scenario::RunConfig;
 use crate::scheduler::Scope;
+use crate::upgrade::Luck;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug)]
@@ -57,10 +58,10 @@ enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 24] = [
+const FAULTS: [Fault; 23] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, BrokenLink, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, ArbitraryView,
-    Shuffle, ShortOfMemory, Upgrade, Starvation, Stalls, Handover,
+    Shuffle, ShortOfMemory, Upgrade, Starvation, Stalls,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -68,6 +69,9 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
     // Each run uses only some kinds of fault, so that each kind occurs repeatedly.
     let mut kinds = Vec::from_iter(FAULTS.into_iter().filter(|_| world.one_in(3)));
     kinds.push(FAULTS[world.below(FAULTS.len())]);
+    if world.releases.has_handovers {
+        kinds.extend(vec![Handover; kinds.len()]);
+    }
     let (mut episodes, mut start) = (FuturesUnordered::new(), world.millis(0..1500));
     while start < end {
         let fault = kinds[world.below(kinds.len())];
@@ -174,7 +178,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Move, _) => planned_move(world).await,
         (RestartAll, _) => restart_all(world).await,
         (Upgrade, _) => crate::upgrade::upgrade(world).await,
-        (Handover, _) => crate::upgrade::hand_over(world).await,
+        (Handover, _) => crate::upgrade::hand_over(world, Luck::Bad).await,
         (ArbitraryView, _) => arbitrary_view(world),
         (Shuffle, _) => shuffle(world).await,
     }

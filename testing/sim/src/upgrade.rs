@@ -15,8 +15,10 @@ use epochwright_cluster::worker::Halt;
 use epochwright_cluster::{
     ControlLog, ControlRecord, Cut, Drain, Upgrade, ViewNumber, version_hash,
 };
+use epochwright_engine::testing::RandomApplication;
 use epochwright_engine::{Epoch, Malformed, PartitionId, Secret, Unreadable, kind};
 use epochwright_snapshot::{Check, Sink};
+use futures::future::join;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -26,9 +28,55 @@ use crate::network::Node;
 use crate::store::at_once;
 use crate::worker::Process;
 use crate::world::World;
+use crate::{Run, events, scenario, timers};
+
+/// A handover without faults must be over after this long. Its workers may have to pass a probation.
+const CALM_HANDOVER_MILLIS: usize = 30_000;
+
+/// Runs one seed with many handovers among its faults, and with one afterwards that must succeed.
+pub fn handovers(seed: u64, trace: bool) -> Run {
+    let reshape = |world: &mut World| {
+        world.releases.has_handovers = true;
+        match seed % 3 {
+            0 => {}
+            1 => world.application = Arc::new(RandomApplication::with_maps(seed)),
+            _ => {
+                world.application =
+                    Arc::new(RandomApplication::with_timers(seed, timers::DELAY_UNIT));
+                events::add_events(world, seed);
+            }
+        }
+    };
+    let play = async |world: Rc<World>| {
+        let last = async {
+            let limit = world.scheduler.now() + Duration::from_secs(2);
+            let client = world.act_as_client(world.config.clients, limit);
+            join(hand_over(&world, Luck::Good), client).await;
+            scenario::settle(&world).await;
+            scenario::audit(&world).await;
+        };
+        let limited = async {
+            if world.scheduler.timeout(Duration::from_secs(180), last).await.is_none() {
+                world.fail("no progress after the last handover".into());
+            }
+        };
+        join(scenario::play_and_then(Rc::clone(&world), limited), events::refuse_topics(&world))
+            .await;
+    };
+    crate::simulate(seed, trace, reshape, play)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Luck {
+    Good,
+    /// The version may be flawed, the command may die, and a new worker may crash.
+    Bad,
+}
 
 #[derive(Default)]
 pub(crate) struct Releases {
+    /// Half of this run's faults are handovers.
+    pub(crate) has_handovers: bool,
     running: Cell<u32>,
     newest: Cell<u32>,
     /// During a handover: the machines from this one on run this release.
@@ -78,8 +126,9 @@ fn established(world: &World) -> Option<u32> {
 }
 
 /// Starts new workers beside the old ones, asks for a handover, and later replaces the losers.
-pub(crate) async fn hand_over(world: &Rc<World>) {
-    let releases = &world.releases;
+pub(crate) async fn hand_over(world: &Rc<World>, luck: Luck) {
+    let (releases, is_unlucky) =
+        (&world.releases, |chances| luck == Luck::Bad && world.one_in(chances));
     let Some(old) = established(world).filter(|_| releases.incoming.get().is_none()) else {
         return;
     };
@@ -90,15 +139,18 @@ pub(crate) async fn hand_over(world: &Rc<World>) {
     releases.incoming.set(Some((size, next)));
     releases.was_refused.set(false);
     let flawed_from = world.scheduler.now() + world.millis(0..1500);
-    releases.flawed.set(world.one_in(4).then_some((hash(next), flawed_from)));
+    releases.flawed.set(is_unlucky(5).then_some((hash(next), flawed_from)));
     (size..size + count).for_each(|index| world.start_worker(index));
     world.size.set(size + count);
 
     let workers = Some(1 + world.below(count) as u16);
     let request = Upgrade { from: hash(old), to: hash(next), workers, is_stopped: false };
-    let dies =
-        world.scheduler.now() + world.millis(if world.one_in(4) { 0..1500 } else { 3000..8000 });
-    let mut may_crash = world.one_in(3);
+    let lifetime = match luck {
+        Luck::Good => CALM_HANDOVER_MILLIS..CALM_HANDOVER_MILLIS + 1,
+        Luck::Bad if world.one_in(5) => 0..1500,
+        Luck::Bad => 4000..10_000,
+    };
+    let (dies, mut may_crash) = (world.scheduler.now() + world.millis(lifetime), is_unlucky(3));
     while established(world) == Some(old)
         && !releases.was_refused.get()
         && world.scheduler.now() < dies
@@ -120,6 +172,9 @@ pub(crate) async fn hand_over(world: &Rc<World>) {
     // The losers stay for a while, and other faults restart them.
     world.sleep_random(0..2000).await;
     let winner = established(world).expect("there was a cut");
+    if luck == Luck::Good && winner != next {
+        world.fail("a handover failed without any fault".into());
+    }
     world.count(if winner == next { "handovers" } else { "handovers given up" });
     releases.incoming.set(None);
     releases.flawed.set(None);

@@ -51,8 +51,6 @@ fn two_thousand_seeds_keep_every_promise() {
         "epochs with 100 checks on one worker",
         "fetches",
         "fetches with neighbours",
-        "handovers",
-        "handovers given up",
         "late records in cuts",
         "old replies found in the store",
         "parts of records",
@@ -211,6 +209,26 @@ fn two_hundred_more_seeds_purge_what_was_deleted() {
     let counts = purge_what_was_deleted(24..224);
     for rarity in ["purges after a deletion", "reads of a pinned checkpoint"] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
+    }
+}
+
+fn hand_over(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::handovers, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_hand_over_to_other_versions() {
+    hand_over(0..12);
+}
+
+#[test]
+#[ignore = "slow: two hundred clusters"]
+fn two_hundred_more_seeds_hand_over_to_other_versions() {
+    let counts = hand_over(12..212);
+    for rarity in ["handovers", "handovers given up", "handovers refused", "handovers taken back"] {
+        assert!(counts.get(rarity) >= Some(&20), "too few {rarity}: {counts:#?}");
     }
 }
 

@@ -47,7 +47,7 @@ use crate::{
     Upgrade, View, ViewNumber,
 };
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// The definition of one epoch, written once it has run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
