@@ -1,5 +1,7 @@
 # Upgrades
 
+The first half of this file describes the first design, which stopped all workers. [The handover](#loading-the-new-workers-first) replaced it.
+
 ## The problem
 
 Recovery replays the epochs since the last checkpoint, and must get the same answers. So only the
@@ -74,3 +76,81 @@ with one, and `upgrade` with the other.
 - In the simulator all versions behave alike. The operator dies or dawdles at random, and a run fails if
   a worker must replay an epoch from before a resting cut. State that cannot be read is tested only on
   real processes (`testing/apps/editions`).
+
+## Loading the new workers first
+
+With 6 million wallets that each have a large value, the design above made calls wait for 13.6 s. It
+also did not fit Kubernetes: someone had to kill every worker at the right moment, and a worker of the
+wrong version crashed in a loop. So I built the second option of the first table.
+
+An upgrade is now a [planned move](moving-partitions.md) in which every member is new. A member carries
+its version, and the control log accepts no view with two. The drain is the old one, but worker 0
+starts it, at the moment when it would otherwise append the planned view. The view follows the quiesced
+cut. It is an ordinary view, so there is still one recovery path.
+
+### Figures
+
+Larkspur with 6 million wallets and a profile of 500 bytes each. That is 5.7 to 6 GB in the store and
+10 GB in the workers' memory. The log is embedded and the store is a folder. These are release builds
+without LTO, on 32 cores with **a load average of 40 to 65 from other work**. The checker passed every run.
+
+FIGURES
+
+To repeat it, build Larkspur twice with any change in between. Run `up` and `bench sale --fans 6M
+--all-fans --profile-bytes 500 --timeline 100ms` with one binary, and `upgrade` with the other.
+
+### Who may change the version
+
+| option | why not |
+|---|---|
+| New workers take over by themselves, given an option such as `--take-over N`. | The old workers were started with the same option. When they restart, they take the cluster back. |
+| The same, with a rising generation number. | `helm rollback` reuses the old manifests, and so the old number. |
+| Only a version that has never run takes over by itself. | Going back would need the command anyway, and so a second mechanism. |
+| **A command repeats a request in the control log.** | Chosen. It costs one Job, and gives the upgrade an exit code, an error message and a way to abandon it. |
+
+The request names both versions, so a late copy cannot undo a later upgrade. The rule has one
+exception. `up` is itself the operator's choice of a version, so its coordinators start a stopped cluster
+with whichever workers they find, until they have seen a cut.
+
+### One check instead of two
+
+The worker used to check rows on the engine's thread, and fetch large values one by one through the
+queue that calls use. The command had a second check. Neither could follow a changing state. Both are now
+one scan over a snapshot's entries, which also takes the segments of single checkpoints. A load or a preload
+delivers no partition before its scan has passed, so the worker's state machine lost its unchecked
+partitions and values. The price is that rows are read twice.
+
+The command no longer checks first. The workers do it in parallel, and one that refuses writes the reason
+to the control log as it stops. Once the new version has made a cut, a recovery does not check again. It
+used to, until the first checkpoint.
+
+### Going back within the handover
+
+I considered waiting for the new workers to check the last checkpoint before the view is appended. That
+adds a heartbeat and a coordinator's append to every pause, and a new worker can still die a moment
+later. So the way back was needed anyway, and I made it cheap instead: the old workers keep their partitions
+until the new version's first cut, and any failure before it gives them their old placement back.
+
+### Testing
+
+In the simulator with `--handovers`, half of the faults are handovers. The command dies, versions
+refuse some values, and new workers crash just before their first cut. At each version's first cut the
+simulator loads the checkpoint itself, and fails the run if the version has not seen every field. After the faults,
+one more handover must succeed.
+
+SIMULATED
+
+## The protocol's number and the fixture
+
+Both ends of a link send a number first, and wait for the other's. That adds a round trip to each new
+connection, as TLS does. Sending without waiting would avoid it, but then only the accepting node could
+log the refusal, and a worker with the wrong release mostly dials.
+
+To notice a change of format, I first looked at tracing the serde types. Most nested types are private, and the
+engine encodes much by hand. So the test feeds 30,000 fixed random inputs to each decoder and hashes what it encodes
+again. For the engine it hashes the messages of a fixed Larkspur run. A change of behaviour fails that too, which is right,
+since the workers of one view must behave alike.
+
+The fixture's application has a version that depends only on its own entity, so later builds replay its last
+epochs and compare their digests. Events expire after a day, so the archive leaves out the file with their
+ages. Its pending timer falls due after ten years.

@@ -499,6 +499,7 @@ const RESTORE_MUTANTS: &[Mutant] = &[
 ];
 
 /// These are found by `run --handovers`.
+#[rustfmt::skip]
 const HANDOVER_MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a new version does not check what changed after its preload began",

@@ -30,7 +30,8 @@ use crate::worker::Process;
 use crate::world::World;
 use crate::{Run, events, scenario, timers};
 
-/// A handover without faults must be over after this long. Its workers may have to pass a probation.
+/// A handover without faults must be over after this long, not counting its first load. With tiny
+/// slices and a slow store, that can take ten thousand requests.
 const CALM_HANDOVER_MILLIS: usize = 30_000;
 
 /// Runs one seed with many handovers among its faults, and with one afterwards that must succeed.
@@ -150,14 +151,19 @@ pub(crate) async fn hand_over(world: &Rc<World>, luck: Luck) {
         Luck::Bad if world.one_in(5) => 0..1500,
         Luck::Bad => 4000..10_000,
     };
-    let (dies, mut may_crash) = (world.scheduler.now() + world.millis(lifetime), is_unlucky(3));
+    let (mut dies, mut may_crash) = (world.scheduler.now() + world.millis(lifetime), is_unlucky(3));
     while established(world) == Some(old)
         && !releases.was_refused.get()
         && world.scheduler.now() < dies
     {
         append(world, &ControlRecord::Upgrade(request));
         for _ in 0..20 {
-            world.sleep_random(0..10).await;
+            let pause = world.millis(0..10);
+            world.scheduler.sleep(pause).await;
+            let mut workers = (size..size + count).filter_map(|index| world.live_worker(index));
+            if luck == Luck::Good && workers.any(|worker| worker.is_preloading.get()) {
+                dies += pause;
+            }
             // Chance alone would seldom hit the moments before the new version's first cut.
             let view = world.log.borrow().control.view().map(|view| view.version());
             if view == Some(request.to) && std::mem::take(&mut may_crash) {

@@ -210,7 +210,10 @@ impl Driver {
                     schema.map(|_| check()),
                 );
             }
-            Effect::CancelPreload => self.store_tasks.cancel_preload(),
+            Effect::CancelPreload => {
+                host.process.is_preloading.set(false);
+                self.store_tasks.cancel_preload();
+            }
             Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
             Effect::Fetch { wanted, with_neighbours } => {
                 self.store_tasks.fetch(wanted, with_neighbours)

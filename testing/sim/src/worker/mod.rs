@@ -45,6 +45,8 @@ pub(crate) struct Process {
     liveness: RefCell<Liveness>,
     pub(crate) condition: Cell<Condition>,
     pub(crate) awaits_record: Cell<bool>,
+    /// A preload is reading its first checkpoint.
+    pub(crate) is_preloading: Cell<bool>,
     beat: Cell<u64>,
     pressure: Cell<Pressure>,
     /// The tasks in progress, each with the name under which a crash now would be counted.
@@ -141,6 +143,7 @@ impl World {
             clock: Cell::new(TRUE_CLOCK),
             slowdown: Cell::new(1),
             awaits_record: Cell::new(false),
+            is_preloading: Cell::new(false),
             has_power: Cell::new(true),
             node: Node::Worker(index),
             inbox,

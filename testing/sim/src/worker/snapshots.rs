@@ -86,15 +86,17 @@ impl StoreTasks {
         check: Option<Check>,
     ) {
         let snapshots = self.snapshots.clone();
+        host.world
+            .trace(format_args!("{:?}: preloads {ids:?} at {}", host.process.node, from.epoch));
         host.spawn(&self.preloading, async move |host| {
             // As if they were large, so that checkpoints and compactions pass meanwhile.
             if host.world.one_in(3) {
                 host.world.sleep_random(0..1500).await;
             }
-            let loaded = persist(&host, async || {
-                check_and_load(&snapshots, &from, &ids, check.as_ref()).await
-            })
-            .await;
+            let load = async || check_and_load(&snapshots, &from, &ids, check.as_ref()).await;
+            host.process.is_preloading.set(true);
+            let loaded = persist(&host, load).await;
+            host.process.is_preloading.set(false);
             preloaded(&host, ticket, loaded);
         });
     }
@@ -301,6 +303,8 @@ async fn check_and_load(
 
 /// Clean-up seldom overtakes a preload by itself, so some are failed for no reason.
 fn preloaded(host: &Host, ticket: u64, result: Result<Vec<Partition>, Error>) {
+    let outcome = result.as_ref().map(Vec::len);
+    host.world.trace(format_args!("{:?}: has preloaded {outcome:?}", host.process.node));
     if let Err(Error::Unreadable(unreadable)) = result {
         return host.tell(Event::Unreadable(unreadable));
     }
