@@ -94,7 +94,18 @@ Larkspur with 6 million wallets and a profile of 500 bytes each. That is 5.7 to 
 10 GB in the workers' memory. The log is embedded and the store is a folder. These are release builds
 without LTO, on 32 cores with **a load average of 40 to 65 from other work**. The checker passed every run.
 
-FIGURES
+| design | workers, calls a second | the pause that `upgrade` prints, ms | longest time without a commit, ms | refused | the command took, s |
+|---|---|---|--:|--:|---|
+| stop all workers (5e8d8a1) | 4, 30,000 | 13,600 | 13,757 | 437,645 | 33 |
+| handover | 4, 30,000 | 78, 77 | 139 | 0 | 13, 13 |
+| handover | 8, 250,000 | 92, 147, 164 | 181 | 1,619,086 | 11, 11, 11 |
+| handover | 8, 250,000 | 101 | 124 | 370,159 | 10 |
+| handover, on Kafka and Ceph with 2 million wallets | 4, 20,000 | 101, 135 | | | |
+
+Within the pause, applying and checking the last checkpoints took 3 to 17 ms. **At 250,000 calls a second the pause was short, but the upgrade was not
+free.** In the run whose timeline I examined, calls were slow or refused for about three seconds *before* the handover, and the slowest took 4.2 s with its retries. That is when
+the eight new workers would build their rows, on the same busy cores as the old ones. I did not profile it. A preload is paced by its bytes and not by its CPU time, so limiting
+its threads is the next thing to try. In one more run at that rate, with 3 million wallets, the cluster was overloaded before the upgrade began. Its pause was 151 ms.
 
 To repeat it, build Larkspur twice with any change in between. Run `up` and `bench sale --fans 6M
 --all-fans --profile-bytes 500 --timeline 100ms` with one binary, and `upgrade` with the other.
@@ -138,7 +149,9 @@ refuse some values, and new workers crash just before their first cut. At each v
 simulator loads the checkpoint itself, and fails the run if the version has not seen every field. After the faults,
 one more handover must succeed.
 
-SIMULATED
+The first 1,000 seeds made 1,552 handovers. Another 734 were given up, and workers refused 282 times. One seed failed, because its last handover
+took over 30 s. It was not stuck: with slices of 2 KB and a slow store, each worker's first load needed over 13,000 requests. That limit now leaves
+out the first load, which the run's own limit of 180 s still bounds.
 
 ## The protocol's number and the fixture
 
