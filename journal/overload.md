@@ -1,5 +1,7 @@
 # One controller for overload
 
+This describes the code up to a753529. [Bursts, pauses and floods](bursts.md) replaced its shedding, and answers the list at the end.
+
 ## The problem
 
 More load meant less work done. TPC-C with one warehouse held 9,000 calls a second, and did 6,600 when offered 12,000, with a p99
