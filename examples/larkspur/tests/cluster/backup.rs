@@ -129,7 +129,12 @@ fn a_restored_cluster_runs_beside_its_original_with_its_replies_values_and_timer
     ];
     let send =
         |to: &Client| calls.each_ref().map(|(id, path, args)| to.call(id, path, &args.to_string()));
-    let cursor_of = |event: &Value| event["cursor"].as_str().unwrap().to_owned();
+    // After a failover the event may be there twice, and the body is then not one JSON value.
+    let cursor_of = |body: &Value| {
+        let first = body.as_str().and_then(|lines| lines.lines().next()?.parse::<Value>().ok());
+        let cursor = first.as_ref().unwrap_or(body)["cursor"].as_str().map(str::to_owned);
+        cursor.unwrap_or_else(|| panic!("there is no event in {body}"))
+    };
     let replies = send(&old);
     let position = run(&["backup", "--dir", &dir, "--to", &to]);
     assert!(replies[7].position() <= position);

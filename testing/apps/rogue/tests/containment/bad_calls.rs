@@ -36,11 +36,13 @@ fn workers_that_logged(rig: &Rig, words: &str) -> Vec<String> {
     workers.filter(|name| rig.log(name).contains(words)).collect()
 }
 
-fn is_set_aside_after_a_trial_elsewhere(vice: &str, crash_kind: &str) {
+fn is_set_aside_after_a_retry_elsewhere(vice: &str, crash_kind: &str) {
     let rig = Rig::start(3);
     contain(&rig, &[vice]);
-    let reporters = workers_that_logged(&rig, &format!("offence={crash_kind} on_trial=false"));
-    let judges = workers_that_logged(&rig, &format!("offence={crash_kind} on_trial=true"));
+    let reporters =
+        workers_that_logged(&rig, &format!("crash_kind={crash_kind} is_isolated_retry=false"));
+    let judges =
+        workers_that_logged(&rig, &format!("crash_kind={crash_kind} is_isolated_retry=true"));
     assert!(
         reporters.len() == 1 && judges.len() == 1 && reporters != judges,
         "{reporters:?} {judges:?}"
@@ -51,17 +53,17 @@ fn is_set_aside_after_a_trial_elsewhere(vice: &str, crash_kind: &str) {
 
 #[test]
 fn a_call_that_spins() {
-    is_set_aside_after_a_trial_elsewhere("spin", "Hung");
+    is_set_aside_after_a_retry_elsewhere("spin", "Hung");
 }
 
 #[test]
 fn a_call_that_eats_memory() {
-    is_set_aside_after_a_trial_elsewhere("hoard", "Hoarded");
+    is_set_aside_after_a_retry_elsewhere("hoard", "OverMemoryLimit");
 }
 
 #[test]
 fn a_call_that_aborts() {
-    is_set_aside_after_a_trial_elsewhere("abort", "Crashed");
+    is_set_aside_after_a_retry_elsewhere("abort", "Crashed");
 }
 
 #[test]
@@ -178,6 +180,6 @@ fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
     });
     assert_eq!(reply["result"], 1, "{reply}");
     let log = rig.log("worker-0");
-    assert_eq!(log.matches("offence=Killed on_trial=true").count(), 2, "{log}");
-    assert_eq!(log.matches("offence=").count(), 3, "{log}");
+    assert_eq!(log.matches("crash_kind=Killed is_isolated_retry=true").count(), 2, "{log}");
+    assert_eq!(log.matches("crash_kind=").count(), 3, "{log}");
 }

@@ -24,11 +24,19 @@ fn die_after(function: &str) -> Rig {
 }
 
 /// Follows the advice in the worker's final error, and then restarts without that option.
-fn take_the_way_out(rig: &Rig, worker: impl Fn() -> Command, cause: &str) {
+/// `prepare` runs before each of the first two starts.
+fn take_the_way_out<T>(
+    rig: &Rig,
+    worker: impl Fn() -> Command,
+    prepare: impl Fn() -> T,
+    cause: &str,
+) {
+    let _first = prepare();
     let words = rig.final_output("worker-0", &mut worker());
     assert!(words.contains(cause), "{words}");
     let advice = words.split('`').nth(1).unwrap();
 
+    let _second = prepare();
     let accepting = Started::by(worker().args(advice.split(' ')));
     assert_eq!(rig.client.call("next", "saved", "add")["result"], 2);
     let replayed = rig.client.call("last", "", "add")["result"].as_i64().unwrap();
@@ -42,7 +50,12 @@ fn take_the_way_out(rig: &Rig, worker: impl Fn() -> Command, cause: &str) {
 #[test]
 fn a_replay_that_differs_stops_until_the_operator_accepts_it() {
     let rig = die_after("gamble");
-    take_the_way_out(&rig, || rig.command("worker-0"), "the application is not deterministic");
+    take_the_way_out(
+        &rig,
+        || rig.command("worker-0"),
+        || (),
+        "the application is not deterministic",
+    );
 }
 
 #[test]
@@ -53,7 +66,14 @@ fn a_replay_by_another_version_stops_until_the_operator_accepts_it() {
         worker.env("ROGUE_NEXT_VERSION", "1");
         worker
     };
-    take_the_way_out(&rig, next_version, "another version of the application");
+    // A worker of another version only waits, until its `upgrade` command is run.
+    let upgrade = || {
+        let (old, mut command) =
+            (rig.process("worker-0"), Command::new(env!("CARGO_BIN_EXE_rogue")));
+        let addresses = ["--log", "--store"].map(|name| [name, old.option(name).unwrap()]);
+        Started::by(command.arg("upgrade").args(addresses.concat()).env("ROGUE_NEXT_VERSION", "1"))
+    };
+    take_the_way_out(&rig, next_version, upgrade, "another version of the application");
 }
 
 #[test]
