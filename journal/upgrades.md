@@ -92,7 +92,7 @@ cut. It is an ordinary view, so there is still one recovery path.
 
 Larkspur with 6 million wallets and a profile of 500 bytes each. That is 5.7 to 6 GB in the store and
 10 GB in the workers' memory. The log is embedded and the store is a folder. These are release builds
-without LTO, on 32 cores with **a load average of 40 to 65 from other work**. The checker passed every run.
+without LTO, on 32 cores with **a load average of 40 to 80 from other work**. The checker passed every run.
 
 | design | workers, calls a second | the pause that `upgrade` prints, ms | longest time without a commit, ms | refused | the command took, s |
 |---|---|---|--:|--:|---|
@@ -100,7 +100,7 @@ without LTO, on 32 cores with **a load average of 40 to 65 from other work**. Th
 | handover | 4, 30,000 | 78, 77 | 139 | 0 | 13, 13 |
 | handover | 8, 250,000 | 92, 147, 164 | 181 | 1,619,086 | 11, 11, 11 |
 | handover | 8, 250,000 | 101 | 124 | 370,159 | 10 |
-| handover, on Kafka and Ceph with 2 million wallets | 4, 20,000 | 101, 135 | | | |
+| handover, on Kafka and Ceph with 2 million wallets | 4, 20,000 | 101, 135 | 141 | 761 | 7, 8 |
 
 Within the pause, applying and checking the last checkpoints took 3 to 17 ms. **At 250,000 calls a second the pause was short, but the upgrade was not
 free.** In the run whose timeline I examined, calls were slow or refused for about three seconds *before* the handover, and the slowest took 4.2 s with its retries. That is when
@@ -151,7 +151,10 @@ one more handover must succeed.
 
 The first 1,000 seeds made 1,552 handovers. Another 734 were given up, and workers refused 282 times. One seed failed, because its last handover
 took over 30 s. It was not stuck: with slices of 2 KB and a slow store, each worker's first load needed over 13,000 requests. That limit now leaves
-out the first load, which the run's own limit of 180 s still bounds.
+out the first load, which the run's own limit of 180 s still bounds. The same seeds then passed.
+
+Of ten planted bugs, the simulator found seven within 16 seeds, and the coordinator's tests two. The tenth let a view mix versions, which does
+no harm where all versions behave alike. The simulator now checks that rule directly.
 
 ## The protocol's number and the fixture
 

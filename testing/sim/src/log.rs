@@ -154,6 +154,9 @@ impl World {
                 let names = Vec::from_iter(view.members.iter().map(|member| &member.name));
                 self.trace(format_args!("{from:?}: view {} {verdict}: {names:?}", view.number));
                 self.count(if counts { "views" } else { "views ignored" });
+                if counts && view.members.iter().any(|member| member.version != view.version()) {
+                    self.fail(format!("view {} has workers of two versions", view.number));
+                }
                 if counts && matches!(from, Node::Worker(_)) {
                     self.count("prepared moves");
                 }
