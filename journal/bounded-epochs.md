@@ -96,7 +96,7 @@ The first row's `best-available` had 8 workers and 2,000 calls an epoch, and the
 
 ## End to end
 
-[The figures](../docs/benchmarks/many-machines.md#bounded-epochs-against-the-version-before) on 96 workers showed three things that the engine's benchmark had not.
+[The figures](earlier-figures-at-scale.md#bounded-epochs-against-the-version-before) on 96 workers showed three things that the engine's benchmark had not.
 
 - **The real `mixed` has profiles.** A report that read a wallet's long field needed one more epoch for it, and again whenever
   its length changed. Only 99.59% of calls finished within four epochs. An entity whose large values come to 4 KiB or less is

@@ -27,10 +27,10 @@ Our rule is three runs of 60 s with the worst reported, and each table says wher
 | half of cb628a7's CPU time for a call of the sale | [**0.79**](#cpu-time-of-a-call) | a flat profile: the engine 11 µs, snapshots 4.5, and waking threads |
 | a read in 0.6 of the p50 of a call on cb628a7 | [**0.71**, and **0.94** at light load](#reads) | the cut that releases it also waits for the append of its epoch's calls |
 | a pause of 250 ms when a worker freezes | 238, 240 and **251 ms** | [finding it, and loading its partitions](#a-worker-that-freezes-or-is-slow) |
-| compaction adds at most 10% to p99 | [**30%**](../docs/benchmarks/large-state.md#what-snapshots-do-to-latency), at an older commit | the one disk |
-| a worker takes 1.5 times its live state | [**1.57 times, and 300 MB**](../docs/benchmarks/large-state.md#memory), at an older commit | buffers and the allocator |
-| the sale on 96 workers for five minutes, and in 0.6 of cb628a7's time | [**120 ms**, and at an older commit **0.7 to 0.9**](../docs/benchmarks/many-machines.md#current-figures) | four steps that each wait for the slowest machine, and the log |
-| with 301 GB, a lost machine costs 3 s, and p99 is normal in 10 s | [**3.2 s and 20 s**](../docs/benchmarks/many-machines.md#large-state), at an older commit | fetching 19 GB beside the steps, or oversized epochs, since fixed |
+| compaction adds at most 10% to p99 | [**30%**](earlier-figures-at-scale.md#what-snapshots-do-to-latency), at an older commit | the one disk |
+| a worker takes 1.5 times its live state | [**1.57 times, and 300 MB**](earlier-figures-at-scale.md#memory), at an older commit | buffers and the allocator |
+| the sale on 96 workers for five minutes, and in 0.6 of cb628a7's time | [**120 ms**, and at an older commit **0.7 to 0.9**](../docs/benchmarks/many-machines.md#without-faults) | four steps that each wait for the slowest machine, and the log |
+| with 301 GB, a lost machine costs 3 s, and p99 is normal in 10 s | [**3.2 s and 20 s**](earlier-figures-at-scale.md#large-state), at an older commit | fetching 19 GB beside the steps, or oversized epochs, since fixed |
 | a pause of 400 ms when a machine of the 96 workers fails | [**320 to 800 ms**](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails) | finding it, and the store's answers to a few hundred requests |
 | no second over 250 ms while growing to 96 workers | [179, 219 and **317 ms**](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails), in the worst 50 ms | the redo, and new processes' first epoch |
 | a worker that has loaded is a member within 5 s | [under 2 s after the last of its group, but once **23 s**](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails) | the others' loads, on a store short of requests |
@@ -307,7 +307,7 @@ Each point is the worst 50 ms of its second.
 ![Memory over the sale](../docs/benchmarks/charts/state/whole-sale-memory.svg)
 
 The workers grew from 17 GB to 34.7 GB, which was too much for what they held. That was before entities
-were [packed](../docs/benchmarks/large-state.md#memory). The gateways stayed at 1.1 GB.
+were [packed](earlier-figures-at-scale.md#memory). The gateways stayed at 1.1 GB.
 
 ![Storage over the sale](../docs/benchmarks/charts/state/whole-sale-storage.svg)
 
@@ -418,7 +418,7 @@ Also at 250,000 calls a second. Only the first row has [trails](trails.md); the 
 |---|---|--:|--:|--:|--:|
 | [9M fans](#with-a-worker-killed), the worst of three runs | 9d3066f | 0.19 s | 4 s | 81 ms | 0 |
 | the same, on a busy host | af61f3f | 0.50 s | **12 s** | 726 ms | 0 |
-| [32 partitions of 300 MB](../docs/benchmarks/large-state.md#a-worker-is-killed-at-peak) | af61f3f | 0.60 s | 1.4 s | 374 ms | 0 |
+| [32 partitions of 300 MB](earlier-figures-at-scale.md#a-worker-is-killed-at-peak) | af61f3f | 0.60 s | 1.4 s | 374 ms | 0 |
 | the same run | | 0.40 s | 1.0 s | | 0 |
 | [the whole sale](#one-whole-sale), 7th peak | a3dc421 | 1.10 s | 4.5 s | 878 ms | 1,856 |
 | the same run, 17th peak | | **1.35 s** | 4.1 s | | **223,446** |

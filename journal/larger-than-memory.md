@@ -22,7 +22,7 @@ The design choices below came from reasoning, unless they have figures. Their al
   is it damage. Comparing hashes would not do: a value can be overwritten, written back and dropped again during one slow request.
 - **Redo logs carry whole values**, as before, so a redo needs none from the store. A preload now takes only hashes.
 - **An upgrade's check** used to load partitions whole. It now fetches each value, decodes it and lets it go. The `upgrade` command's own early check
-  still holds 32 whole partitions, which is 10 GB at the full size.
+  held 32 whole partitions, which is 10 GB at the full size, until [it too was changed](full-size.md#two-leftovers).
 
 The simulator gives half of its clusters no room for values, and raises and lowers each worker's pressure at random. In 2,048 seeds it
 made 22,902 fetches, of which 187 were cut short by a crash and 36 were overtaken by a write or a view. It found these planted bugs:
@@ -146,8 +146,9 @@ We then traced a smaller case, on a machine too busy for exact times: 4 workers 
   so the sale is always a heavy flow. Charging a flow for its bytes is the next thing to try.
 - **The stalls on a folder did not appear.** With the folder in memory, the sale alone had a p99 of 7 to 21 ms in each 2 s, at limits of 704 and 1,024 MiB. That points to the disk, but does not prove it.
 
+[Later runs](full-size.md) had 300 GB, and separate disks.
+
 ## Left as it is
 
 - Compaction reads at 1.5 times the rate of checkpoints. Under constant rewrites of values it therefore settles where two thirds of a stack are garbage (by arithmetic), not at 15%.
-- A damaged value stops the worker that reads it, and then its heir. Answering `retry` for that one value would keep the cluster up.
 - A replay waits for the store once in each step that reads an absent value, and hands the rest of that epoch to the serial lane.

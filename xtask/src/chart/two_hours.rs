@@ -77,19 +77,14 @@ pub(super) fn draw(folders: &[PathBuf], output: &Path) -> anyhow::Result<()> {
         );
     }
 
-    let canvas = SVGBackend::new(output, (800, 1050)).into_drawing_area();
+    let canvas = SVGBackend::new(output, (800, 1140)).into_drawing_area();
     canvas.fill(&WHITE)?;
-    let panels: [(&str, &[(&str, Points)]); 5] = [
+    let panels: [(&str, &[(&str, Points)]); 6] = [
         ("Memory of all workers, GB", &[("", reduce(&memory, 15.0, highest))]),
         ("Size, GB", &[("store", store), ("log, on each broker", reduce(&log, 30.0, highest))]),
         ("Read by compaction, MB/s", &[("", reduce(&compacted, 15.0, mean))]),
-        (
-            "p99 of each 250 ms, in ms",
-            &[
-                ("median of each minute", reduce(&p99, 60.0, median)),
-                ("worst of each minute", reduce(&p99, 60.0, highest)),
-            ],
-        ),
+        ("p99 of 250 ms: the median of each minute, in ms", &[("", reduce(&p99, 60.0, median))]),
+        ("p99 of 250 ms: the worst of each minute, in ms", &[("", reduce(&p99, 60.0, highest))]),
         ("Slowest call after each kill, ms", &[("", kills)]),
     ];
     let minutes = rounds.len() as f64 * ROUND_SECONDS / 60.0;
@@ -133,7 +128,7 @@ fn draw_panel(
     if lines.len() > 1 {
         chart
             .configure_series_labels()
-            .position(SeriesLabelPosition::UpperRight)
+            .position(SeriesLabelPosition::MiddleRight)
             .label_font(("sans-serif", 14))
             .background_style(WHITE.mix(0.8))
             .draw()?;

@@ -1,0 +1,392 @@
+# Earlier figures for large state and many machines
+
+These figures are from older commits, and are kept as a record. The current ones are in the documentation, under
+[large state](../docs/benchmarks/large-state.md) and [many machines](../docs/benchmarks/many-machines.md).
+
+## Benchmarks of large state
+
+`up --replicated --workers 8`, with Kafka, Ceph and the load generator all on one virtual machine of
+32 cores and one disk. Every run passed [the checker](../docs/benchmarks/load-tests.md). Latencies are of committed calls.
+*Large state* is 32 partitions of 300 MB: 320,000 wallets that the load uses, each with a random
+profile of 30 KB. **Each figure is one run, unless it says otherwise.** Only the kills and the
+scaling were measured twice; each section names its commit, and all are from before
+[trails](trails.md). The whole sale is in
+[benchmarks.md](earlier-figures.md#one-whole-sale).
+
+| machine | processor | other work |
+|---|---|---|
+| A | AMD EPYC | none, but the host had other tenants |
+| B | Intel Xeon | yes, as each section says |
+
+| target | figure | |
+|---|---|---|
+| a killed worker costs at most 3 s without commits | 0.6 and 0.4 s | met |
+| the aim of under 1 s | met here; with 137M small entities, at an older commit, it was 1.3 s | **not at every size** |
+| p99 is back under 100 ms within 10 s | 1.4 and 1.0 s | met |
+| 8 to 12 to 6 workers pauses commits for at most 250 ms, and refuses nothing | 193 ms, none refused | met |
+| with profiles, a purchase snapshots about the same bytes | 80 with, 80 without | met |
+| with profiles, `all-buy` keeps 80% of its rate | all of 250,000; one run of two fell 1 s behind once | met at that rate |
+| after 5,000 checkpoints a restore takes at most 1.25 times a fresh one | 1.07 | met |
+| and a 30 MB partition at most 0.5 s | 43 ms | met |
+| compaction adds at most 10% to p99 | 82 ms against 63 | **missed** |
+| so do checkpoints | 63 ms against 60 | met, in turns of a few seconds |
+| the store holds about twice the live data | at most 1.5 times with rows, 2.2 with rewritten profiles | about met |
+| an old ID takes at most 4 bytes of memory | 3.2, and 32 MiB in the whole cluster | met |
+| and does not slow new calls | up to 0.1 µs more for each after 100M calls, and 0.2 after 1,000M | nearly met |
+| a worker's memory is at most 1.5 times its live state | 1.57 times for the smallest entities, and about 300 MB besides | **missed**, narrowly where the state is large |
+
+### A worker is killed at peak
+
+    cargo xtask large failover --rounds 2
+
+Machine A, commit af61f3f, large state, `sale` at 250,000 calls a second for 90 s. Twice, a random worker
+is killed at a random moment, and started again 20 s later. Nothing was refused. The virtual cores waited
+13 s in all for the host, over this run and the next section's.
+
+| without commits | detection | rollback | load | replay | profiles all in | p99 under 100 ms after | p99 before | p99 from 10 s on |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **600** | 50 | 31 | 163 | 414 | 4,731 | **1,351** | 52 | 54 |
+| 400 | 46 | 11 | 265 | 139 | 4,727 | 962 | 73 | 78 |
+
+All in milliseconds. The pause is counted in intervals of 50 ms, and each p99 is that of the worst
+such interval. Rollback and load are the slowest worker's, and replay is the quickest's, since the
+others' includes waiting for that load.
+
+Profiles then [arrived after commits had resumed](loading.md), and now come only when they are read. So the pause is the rows, the
+hashes of old IDs, and the replay of whatever followed the last checkpoint. Over the whole run, kills
+included, p50 was 29 ms, p99 374 ms, and the slowest call took 694 ms.
+
+![p99 in each second](../docs/benchmarks/charts/state/failover.svg)
+
+The chart is of an older run, at commit 71a4707, whose three kills cost 0.6, 1.0 and 0.75 s. Its lower
+humps are each worker's return.
+
+### From 8 workers to 12 to 6
+
+    cargo xtask rescale
+
+Machine A, commit af61f3f, large state, `sale` at 250,000 calls a second for 45 s.
+
+| to | `scale` took | slowest commit in the 2 s before | during, and 1 s after |
+|--:|--:|--:|--:|
+| 12 workers | 1.5 s | 74 ms | 226 ms |
+| 6 workers | 1.7 s | 68 ms | 196 ms |
+
+The longest time without a commit was 193 ms, and nothing was refused. This run did not count the
+partitions that moved; [a smaller one did](moving-partitions.md).
+
+### What profiles cost a purchase
+
+    cargo xtask large cost --partition-mb 75 --seconds 12
+
+Machine B with little other work, commit a3dc421. **A quarter of the large state**, and `all-buy`
+offered at 250,000 a second for 12 s, straight after the set-up.
+
+| profiles | purchases a second | p99 | workers' processor time each | snapshot bytes each | compacted bytes each |
+|---|--:|--:|--:|--:|--:|
+| none | 249,708 | 46 ms | 20.0 µs | 80 | 147 |
+| 30 KB | 222,684 | **1,426 ms** | 19.5 µs | 80 | 211 |
+
+A purchase costs the workers the same either way. The run with profiles fell behind just after 2.4 GB
+had been written. That happened again in one of two runs on machine A, [while the disk discarded as
+much](store-and-latency.md#after-a-bulk-load). It caught up within three seconds, and the other
+run held 250,000 a second with a p99 of 115 ms. The highest rate with profiles was not searched for.
+
+### Restoring after thousands of checkpoints
+
+    cargo run --release -p epochwright-snapshot --example restore -- STORE profiles [--no-compaction]
+
+Machine B, commit f76c58a, one partition on Ceph. **Other work kept the load between 30 and 290**, so
+the ratios say more than the times: each time is the fastest of nine loads, taken in turns with loads
+of the same state written afresh. Here compaction always keeps up.
+
+![Restore time against checkpoints](../docs/benchmarks/charts/state/restore-from-ceph.svg)
+
+| checkpoints | 30 MB of profiles | / fresh | without compaction | rows and replies of a sale | / fresh |
+|--:|--:|--:|--:|--:|--:|
+| 1,001 | 146 ms | **1.27** | 2.1 s | 68 ms for 14 MB | 0.90 |
+| 2,002 | 92 ms | 0.76 | 5.3 s | 92 ms for 29 MB | 1.10 |
+| 3,003 | 45 ms | 1.03 | 2.5 s | 145 ms for 43 MB | 1.02 |
+| 4,004 | 60 ms | 1.02 | 2.4 s | 211 ms for 57 MB | 1.23 |
+| 5,005 | 43 ms | 1.07 | 3.2 s | 209 ms for 71 MB | 1.07 |
+
+By the end, the profiles had been stored 7.8 times for each byte changed, and the rows 5.0 times. The
+store held at most 2.2 and 1.5 times the live bytes; without compaction it held 29 times. At commit
+eacec6f, on machine A, the profiles took 43, 48 and 47 ms up to 3,003 checkpoints, or 0.88 to 1.06 times fresh.
+
+### What snapshots do to latency
+
+    cargo xtask large latency --partitions 1024 --rate 175000 --seconds 30
+
+That command makes a run for each row. These figures are instead from [one run that changed its
+settings every 5 s](store-and-latency.md), on machine A at commit eacec6f, with `sale` at 70% of
+250,000 and without profiles. **It lasted 150 s, which is too short for the biggest merges.**
+
+| snapshots | p50 | p99 | p99 of each turn | checkpoints wrote | compaction read |
+|---|--:|--:|---|--:|--:|
+| as usual | 44 ms | **82 ms** | 65, 95, 73, 70 | 10 MB/s | 13 MB/s |
+| with merges three times as fast, as in that commit | 49 ms | 98 ms | 97, 88, 70, 116 | 10 MB/s | 26 MB/s |
+| no compaction | 37 ms | 63 ms | 58, 71, 61 | 11 MB/s | |
+| no checkpoints | 37 ms | 60 ms | 64, 60, 55 | | |
+
+Compaction adds 30%, where 10% is allowed. Checkpoints add 5% here, but an earlier commit on machine B
+had 75 ms with them and 35 without, in separate runs.
+
+A merge writes no more than it reads, so write amplification was at most 3.6 here, and at most 4.8
+over the twenty minutes of the whole sale, before Ceph's three copies.
+
+### Memory
+
+*Live state* is the keys and encoded fields of a worker's entities, and is the metric `live_bytes`.
+
+    cargo xtask large memory --unreplicated --workers 4 --partitions 512 --partition-mb 3 --rate 125000 --seconds 15
+
+Machine B with other work, commit baf3a47, the mean worker at the end of the load, in MB:
+
+| state | live | recent replies | resident | beyond the replies and 1.5 times live |
+|---|--:|--:|--:|--:|
+| 9M fans | 115 | 134 | 626 | **319** |
+| 51,200 profiles | 424 | 52 | 1,000 | **311** |
+
+So a busy worker takes 1.5 times its live state, its replies, and **about 300 MB more**, for buffers,
+compaction and what the allocator keeps. The target allows only for the replies. On one worker that was
+given 16M wallets, of 25 bytes each, and then seats:
+
+| live | 50 | 190 | 355 | 539 |
+|---|--:|--:|--:|--:|
+| resident, commit baf3a47 | 567 | 817 | 1,085 | 1,422 |
+
+That is 1.75 for each further byte, or **1.57** without replies and request IDs. Before entities were
+[packed](memory.md) the same run ended at 3,437 MB. The whole sale, which ended with 34.7 GB
+in the workers, has not been measured here since. `cargo bench -p larkspur --bench memory` shows an engine alone.
+
+    cargo bench -p larkspur --bench replies -- REPLY_MIB MILLIONS_OF_OLD_IDS
+
+Machine B at a load of about 30, commit 9cbee18, processor time, two turns of runs side by side. One
+worker of eight runs four million reads.
+
+| | µs a call | resident | bytes an old ID |
+|---|--:|--:|--:|
+| every reply kept | 1.59, 1.84 | 352 MiB | |
+| old replies evicted | 1.50, 1.87 | 167 MiB | |
+| after 100M calls in the cluster | 1.61, 1.96 | 201 MiB | 3.86 |
+| after 1,000M | 1.74, 2.04 | 528 MiB | 3.15 |
+
+Each further ID takes 3.2 bytes. The figures above include a share of 32 MiB that is fixed for the cluster.
+
+## Benchmarks on many machines
+
+### Bounded epochs, against the version before
+
+These are older, and ran with 9 Ceph VMs. The *floor* is a program that only sends a purchase's messages in four steps, with no work and no log. The
+chart is of one of the runs on quiet hosts.
+
+![Where a call's time goes](../docs/benchmarks/charts/many-machines/stages.svg)
+
+#### In turns with cb628a7
+
+Both clusters ran on the same machines, and the idle one was frozen. Each row has three rounds of 15 or 20 s at 250,000
+calls a second. The target is 0.6 of the old p50 and p99, and **it is missed**.
+
+| hosts, commit | floor | cb628a7 | now | ratio of the medians |
+|---|---|---|---|---|
+| quiet, but the floor met a stall; f4f97f7 | 26 / 150 | 58 / 94, 60 / 89, 62 / 95 | 41 / 76, 42 / 71, 43 / 77 | **0.71 / 0.80** |
+| three busy, which we then replaced; f4f97f7 | 33 / 71 | 73 / 114, 80 / 127, 91 / 151 | 53 / 125, 67 / 117, 55 / 107 | **0.68 / 0.92** |
+| busy; b73652e | 65 / 209 | 159 / 252, 113 / 215, 97 / 185 | 83 / 244, 78 / 147, 75 / 150 | **0.69 / 0.70** |
+
+On the quiet hosts a call spends 13 ms in the steps, 12 waiting for its cut, and 12 in the gateway and waiting for an epoch.
+The tail is the log. Every reply now waits for the slowest append of its epoch, so one that stalls for 100 ms delays
+all calls. The worst second there was 148 to 165 ms, where cb628a7 had 102 to 126.
+
+#### Other loads
+
+Commit f4f97f7 on those quiet hosts. Each figure is a run of 10 or 12 s.
+
+| load | cb628a7 | now | target | calls within 4 epochs |
+|---|---|---|---|--:|
+| `sale`, 200 a second | 44 / 64, 39 / 57 | 27 / 42, 27 / 47 | p50 35 | 100% |
+| `sale`, 100,000 | | 38 / 64, 40 / 60 | | 100% |
+| the same beside `mixed` at 5,000 | 108 / 253 | 39 / 68, 45 / 81 | p99 1.25 times the above; it was 1.07 and **1.34** | 99.99% |
+| `mixed`, 20,000 | 157 / 257 | 51 / 127 | p99 250 | **99.59%** |
+| the same with b73652e, on the busy hosts | | 64 / 178 | | 99.96% |
+| `best-available`, 30,000 | 64 / 96 | 43 / 66 | p99 250 | 100% |
+| `transfer --zipf 0.99 --tight-funds`, 100,000 | 54 / 103 | 52 / 101 | p99 250 | 100% |
+
+### Older figures
+
+The rest of this page is from before [bounded epochs](bounded-epochs.md), when the sale had six steps.
+
+### The machines, and their noise
+
+31 virtual machines (AMD EPYC, 4 GiB a core) on shared hosts:
+
+| role | machines |
+|---|---|
+| workers | 12 of eight cores, with up to eight workers each |
+| Ceph | 12, each with an OSD and an S3 gateway; 128 placement groups, where `ceph.conf` has 16 |
+| Kafka | 3 of eight cores; for the table by size and the faults of the log, of four |
+| gateways | 3 of four cores, each also with a coordinator |
+| load | 1 of eight cores |
+
+Traffic went through user-space tunnels, without TLS. The median round trip between two machines was
+0.9 to 1.7 ms, with single ones up to 21 ms on an idle cluster.
+
+**The noise is as large as most effects.** The hosts withheld 0.1 to 0.4 cores from a worker's machine
+on average, and up to 1.9 from single machines. Of 21 machines of eight cores, we gave up the five that had
+been noisiest. The *floor* is a program that sends a purchase's messages over a grid, in six steps,
+and does no work, appends or replies. On 96 processes its p99 ranged from 98 to 674 ms. Each figure is
+one run, of commit e9d3f2e unless said otherwise. Runs other than the five minutes and the large
+state had one or two million fans.
+
+### Five minutes at 250,000 calls a second on 96 workers
+
+| | floor just before, p50 / p99 | p50 | p99 | worst second | steps | epoch | refused |
+|---|---|---|---|---|---|---|---|
+| on 12 machines | 69 / 141 ms | 76 ms | **143 ms** | 213 ms | 6.3 | 29 ms | 0 |
+| before hubs (3a0b3d8), on 32 of four cores, with a round trip of 2.2 ms | 93 / 348 ms | 159 ms | 315 ms | 453 ms | 7.2 | 70 ms | 0 |
+
+The check replayed 131 million requests. The floor just afterwards was 108 / 674 ms.
+
+![Latency over five minutes](../docs/benchmarks/charts/many-machines/five-minutes.svg)
+
+The bottleneck is still the step. It takes 4.5 ms, because it waits for the slowest of 12 machines,
+while an ordinary worker computes for a twentieth of that, and the promoter's owner for a fifth. A call
+waits for up to one epoch and runs in the next, and each of the two appends adds 11 ms. No machine was
+short of processor time.
+
+### By the number of workers
+
+All on the same 12 machines. Runs of 10 s at 250,000, 6 s at 500,000 and 5 s at 1,000,000: too short to
+show more than that a rate is within reach. *Holds* is the highest of those rates with a p99 under
+400 ms and nothing refused. The floor ran for 3 s. *Cores* is all worker processes together, without the
+tunnels, and includes their waiting awake between steps.
+
+| workers | floor p50 / p99 | promoters | p50 | p99 | steps | epoch | cut | cores | busiest engine | holds (p99) | an earlier pass: p99, holds |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 12 | 23 / 299 | 1 | 63 | **138** | 6.1 | 17 ms | 18 ms | 6.0 | 27% | 250k | 239, 250k |
+| | | 1,000 | 71 | **116** | 6.1 | 22 ms | 18 ms | 5.7 | 34% | 500k (351) | 155, 500k |
+| 24 | 27 / 256 | 1 | 63 | **142** | 6.1 | 20 ms | 12 ms | 10.3 | 20% | 500k (355) | 217, 250k |
+| | | 1,000 | 63 | **111** | 6.1 | 15 ms | 20 ms | 12.6 | 17% | 1M (267) | 140, 500k |
+| 48 | 46 / 715 | 1 | 94 | **166** | 6.2 | 24 ms | 29 ms | 12.3 | 18% | 500k (146) | 372, 500k |
+| | | 1,000 | 73 | **139** | 6.2 | 25 ms | 13 ms | 12.0 | 11% | 1M (262) | 256, 1M |
+| 96 | 98 / 173 | 1 | 109 | **276** | 6.2 | 28 ms | 31 ms | 14.2 | 20% | 500k (310) | 154, 500k |
+| | | 1,000 | 76 | **119** | 6.1 | 24 ms | 16 ms | 16.9 | 11% | 1M (218) | 264, 1M |
+
+In the earlier pass a host withheld 1.9 cores from a Kafka machine, and a cut took up to 76 ms, so we
+moved Kafka and ran it again. The 276 ms was the first run on the new, cold Kafka. The number of workers
+matters less than either.
+
+| size | what sets the latency at 250,000 | what sets the highest rate |
+|---|---|---|
+| 12 | the two appends, over half of a call's time | one promoter: its owner, about 450,000. 1,000 promoters: engines and steps, which take turns, about 520,000 |
+| 24, 48 | steps and appends, about equally | one promoter: its owner, on every epoch's critical path: about 620,000. 1,000 promoters: not reached |
+| 96 | steps, then appends | the same: about 660,000 |
+
+**Two machines of eight cores carry the peak's calls**: twelve workers on them held 250,000 a second
+for 15 s with a p99 of 131 ms (366 in the earlier pass), and left half the cores idle. So it is the
+300 GB, not the calls, that decide how many machines Larkspur needs.
+
+**96 workers on one machine** of 32 cores, with the embedded log (513e039), also held 250,000 a second,
+in 15 to 21 GB. Other work kept that machine's load between 27 and 49, and three runs of 6 to 8 s had
+a p50 of 59 to 151 ms and a p99 of 343 to 983 ms. In an earlier try, at a load of 100, the cluster
+managed only about 26,000 calls a second, and evicted workers as slow.
+
+### Frames
+
+Counted by `epochwright-sim census`, which runs the real workers and coordinator on a made-up network,
+with a random application whose epochs took 5 to 8 steps at every size. Each figure is that of the
+worker that sent most.
+
+| workers | 12 | 24 | 48 | 96 | 256 | 1,000 |
+|---|---|---|---|---|---|---|
+| **one to a machine:** frames a step | 11 | 23 | 12 | 18 | 30 | 62 |
+| peers that it pings | 11 | 23 | 19 | 25 | 32 | 71 |
+| frames a step on the network, from all | 132 | 552 | 579 | 1,692 | 7,680 | 61,256 |
+| **eight to a machine:** frames a step | | | | 19 | 40 | 29 |
+| peers that it pings | | | | 18 | 40 | 34 |
+| frames a step on the network, from all | | | | 132 | 1,004 | 2,555 |
+
+Pings go ten times a second, or more often while a step stalls, and a worker that waits to join pings about 24 members. The rest does not
+grow: at most one frame of replies an epoch to each gateway, ten heartbeats a second to each
+coordinator, and connections to Kafka (7, counted in the first round on a worker that reads no shard).
+
+### Faults
+
+At 250,000 calls a second on 96 workers. The *gap* is the longest time without any commit, to a quarter
+of a second. A worker's machine takes eight workers with it.
+
+![Latency through the faults of workers' machines](../docs/benchmarks/charts/many-machines/worker-faults.svg)
+
+Between faults the p99 of a second was mostly 100 to 200 ms. This run's binary lacked the changes to
+the log and to waiting awake that came just before e9d3f2e.
+
+| at | fault | gap (target: 3 s) | p99 back to normal after | busiest survivor, over the mean |
+|---|---|---|---|---|
+| 8 s | a machine loses power | 1.0 s | 3 s | 0.97 |
+| 34 s | is frozen | 2.0 s | 4 s | 0.96 |
+| 60 s | is cut off | 2.0 s | 4 s | 0.96 |
+| 86 s | delays its packets by 50 ms | 2.0 s and 1.75 s, as its workers are evicted, 4 and 7 s later | **12 s** | 0.97 |
+| 118 s | gets a disk of 20 operations a second | none | | |
+| 127 s | all coordinators die, for 8 s | none | | |
+| 142 s | a machine is destroyed | 2.4 s | 4 s | 0.96 |
+
+Each return of a machine, and at 221 s the replacement's, cost one second with a p99 of 380 to 530 ms, and
+no call was refused for it. The same faults [failed at first](many-machines.md#an-epochs-size-follows-the-step-up-to-a-point),
+with a gap of 6.9 s.
+
+The last column is `worker_work`: requests, runs and checks, counted, as placement weighs them. It leaves
+aside the promoter's owner, which has about eight times the mean and so lifts it by 8%. The bound of 20% is met.
+By processor time it would not be, before a fault or after: a hub's engine thread takes about three
+times the mean, for passing frames on.
+
+![Latency through the faults of the log and the store](../docs/benchmarks/charts/many-machines/storage-faults.svg)
+
+A loss of power drops every write that was not synced. In brackets is an earlier run (2d9d48b).
+
+| at | fault | gap | p99 back to normal after |
+|---|---|---|---|
+| 7 s | a Kafka machine loses power | 2.5 s (1.75) | 5 s (4) |
+| 31 s | a Ceph machine, with a monitor, loses power | none (none) | |
+| 49 s | a Kafka machine's disk is held to 200 operations a second, for 8 s | 0.5 s (1.75) | **12 s** (19) |
+| 81 s | all 30 machines lose power within 4 s, and are started again 6 to 9 s later | 26 s (27) | 40 s (not by the end, 53 s later) |
+
+The slow disk is a miss, because Kafka waits for a slow follower: calls took up to 10 s, and two million
+got `retry`. After the last fault, Kafka took 14 s to serve again, and loading and replay 2.5 s.
+
+**The embedded log and the store in a folder**, with the log on one machine, and eight workers and their
+folder on another. The log's machine lost power at 6 s, the other at 19 s, and both with the gateways at
+40 s. Each was started 2 to 4 s later, for gaps of 2.75, 3.75 and 6.9 s. All 24 million requests checked.
+One machine has little to spare at this rate, so the backlog lasted beyond the end of the load.
+
+![Latency through power cuts with the embedded log and a folder](../docs/benchmarks/charts/many-machines/embedded-log.svg)
+
+### Large state
+
+**301 GB**: 9.4 million fans with 32,000 bytes of random text each, which no compressor can shrink by more
+than 18%. This ran before the others, on commit 513e039, with 51 machines:
+
+- 90 workers on 15 machines of eight cores, and six alone on theirs. They took 3.7 to 4.1 GB each.
+- A store replica on every machine, about 90% full, and twelve small ones besides.
+  The store held 377 GB, three times over.
+- Six load machines, six gateways and eleven Kafka brokers, of which one was down by the time of the sale.
+
+Loading went at about 230 MB/s, and [stopped twice](many-machines.md#loading-300-gb-stopped-twice)
+for bugs that have since been fixed. In the sale that followed, the p99 of a quarter-second was typically 230 ms.
+At 42 s a machine with six workers and a replica lost power, and stayed down:
+
+| | | target |
+|---|---|---|
+| gap in commits | **3.2 s** | 3 s |
+| the new view comes, after | 0.8 s | |
+| a new owner loads a partition, without its profiles | 0.2 s | |
+| replay of 8 epochs | 0.8 s | |
+| the partition's 294 MB of profiles arrive, meanwhile | 9.3 to 9.5 s | |
+| p99 back to normal after | **20 s** | 10 s |
+| calls that got `retry` | 3.5 million, of 22.5 | |
+
+The workers were running again after 1.8 s, but commits then came in spurts for ten seconds. That is as
+long as 64 new owners were fetching 19 GB through the same tunnels as the steps. This build also made
+oversized epochs of a backlog, which cost as much in a run without profiles. We did not separate the
+two causes, and did not repeat the run once the second was fixed.
+
+![Latency with 301 GB of state](../docs/benchmarks/charts/many-machines/large-state.svg)
