@@ -82,6 +82,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The store is slow, and so are calls that read large values from it."
+      - alert: EpochwrightTimersFailing
+        expr: >-
+          sum by (cluster) (increase(epochwright_worker_timers_total{cluster!="", outcome="aborted"}[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Timers have aborted. The topic `failed_timers` says which, and why."
+      - alert: EpochwrightTimersLate
+        expr: >-
+          max by (cluster) (epochwright_worker_timer_overdue_seconds{cluster!=""}) > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Timers fall due faster than they can run, or their events cannot be published."
       - alert: EpochwrightEventsBlocked
         expr: >-
           max by (cluster) (epochwright_worker_blocked_topics{cluster!=""}) > 0
