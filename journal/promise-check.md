@@ -226,3 +226,20 @@ stricter. These were not, or needed more than reading:
 | The engine's random applications gained hubs | Stricter: the old seeds draw what they did, and 500 are new. | |
 | The gateway's tests of crowds, for pooled counts | They moved with the same assertions, and gained cases. One went with [its rule](floods.md#one-verdict-for-all-gateways), and a new one demands the opposite. | |
 | The test of profiles waits for the biggest object that holds profiles (`d37c1f5`), changed after it failed once | Right. The biggest of all usually holds stored replies, which are never garbage: with forced timing one outlived 90 s of working compaction. The test still fails if large fields are not merged or nothing is cleaned up. | It no longer notices that replies are not merged, which a test in `snapshot` does. |
+
+## Timers, events, deletion, export, backups, upgrades and tokens, at commit bfef42a
+
+An independent check worked from the contract and the documents alone, with a model of its own. It ran 13 rounds, four of them on Kafka and Ceph. They had 1.49M calls, 196,000 reads, 112,000 timers, 1,096 exports,
+227 backups and 38 purges, through about 360 kills, wipes, freezes, outages, changes of size and upgrades. Every backup that it restored was replayed too, and 90 damaged ones were all refused. It found no broken promise of the contract.
+Its checker caught all seven errors that it planted in a history.
+
+It did not cover power cuts, network cuts, separate machines, Python, sorted maps, backups to S3, a shortage of memory, or upgrades that change fields.
+
+An independent review read the new code at the same time. Between them they found these, which are fixed:
+
+| finding | fix |
+|---|---|
+| A reader of events that had hung up kept one of a gateway's 512 places for 40 s. So one client that kept reconnecting locked out all the others. | While places are scarce, every stream gets the fast heartbeat, which finds closed connections within a second. |
+| A cursor padded with 30,000 zeros was accepted, and repeated in every line, so one request could take 600 MB. | The padding is dropped. |
+| Stores, logs and backups in folders could be read by every user of the machine. | Their folders are private. |
+| A named token for scraping metrics could also browse every entity. | Browsing needs the right to call all functions. |

@@ -38,6 +38,11 @@ impl Caller {
         self.check_id(id)
     }
 
+    /// An entity's fields show more than any one function may.
+    pub(crate) fn check_browsing(&self) -> Result<(), Refusal> {
+        self.require(Grant::may_call_all, || "browse entities".into())
+    }
+
     /// An ID for a call that came without one.
     pub(crate) fn make_id(&self) -> String {
         let mut id = make_id();

@@ -50,7 +50,11 @@ impl Grant {
     /// A stored reply does not say which function gave it. So a token that is limited to some
     /// functions may look up only the IDs under a prefix of its own.
     pub fn may_look_up(&self) -> bool {
-        self.id_prefix.is_some() || self.functions.iter().any(|pattern| pattern == "*")
+        self.id_prefix.is_some() || self.may_call_all()
+    }
+
+    pub fn may_call_all(&self) -> bool {
+        self.functions.iter().any(|pattern| pattern == "*")
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -36,7 +37,10 @@ pub(crate) struct QuorumPorts {
 
 impl Folder {
     pub(crate) fn lock(path: &Path) -> anyhow::Result<Self> {
-        fs::create_dir_all(logs(path))
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(logs(path))
             .with_context(|| format!("cannot create the folder {}", path.display()))?;
         let path = path.canonicalize()?;
         ensure!(path.to_str().is_some(), "choose a --dir whose path is valid UTF-8");

@@ -74,7 +74,7 @@ async fn purge_store(
     let mut replaced = watch.read(async |it| snapshots.unused_objects(it).await).await?;
     while !replaced.is_empty() {
         watch.report(format_args!(
-            "{} old objects are still to be deleted; a running export or backup keeps them",
+            "{} old objects are still to be deleted, which waits for any running export or backup",
             replaced.len()
         ));
         let unused: BTreeSet<_> = watch.read(async |it| snapshots.unused_objects(it).await).await?;

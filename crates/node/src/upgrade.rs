@@ -29,7 +29,7 @@ use crate::tuning::TUNING;
 pub(crate) struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// How many workers of this version to wait for [default: as many as the cluster has]
+    /// With --log, how many workers of this version to wait for [default: as many as the cluster has]
     #[arg(long, requires = "log", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     workers: Option<u16>,
     /// Only check that this version can read the stored state

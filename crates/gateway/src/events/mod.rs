@@ -73,7 +73,7 @@ impl Events {
             cursor,
             until: (!query.follows).then(|| ends(&bounds)),
             sent: self.sent.clone(),
-            _permit: permit,
+            permit,
         };
         Ok(reader.lines(bounds, query.heartbeat))
     }
@@ -142,7 +142,9 @@ impl Events {
         }
         let oldest = bounds.iter().map(|kept| kept.start).collect();
         let identity = self.identity(log)?;
-        let cursor = after.unwrap_or_else(|| Cursor::new(topic, identity, oldest));
+        let mut cursor = after.unwrap_or_else(|| Cursor::new(topic, identity, oldest));
+        // Any surplus is zeros, which every line of the response would repeat.
+        cursor.next.truncate(bounds.len());
         cursor.check(&bounds)?;
         Ok((cursor, bounds))
     }

@@ -15,7 +15,7 @@ use epochwright_log::{LogError, Offset, Record, TopicRecords, Topics};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cursor::Cursor;
@@ -32,7 +32,7 @@ pub(super) struct Reader {
     /// Where it ends, unless it follows the topic.
     pub(super) until: Option<Vec<Offset>>,
     pub(super) sent: Counter,
-    pub(super) _permit: OwnedSemaphorePermit,
+    pub(super) permit: OwnedSemaphorePermit,
 }
 
 /// One reader of the log.
@@ -50,8 +50,10 @@ struct Source {
 
 impl Reader {
     /// A stream that follows its topic gives a space after each `heartbeat` without an event. JSON
-    /// ignores it, and both sides notice a connection that has died.
+    /// ignores it, and both sides notice a connection that has died. While places for readers are
+    /// scarce, every stream gets the fast heartbeat, so that those which have hung up free theirs.
     pub(super) fn lines(mut self, bounds: Vec<Range<Offset>>, heartbeat: Duration) -> Lines {
+        let places = self.permit.semaphore().clone();
         let (source, follows) = (self.open(&bounds, 0), self.until.is_none());
         let lines = stream::try_unfold((self, source), async |(mut reader, mut source)| {
             let lines = reader.next(&mut source).await?;
@@ -60,11 +62,21 @@ impl Reader {
         if !follows {
             return lines.boxed();
         }
-        let beat = move |mut lines: Lines| async move {
-            let next = timeout(heartbeat, lines.next()).await;
-            Some((next.unwrap_or(Some(Ok(Bytes::from_static(b" "))))?, lines))
+        let beat = move |(mut lines, places): (Lines, Arc<Semaphore>)| async move {
+            let due = Instant::now() + heartbeat;
+            let next = loop {
+                let is_scarce = || places.available_permits() < TUNING.events.max_readers / 2;
+                match timeout(TUNING.events.fast_heartbeat, lines.next()).await {
+                    Ok(next) => break next?,
+                    Err(_) if Instant::now() >= due || is_scarce() => {
+                        break Ok(Bytes::from_static(b" "));
+                    }
+                    Err(_) => {}
+                }
+            };
+            Some((next, (lines, places)))
         };
-        stream::unfold(lines.boxed(), beat).boxed()
+        stream::unfold((lines.boxed(), places), beat).boxed()
     }
 
     async fn next(&mut self, source: &mut Source) -> io::Result<Option<Bytes>> {

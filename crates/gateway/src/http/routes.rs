@@ -174,6 +174,7 @@ impl Frontend {
             }
             Route::Types => whole(StatusCode::OK, JSON, self.browser.types()),
             Route::Entities(entity) => {
+                caller.check_browsing()?;
                 let entity = decode("the entity type", entity)?;
                 let page = Box::pin(self.browser.page(&entity, query, &self.control)).await?;
                 whole(StatusCode::OK, JSON, page)

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use http_body_util::BodyExt;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::client::{Client, eventually};
@@ -36,6 +38,8 @@ async fn a_cursor_goes_on_after_its_event_until_later_ones_are_dropped() {
     let after = |at| format!("{ALL}&after={}", cursor(at));
     assert_eq!(values(client, &after(1)).await, [2, 3]);
     assert_eq!(values(client, &after(3)).await, [0; 0]);
+    let padded = client.get(&(after(2) + &"-0".repeat(1000))).await;
+    assert_eq!(padded.lines()[0]["cursor"], cursor(3));
     let backlog = client.get(&format!("/v1/topics/tickets?after={}", cursor(0))).await;
     assert_eq!(backlog.json(), json!({"events": 3, "end": cursor(3)}));
 
@@ -102,4 +106,22 @@ async fn a_stream_follows_a_new_topic_and_breaks_off_when_it_is_overtaken() {
         assert_eq!(heartbeat, " ");
     }
     eventually(async || client.metric("event_readers").await == 0).await;
+}
+
+#[tokio::test]
+async fn readers_that_have_hung_up_give_their_places_to_new_ones() {
+    let (_cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    for _ in 0..512 {
+        let mut socket = TcpStream::connect(gateway).await.unwrap();
+        socket.write_all(b"GET /v1/events/tickets HTTP/1.1\r\n\r\n").await.unwrap();
+        assert!(socket.read(&mut [0; 1000]).await.unwrap() > 0);
+    }
+    // The slow heartbeat alone would take 40 s.
+    let admitted = async {
+        while client.get(ALL).await.status != 200 {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(15), admitted).await.unwrap();
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -34,7 +35,7 @@ pub(super) struct Folder {
 impl Folder {
     /// Opens the log in `path`, or creates one with `shards` shards.
     pub(super) fn open(path: &Path, shards: u16) -> io::Result<Folder> {
-        fs::create_dir_all(path)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let _lock = Lock::take(path)?;
         let identity_path = path.join("identity");
         // The identity is written last, so a creation that was interrupted is simply done again.

@@ -102,6 +102,19 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The log does not take a topic's events, so calls that emit to it get `retry`."
+      - alert: EpochwrightTimersLate
+        expr: >-
+          max by (cluster) (epochwright_worker_timer_overdue_seconds{cluster!=""}) > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Timers fall due faster than they can run, or their events cannot be published."
+      - alert: EpochwrightTimersFailed
+        expr: >-
+          sum by (cluster) (increase(epochwright_worker_timers_total{cluster!="",outcome="aborted"}[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A timer has aborted, and will not be tried again. The topic `failed_timers` says which."
       - alert: EpochwrightStoreDamaged
         expr: >-
           sum by (cluster) (rate(epochwright_worker_store_damage_total{cluster!=""}[2m])) > 0

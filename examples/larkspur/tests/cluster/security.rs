@@ -167,6 +167,7 @@ fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
     assert!(reply.contains(r#""id":"shop-"#) && reply.contains("committed"), "{reply}");
     assert_eq!(send("shop", Method::GET, "/v1/events/tickets").status(), 403);
     assert_eq!(send("next", Method::GET, "/v1/topics/lapses").status(), 403);
+    assert_eq!(send("watcher", Method::GET, "/v1/entities/wallet").status(), 403);
     let mut stream = send("next", Method::GET, "/v1/events/tickets?heartbeat=true");
     assert_eq!(stream.status(), 200);
 
