@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
-from . import _ambient, _native
+from . import _ambient, _native, _output
 from ._application import application, is_entity_type, log
 from ._entity import Entity
 from ._fingerprint import fingerprint
@@ -49,6 +49,8 @@ def main() -> NoReturn:
         app = application([], "none")
 
     _prepare_process()
+    if "worker" in words:
+        _output.divert()
     succeeded = _native.main(app, ["epochwright", *words], sys.executable, again)
     sys.stdout.flush()
     # The runtime's threads may still be inside the interpreter, so it must not be finalized.

@@ -199,6 +199,7 @@ impl epochwright_engine::Application for Functions {
                     scope,
                     fields: Fields::default(),
                     stop: None,
+                    printed: Default::default(),
                 };
                 let returned = isolated(py, || {
                     let returned = frame.enter(|| function.run(py, invocation));
@@ -207,6 +208,7 @@ impl epochwright_engine::Application for Functions {
                         _ => self.abort_for(py, index, error),
                     })
                 });
+                frame.printed.flush(frame.scope);
                 frame.stop.map_or(returned, Err).map_err(|mut stop| {
                     if let Stop::Abort(abort) = &mut stop {
                         remove_addresses(&mut abort.code);

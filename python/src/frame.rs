@@ -12,6 +12,7 @@ use pyo3::types::{PyFrozenSet, PyString};
 use crate::application::Functions;
 use crate::field::Fields;
 use crate::interpreter::in_new_context;
+use crate::output::PartialLine;
 use crate::recursion::{check_limit, with_full_limit};
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
@@ -27,6 +28,7 @@ pub(crate) struct Frame<'a> {
     pub(crate) fields: Fields,
     /// The first stop, which decides the outcome.
     pub(crate) stop: Option<Stop>,
+    pub(crate) printed: PartialLine,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +91,17 @@ impl Frame<'_> {
             frame.stop.get_or_insert(stop);
             error
         })
+    }
+
+    /// Lends out the running frame, if there is one, to code that neither runs Python nor stops the
+    /// function.
+    #[allow(unsafe_code)]
+    pub(crate) fn if_running(use_frame: impl FnOnce(&mut Frame<'_>)) -> bool {
+        let outer = Restore(RUNNING.replace(Running::Frameless));
+        let Running::Frame(mut frame) = outer.0 else { return false };
+        // SAFETY: as in `with`.
+        use_frame(unsafe { frame.as_mut() });
+        true
     }
 
     pub(crate) fn call(

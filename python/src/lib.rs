@@ -27,6 +27,7 @@ mod frame;
 mod function;
 mod interpreter;
 mod kit;
+mod output;
 mod recursion;
 mod sorted_map;
 
@@ -93,6 +94,7 @@ mod _native {
         interpreter::set_class_attribute,
         kit::MemoryCluster,
         main,
+        output::{log, write_output},
         recursion::{call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},
         warn,

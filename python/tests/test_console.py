@@ -63,6 +63,7 @@ def test_a_sale_shows_its_promoter_and_a_death_is_obvious(cluster: Cluster, page
         try:
             expect(page.get_by_role("status").first).to_have_text("Running on 3 workers")
             expect(page.locator("#hottest td").first).to_contain_text("promoter/")
+            expect(page.locator("#functions")).to_contain_text("seat.purchase")
             expect(page.locator("#bars")).to_contain_text("Slowest 1%")
             expect(page.locator("#stages")).to_contain_text("step 1")
 

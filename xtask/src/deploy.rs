@@ -11,6 +11,8 @@ use crate::run;
 const HELM: &str = "helm.sh/helm/v3/cmd/helm@v3.22.2";
 /// The S3 store in `compose.yaml`.
 const STORE: &str = "github.com/versity/versitygw/cmd/versitygw@v1.8.0";
+/// The receiver of traces. This module has Jaeger 2, which is built on the OpenTelemetry Collector.
+const JAEGER: &str = "github.com/jaegertracing/jaeger/cmd/jaeger@v1.75.0";
 
 pub(crate) fn test() -> anyhow::Result<()> {
     let tools = tools::default_dir();
@@ -34,6 +36,7 @@ pub(crate) fn test() -> anyhow::Result<()> {
         venv.join("bin"),
         go_program(&tools, HELM)?,
         go_program(&tools, STORE)?,
+        go_program(&tools, JAEGER)?,
         tools::unpack(&tools, "prometheus", &["prometheus"])?.join("usr/bin"),
     ];
     let inherited = std::env::var_os("PATH").unwrap_or_default();
@@ -57,7 +60,14 @@ pub(crate) fn test() -> anyhow::Result<()> {
 fn go_program(tools: &Path, package: &str) -> anyhow::Result<PathBuf> {
     let name = package.rsplit('/').next().unwrap_or(package).replace(['@', '.'], "-");
     tools::install(tools, &name, |folder| {
-        run(Command::new("go").args(["install", package]).env("GOBIN", folder))
-            .context("the tests of deploy/ need Go, to build Helm and an S3 store")
+        // `go install PACKAGE` refuses a module that replaces one of its dependencies.
+        let lines =
+            [&["mod", "init", "tools"][..], &["get", "-tool", package], &["install", "tool"]];
+        lines
+            .into_iter()
+            .try_for_each(|line| {
+                run(Command::new("go").args(line).current_dir(folder).env("GOBIN", folder))
+            })
+            .context("the tests of deploy/ need Go, to build Helm, Jaeger and an S3 store")
     })
 }

@@ -798,6 +798,25 @@ const MAP_MUTANTS: &[Mutant] = &[
     },
 ];
 
+const LOG_LINE_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "lines after another worker's abort are reported",
+        edits: &[("engine/src/epoch/reports.rs", "diagnostic.tick <= last_tick", "last_tick > 0")],
+    },
+    Mutant {
+        bug: "the lines of a visit that was left out are reported",
+        edits: &[("engine/src/commit/diagnostics.rs", "is_left_out(*order, chain)", "is_left_out(*order, chain) && false")],
+    },
+    Mutant {
+        bug: "a visit that logs is accepted without a run",
+        edits: &[("engine/src/run/access.rs", "_: Level, _: &str) {\n        self.accesses.give_up();", "_: Level, _: &str) {")],
+    },
+    Mutant {
+        bug: "a replay reports its lines",
+        edits: &[("engine/src/epoch/closing.rs", "(cx.diagnostics).filter(|_| is_free)", "(cx.diagnostics)")],
+    },
+];
+
 /// Builds the sources in a folder, and says how they first fail, if they do.
 type Finder = fn(&Path) -> anyhow::Result<Option<String>>;
 
@@ -810,6 +829,7 @@ pub(crate) fn run() -> anyhow::Result<()> {
     let survivors = survivors(copy, STORE_MUTANTS, failed_test)?
         + survivors(copy, DETECTION_MUTANTS, failed_scenario)?
         + survivors(copy, COMMIT_MUTANTS, failed_oracle)?
+        + survivors(copy, LOG_LINE_MUTANTS, failed_log_line)?
         + survivors(copy, TIMER_MUTANTS, failed_timer)?
         + survivors(copy, EVENT_MUTANTS, failed_event)?
         + survivors(copy, DELETION_MUTANTS, failed_deletion)?
@@ -915,6 +935,11 @@ fn failed_test(sources: &Path) -> anyhow::Result<Option<String>> {
 
 fn failed_oracle(sources: &Path) -> anyhow::Result<Option<String>> {
     let test = "test --package epochwright-engine --lib --test serializable";
+    failure(sources, test, |line| line.ends_with("... FAILED"))
+}
+
+fn failed_log_line(sources: &Path) -> anyhow::Result<Option<String>> {
+    let test = "test --package epochwright-engine --test diagnostics";
     failure(sources, test, |line| line.ends_with("... FAILED"))
 }
 

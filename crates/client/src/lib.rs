@@ -179,6 +179,12 @@ impl Client {
         self.get("/v1/status").await
     }
 
+    /// What each function has recently done and cost, as `status` shows it. The format may change.
+    pub async fn functions(&self) -> Result<Vec<Value>, Error> {
+        let overview: Value = self.get("/v1/overview").await?;
+        Ok(overview["functions"].as_array().cloned().unwrap_or_default())
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         let asking = async {
             let mut attempts = Attempts::new(&self.gateways);

@@ -37,6 +37,6 @@ pub use health::strikes::ScreenedBatch;
 pub use messages::handshake::Handshake;
 pub use messages::preview::{Preview, shard_reader};
 pub use messages::read_batch::ReadBatch;
-pub use messages::timing::{EpochTimes, Timing, TimingFrame};
+pub use messages::timing::{EpochTimes, FunctionSpan, Timing, TimingFrame};
 pub use messages::worker_stats::{HotEntity, Recovery, StragglerSteps, WorkerStats};
 pub use tuning::{Service, TUNING, Tuning};

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::commit::{self, Borrower, Commit, Context, Lent, Loans, Policy, StepActivity};
+use crate::commit::{
+    self, Borrower, Commit, Context, Diagnostics, Lent, Loans, Policy, StepActivity,
+};
 use crate::epoch::closing::{self, Closing};
 use crate::epoch::dedup::{DedupOptions, Requests};
 use crate::epoch::dispatch::{self, Dispatched};
 use crate::epoch::events;
 use crate::epoch::reply_lookup::ReplyLookups;
+use crate::epoch::reports;
 use crate::epoch::timer_quota::Quotas;
 use crate::epoch::timers::Timers;
 use crate::model::transaction::Order;
@@ -58,6 +61,7 @@ struct RunningEpoch {
     timers: Timers,
     /// The calls that were not admitted, in the whole cluster.
     cancelled: Vec<Order>,
+    diagnostics: Diagnostics,
     stats: EpochStats,
 }
 
@@ -167,6 +171,7 @@ impl Engine {
         outbox.summary.store_is_late = self.store_is_late;
         state.values.count_epoch();
         runner.begin_epoch(directives.is_replay());
+        let mut diagnostics = Diagnostics::default();
         let cx = &mut Context {
             state,
             runner,
@@ -174,6 +179,7 @@ impl Engine {
             policy,
             lent: &mut lent,
             directives: &directives,
+            diagnostics: &mut diagnostics,
             stats: &mut stats,
         };
         for (shard, batches) in &epoch_input.shards {
@@ -193,7 +199,16 @@ impl Engine {
         }
         dispatch::send_copies(loans, cx);
         let (epoch, cancelled) = (epoch_input.epoch, Vec::new());
-        let running = RunningEpoch { epoch, directives, lent, requests, timers, cancelled, stats };
+        let running = RunningEpoch {
+            epoch,
+            directives,
+            lent,
+            requests,
+            timers,
+            cancelled,
+            diagnostics,
+            stats,
+        };
         self.running =
             Some((Phase::Dispatching { skips_repeats: epoch_input.skips_repeats }, running));
         self.send(outbox)
@@ -296,14 +311,30 @@ impl Engine {
         self.reads.receive(&mut inbox);
         let Inbox { message_batches, summary } = inbox;
         let (phase, mut running) = self.running.take().expect("a running epoch");
-        let RunningEpoch { epoch, directives, lent, requests, timers, cancelled, stats } =
-            &mut running;
+        let RunningEpoch {
+            epoch,
+            directives,
+            lent,
+            requests,
+            timers,
+            cancelled,
+            diagnostics,
+            stats,
+        } = &mut running;
         let Self { state, runner, policy, timer_quotas, lookups, retention, .. } = self;
         let mut outbox = OutboxBuilder::new(state.placement.workers);
         stats.steps += 1;
         cancelled.extend(&summary.cancelled);
-        let cx =
-            &mut Context { state, runner, outbox: &mut outbox, policy, lent, directives, stats };
+        let cx = &mut Context {
+            state,
+            runner,
+            outbox: &mut outbox,
+            policy,
+            lent,
+            directives,
+            diagnostics,
+            stats,
+        };
         let (mut commit, activity) = match phase {
             Phase::Dispatching { skips_repeats } => {
                 cx.runner.stamp = summary.stamp.expect("worker 0 stamps every epoch");
@@ -353,11 +384,12 @@ impl Engine {
         self.reads.before_writes(commit.rows());
         self.state.write(commit.rows());
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
-        let Closing { mut dispositions, events, loans, sublanes, plan } =
+        let Closing { mut dispositions, events, diagnostics, loans, sublanes, plan } =
             closing::receive(offers, summary, logged);
         let events = events::keep(epoch, events, &mut self.state);
         (self.loans, self.sublanes) = (loans, sublanes);
         commit.lend_unasked(&mut self.loans);
+        let mut calls = reports::assemble(diagnostics, &mut dispositions, &requests);
         let of_timers = dispositions.extract_if(.., |(order, _)| order.is_timer()).collect();
         timers.close(
             of_timers,
@@ -368,6 +400,7 @@ impl Engine {
         self.evict_replies();
         let (reads, cx) = &mut self.reads();
         let (read_replies, count) = reads.close((epoch, stamp), directives, cx);
+        reads.report(&mut calls, &mut stats.functions);
         replies.extend(read_replies);
         stats.reads = count as u64;
         let StepSummary { digest, finished, deferred, max_epochs, .. } = *summary;
@@ -380,6 +413,7 @@ impl Engine {
             max_epochs,
             replies,
             events,
+            calls,
             stats,
         })
     }

@@ -46,9 +46,11 @@ pub use model::application::{
     Abort, Application, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
 };
 pub use model::description::{Description, Signature};
+pub use model::diagnostic::{CallReport, Detail, Diagnostic, Level, Origin};
 pub use model::encoding::append;
 pub use model::event::{EventChunk, EventRecord, Topic, Unpublished, check_topic};
 pub use model::field::FieldId;
+pub use model::function_stats::{FunctionStats, StatsByFunction};
 pub use model::integer::IntegerField;
 pub use model::large::{Absent, Found};
 pub use model::map::{Entries, Span};

@@ -22,6 +22,7 @@ pub(crate) struct Tuning {
     pub(crate) timers: Timers,
     pub(crate) maps: Maps,
     pub(crate) events: Events,
+    pub(crate) diagnostics: Diagnostics,
     /// A transaction is shed after it has waited this many epochs for the store, which is a second
     /// or more. A read gets as many waits of any kind.
     pub(crate) max_store_waits: u32,
@@ -112,6 +113,12 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_expected_spans: 32,
     },
     events: Events { chunk_bytes: 256 << 10, idle_topic_micros: 3_600_000_000 },
+    diagnostics: Diagnostics {
+        epoch_bytes: 2 << 20,
+        key_bytes: 128,
+        abort_codes: 16,
+        abort_code_bytes: 64,
+    },
     max_store_waits: 512,
 };
 
@@ -341,4 +348,17 @@ pub(crate) struct Events {
     /// A topic that has had no event for this long no longer counts towards
     /// [`limits::TOPICS`](crate::limits::TOPICS), so topics that are named after a date do not add up.
     pub(crate) idle_topic_micros: u64,
+}
+
+/// Log lines, spans and the counts for each function.
+pub(crate) struct Diagnostics {
+    /// The lines and spans that one worker keeps in one epoch. They travel in the epoch's last step,
+    /// so more would delay every call.
+    pub(crate) epoch_bytes: usize,
+    /// Every line and span names its entity, and a key can be longer than a line.
+    pub(crate) key_bytes: usize,
+    /// The codes that are counted separately for one function. Each is a series in Prometheus.
+    pub(crate) abort_codes: usize,
+    /// A longer code is probably a message, or has a key in it.
+    pub(crate) abort_code_bytes: usize,
 }

@@ -200,6 +200,10 @@ impl epochwright_engine::Application for Application {
         FieldWriter::object(out, |out| export(stored, out))
     }
 
+    fn log(&self, level: epochwright_engine::Level, text: &str) -> bool {
+        Frame::if_running(|frame| frame.scope.log(level, text)).is_some()
+    }
+
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let run = self.declarations[usize::from(invocation.function.0)].run;
         stack::on_own_stack(scope.stack_factor(), |stack_limit| {

@@ -41,18 +41,26 @@ impl Frame<'_> {
         run()
     }
 
-    #[allow(unsafe_code)]
     #[inline]
     pub(crate) fn with<T>(use_frame: impl FnOnce(&mut Frame<'_>) -> T) -> T {
+        let checked = |frame: &mut Frame<'_>| {
+            frame.stack_limit.check(frame.scope);
+            use_frame(frame)
+        };
+        Self::if_running(checked).expect("an entity exists only while one of its functions runs")
+    }
+
+    /// Unlike [`with`](Self::with), this never ends the function.
+    #[allow(unsafe_code)]
+    #[inline]
+    pub(crate) fn if_running<T>(use_frame: impl FnOnce(&mut Frame<'_>) -> T) -> Option<T> {
         let taken = Restore(RUNNING.take());
-        let mut frame = taken.0.expect("an entity exists only while one of its functions runs");
+        let mut frame = taken.0?;
         // SAFETY: the pointer is there only while `enter` is on this thread's stack, holding the
         // frame's exclusive borrow. It is taken out while in use, so this reference is the only
         // one. `use_frame` must accept any lifetime, so it can neither keep a part of the frame
         // nor put something shorter-lived into it.
-        let frame = unsafe { frame.as_mut() };
-        frame.stack_limit.check(frame.scope);
-        use_frame(frame)
+        Some(use_frame(unsafe { frame.as_mut() }))
     }
 }
 

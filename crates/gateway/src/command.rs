@@ -61,6 +61,7 @@ impl Args {
         // `accept`.
         let last_file = FcntlArg::F_DUPFD(http::max_connections() as i32);
         let _ = fcntl(std::io::stderr(), last_file).and_then(close);
+        crate::traces::start();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(TUNING.http.max_default_threads), usize::from);
         let threads = threads::start("connections", threads)?;

@@ -74,7 +74,7 @@ impl Dispatcher {
                     for event in &events {
                         match event {
                             LinkEvent::Changed => in_flight.links_changed(now),
-                            LinkEvent::Timing(timing) => in_flight.timer.record_timing(timing, now),
+                            LinkEvent::Timing(timing) => in_flight.record_timing(timing, now),
                             LinkEvent::Replies(..) => {}
                         }
                     }

@@ -20,8 +20,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::overload::{Flow, Tuning};
-use epochwright_cluster::{Cut, EpochTimes};
-use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
+use epochwright_cluster::{Cut, EpochTimes, Timing};
+use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply, Request};
 use epochwright_log::Offset;
 
 use crate::backpressure::Backpressure;
@@ -35,6 +35,12 @@ use crate::tuning::TUNING;
 
 /// A call's ticket is its submission's number times this, plus the call's index in the submission.
 pub(crate) const TICKETS_EACH: u64 = TUNING.append.submission_calls as u64;
+
+/// The submission's number, and the call's index.
+pub(crate) fn split_ticket(ticket: u64) -> (u64, usize) {
+    let ticket = ticket & !Request::TRACED;
+    (ticket / TICKETS_EACH, (ticket % TICKETS_EACH) as usize)
+}
 
 #[derive(Clone, Copy)]
 enum Stage {
@@ -226,6 +232,17 @@ impl InFlight {
         self.last_break = now;
     }
 
+    pub(crate) fn record_timing(&mut self, timing: &Timing<Instant>, now: Instant) {
+        self.timer.record_timing(timing, now);
+        if let Timing::Functions { ticket, spans } = timing
+            && let (number, index) = split_ticket(*ticket)
+            && let Some(pending) = self.pending.get_mut(&number)
+            && let Some(trace) = pending.submission.calls.trace(index)
+        {
+            trace.set_functions(spans);
+        }
+    }
+
     /// Forwards workers' replies to the clients, grouped by submission. Repeated replies are
     /// ignored.
     pub(crate) fn replied<'a>(
@@ -267,7 +284,7 @@ impl InFlight {
         if *reply == Reply::OUT_OF_MEMORY {
             self.out_of_memory_until = now + TUNING.backlog.out_of_memory_for;
         }
-        let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
+        let (number, index) = split_ticket(reply.ticket);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
         if reply.answer == Answer::SendAgain {
             self.metrics.resent("asked", 1);
@@ -280,10 +297,18 @@ impl InFlight {
             }
             return false;
         }
-        let Submission { calls, client, .. } = &mut pending.submission;
+        let Submission { calls, client, received, .. } = &mut pending.submission;
+        if let Some(trace) = calls.take_trace(index) {
+            let stages = times.map(|times| self.timer.spans(&pending.times, times, now));
+            trace.finish(&reply.answer, &stages.unwrap_or_default());
+        }
+        let function = calls.function(index);
         let is_unknown = reply.answer == Answer::NotFound;
-        let rejection = is_unknown.then(|| calls.rejection(index as usize).cloned()).flatten();
-        let Some((id, flows, bytes, tag)) = calls.answer(index as usize) else { return false };
+        let rejection = is_unknown.then(|| calls.rejection(index).cloned()).flatten();
+        let Some((id, flows, bytes, tag)) = calls.answer(index) else { return false };
+        if let Some(function) = function {
+            self.metrics.functions.record(function, id, &reply.answer, now - *received);
+        }
         self.rates.count(flows, bytes, &reply.answer, now);
         if matches!(reply.answer, Answer::Overloaded(_)) {
             self.detector.since_shed = Duration::ZERO;

@@ -50,6 +50,7 @@ mod shards;
 mod submission;
 mod threads;
 mod throttle;
+mod traces;
 mod tuning;
 mod validate;
 
@@ -101,17 +102,19 @@ async fn serve_on(
 ) {
     let gateway = GatewayId(rand::random());
     let backpressure = Arc::new(Backpressure::new(std::time::Instant::now()));
-    let metrics = Arc::new(Metrics::new());
+    let metrics = Arc::new(Metrics::new(application.functions()));
     let (submit, mut submissions) = mpsc::channel(TUNING.backlog.queued_submissions);
     let (submit_reads, reads) = mpsc::channel(TUNING.backlog.queued_submissions);
     let (announce, view) = watch::channel(Vec::new());
     let (publish, control) = watch::channel(Default::default());
-    let (access, console) = (Arc::new(access), Arc::new(console::Console::new(workers.clone())));
+    let access = Arc::new(access);
+    let console = Arc::new(console::Console::new(workers.clone(), metrics.functions.clone()));
     let browser = Arc::new(console::browser::Browser::new(application.clone(), store));
     let events = Arc::new(events::Events::new(control.clone()));
     let openapi = bytes::Bytes::from(openapi(&*application));
 
     let mut tasks = JoinSet::new();
+    tasks.spawn(metrics.functions.clone().turn_windows());
     let (has_seen_version, version) = (Arc::default(), version_hash(application.version()));
     tasks.spawn(control::await_version(control.clone(), version, Arc::clone(&has_seen_version)));
     let frontends = Vec::from_iter(threads.into_iter().map(|thread| {

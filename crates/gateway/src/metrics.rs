@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod documented;
 
+use epochwright_engine::Function;
 use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -14,7 +15,7 @@ use prometheus_client::registry::Registry;
 use crate::backpressure::Backpressure;
 use crate::control::Status;
 use crate::events::Events;
-use crate::latency::Histograms;
+use crate::latency::{FunctionLatency, Histograms};
 use crate::outcome::Outcome;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -32,10 +33,11 @@ pub(crate) struct Metrics {
     pub(crate) append_seconds: Histogram,
     pub(crate) submission_seconds: Histogram,
     pub(crate) stages: Histograms,
+    pub(crate) functions: FunctionLatency,
 }
 
 impl Metrics {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(functions: &[Function]) -> Self {
         let replies = Labelled::default();
         let member = |outcome: Outcome| replies.get_or_create_owned(&[("outcome", outcome.name())]);
         let seconds = || Histogram::new(exponential_buckets(0.0005, std::f64::consts::SQRT_2, 29));
@@ -49,6 +51,7 @@ impl Metrics {
             append_seconds: seconds(),
             submission_seconds: seconds(),
             stages: Histograms::new(),
+            functions: FunctionLatency::new(functions),
         }
     }
 
@@ -101,6 +104,7 @@ impl Metrics {
             self.resent_calls.clone(),
         );
         gateway.register("stage_seconds", "Call latency, by stage", self.stages.clone());
+        gateway.register("function_seconds", "Call latency, by function", self.functions.clone());
         for (name, help, counter) in [
             ("appended_calls", "Calls sent to the log, including resends", &self.appended_calls),
             ("appended_bytes", "Bytes sent to the log", &self.appended_bytes),
@@ -147,7 +151,8 @@ mod tests {
 
     #[test]
     fn every_metric_is_documented() {
-        let metrics = Metrics::new();
+        let metrics =
+            Metrics::new(&[Function { entity: "a".into(), name: "b".into(), internal: false }]);
         metrics.resent("overdue", 1);
         let backpressure = Backpressure::new(std::time::Instant::now());
         let events = Events::new(tokio::sync::watch::channel(Default::default()).1);

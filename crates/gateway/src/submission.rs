@@ -1,5 +1,6 @@
 //! Submissions, which are groups of validated calls, and the buffers for their reply lines.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use hyper::StatusCode;
 use crate::backpressure::{Backpressure, Charge};
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
+use crate::traces::Trace;
 use crate::tuning::TUNING;
 
 /// Identifies the client of a call, in a submission that holds the calls of many clients.
@@ -24,6 +26,8 @@ pub(crate) struct Calls {
     entries: Vec<Entry>,
     rejections: Vec<Rejection>,
     rejection_bytes: usize,
+    /// Those of the few calls that are traced, by index.
+    traces: BTreeMap<usize, Trace>,
 }
 
 /// Why this version of the application rejects a call. It applies only if the call's ID is unknown.
@@ -106,6 +110,30 @@ impl Calls {
         Some(&self.rejections[usize::from(at)].refusal)
     }
 
+    /// Offers the call that was just added for tracing, unless it will be rejected.
+    #[inline]
+    pub(crate) fn trace_last(&mut self, begin: impl FnOnce() -> Option<Trace>) {
+        let index = self.entries.len() - 1;
+        if let Some(trace) = self.function(index).and_then(|_| begin()) {
+            self.traces.insert(index, trace);
+        }
+    }
+
+    pub(crate) fn trace(&mut self, index: usize) -> Option<&mut Trace> {
+        self.traces.get_mut(&index)
+    }
+
+    #[inline]
+    pub(crate) fn take_trace(&mut self, index: usize) -> Option<Trace> {
+        if self.traces.is_empty() { None } else { self.traces.remove(&index) }
+    }
+
+    /// The function that a call runs.
+    pub(crate) fn function(&self, index: usize) -> Option<FunctionId> {
+        let Target::Function(function) = self.entries.get(index)?.target else { return None };
+        Some(function)
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
@@ -145,14 +173,15 @@ impl Calls {
         self.entries.iter().enumerate().filter(move |it| runs(it.1)).map(|(at, it)| (at, it.flows))
     }
 
-    /// The calls that have no answer yet. A call's ticket is `first_ticket` plus its index.
+    /// The calls that have no answer yet. A call's ticket is `first_ticket` plus its index, with
+    /// one more bit if it is traced.
     pub(crate) fn unanswered<'a>(
         &'a self,
         first_ticket: u64,
         functions: &'a [Function],
     ) -> impl Iterator<Item = Request<'a>> {
         let unanswered = (first_ticket..).zip(&self.entries).filter(|(_, entry)| !entry.answered);
-        unanswered.map(|(ticket, entry)| {
+        unanswered.map(move |(ticket, entry)| {
             let [id, key, arguments, end] = entry.bounds.map(|at| at as usize);
             let call = |entity, function| {
                 let (key, arguments) = (&self.text[key..arguments], &self.text[arguments..end]);
@@ -169,6 +198,8 @@ impl Calls {
                     Action::CheckId(call(entity, function))
                 }
             };
+            let is_traced = self.traces.contains_key(&((ticket - first_ticket) as usize));
+            let ticket = if is_traced { ticket | Request::TRACED } else { ticket };
             Request { ticket, id: &self.text[id..key], action }
         })
     }
@@ -222,6 +253,7 @@ impl Submission {
         for entry in entries.iter().filter(|entry| !entry.answered) {
             self.client.write(entry.tag, metrics, |out| refusal.write(Some(entry.id(text)), out));
         }
+        self.calls.traces.clear();
         self.client.flush();
     }
 }

@@ -13,6 +13,36 @@ pub(crate) struct Tuning {
     pub(crate) replies: RepliesTuning,
     pub(crate) links: LinksTuning,
     pub(crate) events: EventsTuning,
+    pub(crate) functions: FunctionsTuning,
+    #[cfg(feature = "otlp")]
+    pub(crate) traces: TracesTuning,
+}
+
+/// Each function's latency, and the hints about it.
+pub(crate) struct FunctionsTuning {
+    /// `status` and the console cover one to two of these, as the workers' counts do.
+    pub(crate) window: Duration,
+    /// A call that takes longer is logged. A healthy cluster stays far below this, even when overloaded.
+    pub(crate) slow_call: Duration,
+    /// A function leaves one such line in this time, since a recovery makes every call slow.
+    pub(crate) warning_interval: Duration,
+    /// With fewer calls, one cold start or one recovery could cause a hint.
+    pub(crate) hint_calls: u64,
+    /// Ordinary functions take microseconds. A few runs of this length double an epoch's.
+    pub(crate) hint_run_time: Duration,
+    /// The share of deferred or serial calls beyond which they are the rule, not bad luck.
+    pub(crate) hint_share: f64,
+    /// A call that is deferred once has up to three runs, dry runs included.
+    pub(crate) hint_runs: f64,
+}
+
+/// OpenTelemetry traces.
+#[cfg(feature = "otlp")]
+pub(crate) struct TracesTuning {
+    /// The standard sampler takes every call, and a trace costs many times what its call does.
+    pub(crate) per_second: u64,
+    /// Room for one second's traces, which may come at once.
+    pub(crate) queued_spans: usize,
 }
 
 /// Clients' connections.
@@ -176,6 +206,17 @@ pub(crate) struct EventsTuning {
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
+    functions: FunctionsTuning {
+        window: Duration::from_secs(30),
+        slow_call: Duration::from_secs(1),
+        warning_interval: Duration::from_secs(10),
+        hint_calls: 20,
+        hint_run_time: Duration::from_millis(1),
+        hint_share: 0.25,
+        hint_runs: 4.0,
+    },
+    #[cfg(feature = "otlp")]
+    traces: TracesTuning { per_second: 200, queued_spans: 8192 },
     events: EventsTuning {
         max_readers: 512,
         slow_heartbeat: Duration::from_secs(20),

@@ -23,6 +23,7 @@ use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Rejection};
 use crate::throttle::Throttle;
+use crate::traces::{Parent, Trace};
 
 /// The functions that clients may call.
 pub(crate) struct Catalog {
@@ -81,6 +82,7 @@ pub(crate) struct Unchecked<'a> {
     pub(crate) key: &'a str,
     pub(crate) function: &'a str,
     pub(crate) arguments: &'a str,
+    pub(crate) parent: &'a Parent,
 }
 
 pub(crate) struct Validator<'a> {
@@ -97,7 +99,8 @@ impl<'a> Validator<'a> {
 
     /// Adds the call to `calls` if it is valid or its ID must be checked, unless it is throttled.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
-        let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments } = *call;
+        let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments, parent } =
+            *call;
         check_id(id)?;
         self.caller.check_function(entity, name)?;
         if !is_read {
@@ -136,25 +139,32 @@ impl<'a> Validator<'a> {
                     Ok(Err(Rejection { entity: entity.into(), function: name.into(), refusal }))
                 }
             }
-        })
+        })?;
+        calls.trace_last(|| Trace::begin(parent, call));
+        Ok(())
     }
 
-    /// Adds a valid line of a batch to `calls` or to `reads`.
+    /// Adds a valid line of a batch to `calls` or to `reads`. `parent` is that of the whole batch.
     pub(crate) fn line(
         &mut self,
         line: &[u8],
+        parent: &Parent,
         calls: &mut Calls,
         reads: &mut Calls,
     ) -> Result<(), Refusal> {
         if line.len() > limits::CALL_BYTES {
             return Err(Refusal::too_large("a call", limits::CALL_BYTES, "bytes"));
         }
-        let Line { id, entity, key, function, args, read: is_read } = Line::parse(line)?;
+        let Line { id, entity, key, function, args, read: is_read, traceparent } =
+            Line::parse(line)?;
+        let own_parent = traceparent.map(|Text(text)| Parent::parse(Some(&text)));
+        let parent = own_parent.as_ref().unwrap_or(parent);
         let id_is_new = id.is_none();
         let id = id.map_or_else(|| self.caller.make_id().into(), |Text(id)| id);
         let arguments = args.map_or("{}", RawValue::get);
         let (entity, key, function) = (&*entity.0, &*key.0, &*function.0);
-        let call = Unchecked { id: &id, id_is_new, is_read, entity, key, function, arguments };
+        let call =
+            Unchecked { id: &id, id_is_new, is_read, entity, key, function, arguments, parent };
         self.call(&call, if is_read { reads } else { calls })
     }
 }
@@ -189,6 +199,8 @@ struct Line<'a> {
     args: Option<&'a RawValue>,
     #[serde(default)]
     read: bool,
+    #[serde(borrow, default)]
+    traceparent: Option<Text<'a>>,
 }
 
 /// A string that is borrowed from the input unless it has escapes.

@@ -1,7 +1,7 @@
 //! The subcommands that every application's binary has.
 
 use std::ffi::OsString;
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -9,7 +9,6 @@ use std::sync::Arc;
 use clap::{Parser, Subcommand};
 use epochwright_engine::Application;
 use epochwright_local::launcher::{self, Build};
-use tracing_subscriber::EnvFilter;
 
 use crate::Subcommands;
 use crate::tuning::TUNING;
@@ -95,17 +94,7 @@ pub fn main_with<S: Subcommands>(
         eprintln!("error: cannot write to {}: {error}", file.display());
         return ExitCode::FAILURE;
     }
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        // Reporting a failed write, for example on a full disk, would panic.
-        .log_internal_errors(false);
-    if arguments.log_json {
-        logger.json().flatten_event(true).init();
-    } else {
-        logger.init();
-    }
+    crate::logging::start(application.clone(), arguments.log_json);
     match run(arguments, application) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -53,7 +53,7 @@ pub(crate) enum ClientCommand {
         #[command(flatten)]
         cluster: Cluster,
     },
-    /// Show a cluster's progress and its workers
+    /// Show a cluster's progress, its workers, and what each function costs
     Status {
         #[command(flatten)]
         cluster: Cluster,
@@ -122,7 +122,9 @@ impl ClientCommand {
                 Ok(())
             }
             Self::Status { cluster, json } => {
-                let status = cluster.client()?.status().await?;
+                let client = cluster.client()?;
+                let mut status = client.status().await?;
+                status["functions"] = client.functions().await?.into();
                 println!("{}", if json { status.to_string() } else { table(&status) });
                 Ok(())
             }
@@ -196,5 +198,7 @@ fn table(status: &Value) -> String {
         let name = worker["name"].as_str().unwrap_or_default();
         format!("  {name:<12} {} partitions", worker["partitions"])
     }));
+    let functions = status["functions"].as_array().map_or(&[][..], Vec::as_slice);
+    lines.extend([String::new(), crate::function_table::render(functions)]);
     lines.join("\n")
 }

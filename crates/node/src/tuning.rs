@@ -17,6 +17,7 @@ pub(crate) struct Tuning {
     pub(crate) backup: BackupTuning,
     pub(crate) upgrade: UpgradeTuning,
     pub(crate) stats: StatsTuning,
+    pub(crate) functions: FunctionsTuning,
     pub(crate) webhook: WebhookTuning,
 }
 
@@ -330,6 +331,19 @@ pub(crate) struct StatsTuning {
     pub(crate) open_steps: usize,
 }
 
+/// The counts and the log lines of the application's functions.
+pub(crate) struct FunctionsTuning {
+    /// `status` and the console cover one to two of these. That is long enough to include rare
+    /// calls, and short enough to show the effect of a fix.
+    pub(crate) window: Duration,
+    /// Bounds the memory of lines that wait to be written. It covers a stall of some seconds.
+    pub(crate) queued_log_bytes: usize,
+    /// How long a stopping worker waits for them, in case its output is blocked.
+    pub(crate) flush_timeout: Duration,
+    /// A function that is always slow leaves one warning in this time.
+    pub(crate) warning_interval: Duration,
+}
+
 /// The `webhook` subcommand.
 pub(crate) struct WebhookTuning {
     /// How far beyond an event that has not been accepted it reads, so that one slow entity does
@@ -481,6 +495,12 @@ pub(crate) const TUNING: Tuning = Tuning {
         part_partitions: 32,
         refusal_timeout: Duration::from_secs(2),
         check_stack_bytes: 64 << 20,
+    },
+    functions: FunctionsTuning {
+        window: Duration::from_secs(30),
+        queued_log_bytes: 16 << 20,
+        flush_timeout: Duration::from_secs(1),
+        warning_interval: Duration::from_secs(10),
     },
     stats: StatsTuning {
         window: Duration::from_secs(2),

@@ -25,6 +25,23 @@ pub enum Timing<T> {
     CutAppended { epoch: Epoch, at: T },
     /// The next frame has replies from this epoch.
     Replies(EpochTimes<T>),
+    /// The functions of a traced call, in program order. Its reply follows.
+    Functions { ticket: u64, spans: Vec<FunctionSpan> },
+}
+
+/// One function of a traced call, in the run that counted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionSpan {
+    /// As in `wallet.debit`.
+    pub function: String,
+    pub key: String,
+    pub worker: String,
+    /// 0 for the function that the client called. A function's caller is the last span before it
+    /// with a lower depth.
+    pub depth: u32,
+    /// When it began, on that worker's wall clock.
+    pub unix_micros: u64,
+    pub took: Duration,
 }
 
 /// An epoch, as one worker went through it.
@@ -60,6 +77,7 @@ impl<T> Timing<T> {
                 Timing::Taken { epoch, at: convert(at), records: records.collect() }
             }
             Self::CutAppended { epoch, at } => Timing::CutAppended { epoch, at: convert(at) },
+            Self::Functions { ticket, spans } => Timing::Functions { ticket, spans },
             Self::Replies(EpochTimes { epoch, began, steps, applied, confirmed }) => {
                 let [began, applied, confirmed] = [began, applied, confirmed].map(&convert);
                 let steps = steps.into_iter().map(convert).collect();

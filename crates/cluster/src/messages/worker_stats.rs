@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::Malformed;
+use epochwright_engine::{FunctionStats, Malformed};
 use serde::{Deserialize, Serialize};
 
 use crate::ViewNumber;
@@ -27,6 +27,11 @@ pub struct WorkerStats {
     pub hottest: Vec<HotEntity>,
     /// The last few, oldest first.
     pub recoveries: Vec<Recovery>,
+    /// The functions that ran in the last `function_seconds`, by names such as `seat.purchase`.
+    #[serde(default)]
+    pub functions: Vec<(String, FunctionStats)>,
+    #[serde(default)]
+    pub function_seconds: f64,
 }
 
 /// How often this worker waited for one peer alone, in one step of its epochs.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Absent, Epoch, EpochStats, EventChunk, GatewayId, Partition, PartitionId, ReplyLookup,
-    SchemaHistory, Secret, Topic, WorkerIndex,
+    Absent, CallReport, Epoch, EpochStats, EventChunk, GatewayId, Partition, PartitionId,
+    ReplyLookup, SchemaHistory, Secret, Topic, WorkerIndex,
 };
 
 use super::{PeerFrame, PeerMessage, Replies, Snapshot};
@@ -175,6 +175,8 @@ pub enum Observation {
         /// How many topics take no events, in the whole cluster.
         blocked_topics: usize,
     },
+    /// The log lines and spans of an epoch whose cut has been accepted. A replay has none.
+    Calls(Vec<CallReport>),
     /// The log has taken so many events. The oldest of them had waited this long since its epoch.
     Published {
         events: usize,

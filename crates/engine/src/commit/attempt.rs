@@ -10,16 +10,16 @@ use std::collections::BTreeSet;
 
 use super::budget::{Budget, BudgetKey};
 use super::policy::{self, DeferReason};
-use crate::FunctionId;
 use crate::commit::Context;
 use crate::model::event::Emissions;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
-use crate::model::transaction::{Lane, PackedTransaction, Transaction};
+use crate::model::transaction::{Lane, Order, PackedTransaction, Transaction};
 use crate::run::{CopyRequest, Footprint, Outcome, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::directives::Directive;
+use crate::{FunctionId, RequestHash};
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Status {
@@ -132,6 +132,10 @@ impl Attempt {
         }
     }
 
+    pub(super) fn name(&self) -> (Order, RequestHash) {
+        (self.transaction.order, self.transaction.request)
+    }
+
     pub(super) fn budget_key(&self) -> BudgetKey {
         let Transaction { root, function, order, .. } = &self.transaction;
         BudgetKey { entity: root.hash(), function: *function, order: *order }
@@ -186,12 +190,21 @@ impl Attempt {
         budget: &mut Budget,
         cx: &mut Context,
     ) -> Run {
-        let Context { state, runner, policy, stats, .. } = cx;
+        let Context { state, runner, policy, diagnostics, stats, .. } = cx;
         let mode = if self.is_suspect { RunMode::NoGuessing } else { mode };
         let is_isolated_retry = self.is_suspect && !self.must_finish;
         let run = runner.run(&self.transaction, mode, is_isolated_retry, |key| view(key, state));
         let (now, cost) = (runner.monitor.elapsed(), stats.cost(self.transaction.function));
-        (cost.time, cost.runs) = (cost.time + (now - budget.since), cost.runs + 1);
+        let took = now - budget.since;
+        (cost.time, cost.runs) = (cost.time + took, cost.runs + 1);
+        if took > runner.slow_time {
+            diagnostics.note_slow(
+                self.name(),
+                self.transaction.function,
+                &self.transaction.root,
+                took,
+            );
+        }
         if budget.charge(self.budget_key(), now, run.output) {
             policy.note_slow(self.transaction.request);
         }

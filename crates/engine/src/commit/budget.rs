@@ -70,7 +70,7 @@ pub(crate) struct Budget {
     /// Few accounts are ever charged, so a map is cheap.
     accounts: BTreeMap<Name, Account>,
     /// When the last run or check ended. Timing from there halves the reads of the clock.
-    pub(super) since: Duration,
+    pub(crate) since: Duration,
     /// False in a replay, which has no choice of what to run.
     is_enforced: bool,
     per_entity: Duration,

@@ -1,5 +1,6 @@
 //! The parts of the engine that an epoch's phases borrow.
 
+use super::diagnostics::Diagnostics;
 use super::loans::Lent;
 use super::policy::Policy;
 use crate::run::Runner;
@@ -16,5 +17,6 @@ pub(crate) struct Context<'a> {
     pub(crate) policy: &'a mut Policy,
     pub(crate) lent: &'a mut Lent,
     pub(crate) directives: &'a Directives,
+    pub(crate) diagnostics: &'a mut Diagnostics,
     pub(crate) stats: &'a mut EpochStats,
 }

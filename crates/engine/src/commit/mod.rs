@@ -46,6 +46,7 @@ mod attempt;
 mod budget;
 mod context;
 mod copies;
+mod diagnostics;
 mod entities;
 mod failures;
 mod groups;
@@ -64,6 +65,7 @@ use bytes::Bytes;
 pub(crate) use context::Context;
 use copies::Copies;
 pub(crate) use copies::Copy;
+pub(crate) use diagnostics::Diagnostics;
 use entities::Entities;
 use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
@@ -84,7 +86,7 @@ use crate::run::{CopyRequest, Footprint};
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::sublanes::Sublane;
 use crate::tuning::TUNING;
-use crate::{Abort, Sample, StepSummary, WorkerIndex};
+use crate::{Abort, Diagnostic, RequestHash, Sample, StepSummary, WorkerIndex};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
@@ -264,6 +266,14 @@ impl Commit {
         for (to, key) in self.optimistic.worth_lending(&self.entities) {
             loans.ask(Borrower::Retry(to), CopyRequest::to_write(key.as_ref(), CopyExtent::Row));
         }
+    }
+
+    /// Those of `all` that count if their transactions have finished.
+    pub(crate) fn diagnostics<'a>(
+        &'a self,
+        all: &'a Diagnostics,
+    ) -> impl Iterator<Item = ((Order, RequestHash), &'a [Diagnostic])> {
+        all.current(|order, chain| self.optimistic.leaves_out(order, chain))
     }
 
     pub(crate) fn sample(&self, seed: u64) -> Vec<Sample> {

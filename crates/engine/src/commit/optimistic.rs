@@ -20,7 +20,7 @@ use crate::model::encoding::{append, read_all};
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyRef};
 use crate::model::map::Spans;
-use crate::model::transaction::{Lane, Order, PackedTransaction};
+use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction};
 use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity, first_function, limits};
 use crate::state::{State, Work};
 use crate::step::failure::{Cause, Chain};
@@ -38,6 +38,8 @@ pub(crate) struct VisitHeader {
     /// The size of each visit must fit in this many bits. The visits together then stay within the
     /// transaction's limit, although no worker sees all of them.
     pub(super) allowance: u8,
+    /// Its gateway wants a span for each function.
+    pub(super) is_traced: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +106,15 @@ pub(super) struct LocalTransaction {
     pub(super) visits: Range<usize>,
     /// Its visits to other workers. Without any, its outcome can change without an announcement.
     pub(super) sent: Range<usize>,
+}
+
+impl LocalTransaction {
+    /// Keeps the diagnostics of a run that has become its latest.
+    #[inline]
+    pub(super) fn keep_diagnostics(&self, run: &mut Run, cx: &mut Context) {
+        let is_own = |entity| cx.state.owner(entity) == cx.state.me;
+        cx.diagnostics.note_run(self.attempt.name(), &mut run.recording, is_own);
+    }
 }
 
 /// What is kept of a visit to another worker.
@@ -271,9 +282,15 @@ impl Optimistic {
             if packed.order.lane() == Lane::New && waiting.binary_search(&packed.request).is_ok() {
                 continue;
             }
-            let PackedTransaction { order, request, .. } = *packed;
+            let PackedTransaction {
+                order,
+                request,
+                history: DeferralHistory { is_traced, .. },
+                ..
+            } = *packed;
             let chain = (request.short() as u32).to_le_bytes();
-            let header = VisitHeader { order, request, chain, aborted: false, allowance: 0 };
+            let header =
+                VisitHeader { order, request, chain, aborted: false, allowance: 0, is_traced };
             let mut local = LocalTransaction {
                 attempt: Attempt::new(packed, cx),
                 header,
@@ -328,6 +345,7 @@ impl Optimistic {
         let Self { arena, copies, outgoing, .. } = self;
         (local.header.aborted, local.header.allowance) = (run.aborted(), allowance(&run));
         local.visits = arena.file(&mut run, entities, cx.state);
+        local.keep_diagnostics(&mut run, cx);
         let visits = &arena.visits[local.visits.clone()];
         for visit in visits.iter().filter(|_| !local.header.aborted) {
             entities[visit.entity].current = visit.validated.expect("it has just run").1;
@@ -445,6 +463,11 @@ impl Optimistic {
     /// The first transaction that is left out, with all that follow it.
     pub(super) fn end(&self) -> Order {
         self.failures.end
+    }
+
+    /// Whether a pass skips this transaction's visits.
+    pub(super) fn leaves_out(&self, order: Order, chain: Chain) -> bool {
+        self.failures.against(order, chain) > Some(Cause::Aborts)
     }
 
     pub(super) fn end_at(&mut self, order: Order) {

@@ -232,11 +232,18 @@ impl<'a, 'b> Pass<'a, 'b> {
         if let Err(cause) = self.budget.admit(budget_key) {
             return VisitResult::Fails(cause);
         }
-        let Context { runner, state, stats, .. } = &mut *self.cx;
+        let Context { runner, state, diagnostics, stats, .. } = &mut *self.cx;
         let trace = &arena.traces[visit.trace.clone()];
-        let Checked { verdict, copy, size, output, .. } =
-            runner.check(key, header.request, trace, row);
-        self.budget.charge(budget_key, runner.monitor.elapsed(), output);
+        let Checked { verdict, copy, size, output, mut recording, .. } =
+            runner.check(key, header.request, header.is_traced, trace, row);
+        let (now, name) = (runner.monitor.elapsed(), (header.order, header.request));
+        let (took, of_function) = (now - self.budget.since, stats.functions.of(visit.function));
+        (of_function.checks, of_function.time) = (of_function.checks + 1, of_function.time + took);
+        if took > runner.slow_time {
+            diagnostics.note_slow(name, visit.function, key, took);
+        }
+        diagnostics.note_check(name, key.hash(), is_shared.then_some(header.chain), &mut recording);
+        self.budget.charge(budget_key, now, output);
         state.charge(key.hash(), Work::Check);
         stats.checks += 1;
         match verdict {
@@ -299,6 +306,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             (local.sent, local.header.allowance) = (0..0, allowance(&run));
         }
         local.visits = arena.file(&mut run, self.entities, self.cx.state);
+        local.keep_diagnostics(&mut run, self.cx);
         let outcome = self.cx.runner.discard(run).expect("it ran to its end");
         if is_local || !aborts_elsewhere {
             local.attempt.status = Status::Finished(outcome);

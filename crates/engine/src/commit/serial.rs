@@ -139,7 +139,7 @@ impl Serial {
             attempt.defer_or_shed(DeferReason::Failed(cause), cx);
             return None;
         }
-        let run = match attempt.try_run(RunMode::Exact, view, scratch, budget, cx) {
+        let mut run = match attempt.try_run(RunMode::Exact, view, scratch, budget, cx) {
             Ok(run) => run,
             Err(missing) => return Some(missing),
         };
@@ -149,6 +149,7 @@ impl Serial {
             return Some(missing);
         }
         run.writes().for_each(|(key, row)| self.copies.write(key, row.clone()));
+        cx.diagnostics.note_run(attempt.name(), &mut run.recording, |_| true);
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.stats.serial += 1;
         None

@@ -4,6 +4,8 @@
 //! and writes nothing yet. If every worker made an offer, that step was the last. Otherwise the
 //! offers are ignored.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,12 +20,15 @@ use crate::model::encoding::append;
 use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
 use crate::model::map::Spans;
+use crate::model::reply::SET_ASIDE;
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::run::{CopyRequest, Footprint};
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::plan::{Exception, Hints, Started};
 use crate::step::sublanes::Sublanes;
-use crate::{Answer, Epoch, EpochStats, Outbox, Plan, Position, StepSummary};
+use crate::{
+    Answer, Diagnostic, Epoch, EpochStats, Outbox, Plan, Position, StepSummary, WorkerIndex,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
@@ -39,6 +44,8 @@ pub(crate) enum Message<'a> {
     /// To the owner of the entity that emitted it.
     Event(Committed<'a>),
     Timers(Started),
+    /// To the owner of the request's ID.
+    Diagnostics(Order, Cow<'a, [Diagnostic]>),
 }
 
 /// What the offers have brought to one worker.
@@ -47,6 +54,8 @@ pub(crate) struct Closing<'a> {
     pub(crate) dispositions: Vec<(Order, Disposition<'a>)>,
     /// Those that its entities emitted.
     pub(crate) events: Vec<Committed<'a>>,
+    /// Those of the transactions whose IDs it owns, each with its sender.
+    pub(crate) diagnostics: Vec<(Order, WorkerIndex, Diagnostic)>,
     pub(crate) loans: Loans,
     pub(crate) sublanes: Sublanes,
     /// Complete only on worker 0.
@@ -105,6 +114,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         if let Some(exception) = exception(&attempt.status) {
             outbox.send(0, &Message::Exception(order, exception));
         }
+    }
+    for ((order, request), some) in commit.diagnostics(cx.diagnostics).filter(|_| is_free) {
+        outbox.send(cx.state.owner(request.short()), &Message::Diagnostics(order, some.into()));
     }
     if !timers.is_empty() {
         outbox.send(0, &Message::Timers(timers.clone()));
@@ -169,7 +181,7 @@ pub(crate) fn receive<'a>(
     let mut dispositions = Vec::with_capacity(likely_messages(offers));
     let mut exceptions = Vec::from_iter(cancelled.iter().map(|order| (*order, Exception::Dropped)));
     let (mut loans, mut hints, mut events) = (Loans::default(), Hints::default(), Vec::new());
-    let mut timers = Started::default();
+    let (mut timers, mut diagnostics) = (Started::default(), Vec::new());
     for (from, message) in messages(offers) {
         match message {
             Message::Disposition(order, disposition) => dispositions.push((order, disposition)),
@@ -181,12 +193,16 @@ pub(crate) fn receive<'a>(
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
             Message::Event(event) => events.push(event),
+            Message::Diagnostics(order, some) => {
+                diagnostics.extend(some.into_owned().into_iter().map(|it| (order, from, it)));
+            }
             Message::Timers(started) => started.iter().for_each(|count| timers.add(count)),
         }
     }
     Closing {
         dispositions,
         events,
+        diagnostics,
         loans,
         sublanes,
         plan: Plan::encode(exceptions, &timers, &hints),
@@ -196,19 +212,35 @@ pub(crate) fn receive<'a>(
 pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
     for Attempt { transaction, status, .. } in commit.attempts() {
         let is_call = u64::from(!transaction.order.is_timer());
-        let count = match status {
-            Status::Finished(Ok(_)) => &mut stats.committed,
-            Status::Finished(Err(_)) | Status::SetAside | Status::OutOfStack => &mut stats.aborted,
+        let of_function = stats.functions.of(transaction.function);
+        let abort_code = match status {
+            Status::Finished(Ok(_)) => None,
+            Status::Finished(Err(abort)) => Some(&*abort.code),
+            Status::SetAside => Some(SET_ASIDE),
+            Status::OutOfStack => Some(OUT_OF_STACK.0),
             Status::Shed => {
-                stats.shed += is_call;
+                (stats.shed, of_function.shed) = (stats.shed + is_call, of_function.shed + 1);
                 continue;
             }
             _ => continue,
         };
-        *count += is_call;
+        if let Some(code) = abort_code {
+            stats.aborted += is_call;
+            of_function.add_aborts(code, 1);
+        } else {
+            stats.committed += is_call;
+            of_function.committed += 1;
+        }
+        of_function.deferred += u64::from(transaction.order.lane() != Lane::New);
+        of_function.serial += u64::from(transaction.order.lane() == Lane::Serial);
         stats.cost(transaction.function).finished += 1;
         let last = stats.epochs_to_finish.len() - 1;
         stats.epochs_to_finish[last.min(transaction.order.age() as usize)] += is_call;
+    }
+    for (function, cost) in &stats.costs {
+        let of_function = stats.functions.of(*function);
+        of_function.runs += u64::from(cost.runs);
+        of_function.time += cost.time;
     }
 }
 

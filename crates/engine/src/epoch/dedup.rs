@@ -26,7 +26,7 @@ use crate::run::Runner;
 use crate::state::admitted::{Admitted, IdClaim};
 use crate::state::{State, Work};
 use crate::tuning::TUNING;
-use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation};
+use crate::{Answer, GatewayId, Refusal, Request, RequestHash, Reservation};
 
 /// An [`Admitted`] during an epoch, whose bytes are in [`Requests::bytes`].
 struct Running {
@@ -161,6 +161,14 @@ impl Requests {
             return self.push(hash, id, call.unwrap_or_default(), claim);
         }
         cancel();
+    }
+
+    /// The ID of an admitted call, and the gateways that trace it, each with its ticket.
+    pub(crate) fn sender(&self, order: Order) -> Option<(String, Vec<(GatewayId, u64)>)> {
+        let at = self.admitted.binary_search_by_key(&order, |it| it.claim.order).ok()?;
+        let waiters = self.admitted[at].claim.waiters.iter().map(|it| (it.gateway, it.ticket));
+        let tracers = waiters.filter(|(_, ticket)| ticket & Request::TRACED != 0).collect();
+        Some((String::from_utf8_lossy(self.id(at as u32)).into(), tracers))
     }
 
     fn id(&self, index: u32) -> &[u8] {

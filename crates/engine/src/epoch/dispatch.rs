@@ -48,12 +48,14 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
     let mut slots = (Slot::from(first)..Order::FIRST_TIMER).step_by(256);
     for batch in batches {
         let gateway = batch.gateway().0.to_le_bytes();
-        for (Request { id, action, .. }, request) in batch.encoded() {
+        for (Request { ticket, id, action }, request) in batch.encoded() {
             let slot = slots.next().expect("at most 32 MiB of a shard in an epoch");
             let hash = RequestHash::of(&cx.state.secret, id);
             let refusal = refusals.get(&(shard, slot as usize / 256)).copied();
             if let (Action::Run(call), None) = (action, refusal) {
-                send_call(Order::new(slot), hash, DeferralHistory::default(), call.into(), cx);
+                let is_traced = ticket & Request::TRACED != 0;
+                let history = DeferralHistory { is_traced, ..DeferralHistory::default() };
+                send_call(Order::new(slot), hash, history, call.into(), cx);
             }
             // A check goes last, so that it finds a first attempt that is in the same epoch.
             let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };

@@ -7,5 +7,6 @@ pub(crate) mod dispatch;
 pub(crate) mod events;
 mod failed_timers;
 pub(crate) mod reply_lookup;
+pub(crate) mod reports;
 pub(crate) mod timer_quota;
 pub(crate) mod timers;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::field::FieldId;
-use crate::{Description, Entries, IntegerField, Span, StoredEntity, TypeSchema};
+use crate::{Description, Entries, IntegerField, Level, Span, StoredEntity, TypeSchema};
 
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
@@ -26,6 +26,13 @@ pub struct Function {
     pub name: String,
     /// Only other functions may call it.
     pub internal: bool,
+}
+
+/// As in `seat.purchase`.
+impl std::fmt::Display for Function {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}.{}", self.entity, self.name)
+    }
 }
 
 /// A set of entity types and their functions.
@@ -74,6 +81,12 @@ pub trait Application: Send + Sync {
         _out: &mut Vec<u8>,
     ) -> Result<(), String> {
         Err("this application cannot describe its fields".into())
+    }
+
+    /// Passes a log line to the [`Scope`] of the function that is running on this thread. Returns
+    /// false if there is none.
+    fn log(&self, _level: Level, _text: &str) -> bool {
+        false
     }
 
     /// Runs a function. It may panic: the engine catches that.
@@ -144,6 +157,9 @@ pub trait Scope {
     /// Emits an event from the running entity. `value` is JSON. It reaches the topic if the
     /// transaction commits. A bad name or too large a value aborts the transaction.
     fn emit(&mut self, topic: &str, value: &[u8]);
+
+    /// Logs a line, which is reported only if this run counts. It cannot fail, or change the outcome.
+    fn log(&mut self, _level: Level, _text: &str) {}
 
     /// Grows whenever the entity is written or deleted. If a `call` changed it, the call came back to the
     /// running entity, and fields that were read before must be read again.

@@ -2,11 +2,13 @@
 
 pub(crate) mod application;
 pub(crate) mod description;
+pub(crate) mod diagnostic;
 pub(crate) mod encoding;
 pub(crate) mod event;
 pub mod expiry;
 pub(crate) mod extent;
 pub(crate) mod field;
+pub(crate) mod function_stats;
 pub(crate) mod integer;
 pub(crate) mod key;
 pub mod kind;

@@ -125,6 +125,16 @@ pub trait Monitor: Send {
         Duration::ZERO
     }
 
+    /// The wall clock, for the spans of traced calls.
+    fn unix_micros(&self) -> u64 {
+        0
+    }
+
+    /// A run or a check that takes longer than this is reported. It is asked once.
+    fn slow_time(&self) -> Duration {
+        Duration::MAX
+    }
+
     fn enter(&self, _running: Running) {}
 
     fn leave(&self) {}

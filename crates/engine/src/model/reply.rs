@@ -60,11 +60,14 @@ pub enum Answer<'a> {
     TopicBlocked,
 }
 
+/// The code of a call that hung or killed workers.
+pub(crate) const SET_ASIDE: &str = "set_aside";
+
 impl Answer<'_> {
     pub(crate) fn set_aside(position: Position) -> Self {
         let message =
             "this call hung or killed a worker, and did so again when run alone on another";
-        Self::Aborted { position, code: "set_aside", message }
+        Self::Aborted { position, code: SET_ASIDE, message }
     }
 }
 

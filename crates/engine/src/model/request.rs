@@ -79,6 +79,11 @@ pub struct Request<'a> {
     pub action: Action<'a>,
 }
 
+impl Request<'_> {
+    /// A gateway sets this bit in the ticket of a call that it traces, to get its functions' spans.
+    pub const TRACED: u64 = 1 << 62;
+}
+
 /// What a request asks of the owner of its ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action<'a> {

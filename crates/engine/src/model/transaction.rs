@@ -77,6 +77,8 @@ pub(crate) struct DeferralHistory {
     pub(crate) stalls: u32,
     /// The epochs in which it waited for a time budget, or for the store.
     pub(crate) waits: u32,
+    /// Its gateway wants a span for each function.
+    pub(crate) is_traced: bool,
 }
 
 #[derive(Debug)]

@@ -29,6 +29,7 @@
 
 mod messages;
 mod read;
+mod reports;
 mod router;
 mod versions;
 
@@ -40,6 +41,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::messages::{Message, ReadId};
 use self::read::{Read, Snapshot, Step};
+use self::reports::ReadReports;
 pub use self::router::Router;
 use self::versions::Versions;
 use crate::commit::{Budget, BudgetKey};
@@ -59,8 +61,8 @@ use crate::step::outbox::OutboxBuilder;
 pub(crate) use crate::step::pins::Pins;
 use crate::tuning::TUNING;
 use crate::{
-    Answer, Batch, Epoch, GatewayId, Inbox, Outbox, Position, Refusal, RequestHash, Reservation,
-    Secret, Stamp, WorkerIndex,
+    Answer, Batch, CallReport, Epoch, GatewayId, Inbox, Outbox, Position, Refusal, RequestHash,
+    Reservation, Secret, Stamp, StatsByFunction, WorkerIndex,
 };
 
 /// Identifies a read in crash reports, quarantine decisions and strikes, as its ID does a call. A
@@ -104,6 +106,7 @@ pub(crate) struct Reads {
     answers: Answers,
     /// How many have had an answer since the last epoch.
     answered: usize,
+    reports: ReadReports,
     version: u64,
 }
 
@@ -132,6 +135,7 @@ impl Reads {
             guesses: Guesses::new(runner.application.functions().len()),
             answers: Answers::new(Reservation::default()),
             answered: 0,
+            reports: ReadReports::default(),
             version: xxh3_64(runner.application.version().as_bytes()),
         }
     }
@@ -231,7 +235,7 @@ impl Reads {
             Err(_) => return self.postpone(read),
         }
         let snapshot = read.snapshot.unwrap_or(present);
-        let run = cx.runner.with(snapshot.stamp, &mut self.guesses, |runner| {
+        let mut run = cx.runner.with(snapshot.stamp, &mut self.guesses, |runner| {
             read.run(
                 mode,
                 runner,
@@ -239,12 +243,15 @@ impl Reads {
                 cx.state,
             )
         });
-        self.budget.charge(budget_key, cx.runner.monitor.elapsed(), run.output);
+        let now = cx.runner.monitor.elapsed();
+        let took = now - self.budget.since;
+        self.budget.charge(budget_key, now, run.output);
         cx.state.charge(entity, Work::Check);
         let (position, writes) = (
             Position::after(snapshot.epoch),
             run.writes().next().is_some() || !run.events.is_empty(),
         );
+        self.reports.note_run(&read.transaction, &mut run, (took, position), cx);
         let step = read.learn(&run, cx.store_is_late);
         match (step, cx.runner.discard(run)) {
             (Step::Fetch, _) => self.keep(read),
@@ -391,6 +398,13 @@ impl Reads {
     ) {
         let present = self.present.as_ref().map_or(0, |(snapshot, _)| snapshot.epoch);
         self.versions.keep(self.pins, present, rows);
+    }
+
+    /// Adds the log lines and the counts since the last epoch to those of calls.
+    pub(crate) fn report(&mut self, calls: &mut Vec<CallReport>, functions: &mut StatsByFunction) {
+        let reports = std::mem::take(&mut self.reports);
+        calls.extend(reports.calls);
+        reports.functions.0.iter().for_each(|(function, stats)| functions.of(*function).add(stats));
     }
 
     /// Moves on to the state that `epoch` has left. Returns the replies that wait for its cut, and

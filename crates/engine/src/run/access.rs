@@ -11,8 +11,8 @@ use super::decoded::Decoded;
 use crate::model::row::Row;
 use crate::tuning::TUNING;
 use crate::{
-    Application, Entries, FieldId, IntegerField, Invocation, Json, RequestHash, Scope, Span, Stamp,
-    Stop, Stored,
+    Application, Entries, FieldId, IntegerField, Invocation, Json, Level, RequestHash, Scope, Span,
+    Stamp, Stop, Stored,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,6 +171,11 @@ impl Scope for Blind<'_> {
     }
 
     fn emit(&mut self, _: &str, _: &[u8]) {
+        self.accesses.give_up();
+    }
+
+    /// Only the entity's owner knows whether the line counts.
+    fn log(&mut self, _: Level, _: &str) {
         self.accesses.give_up();
     }
 

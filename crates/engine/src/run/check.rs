@@ -3,14 +3,16 @@
 use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::schedule::Scheduled;
+use super::span::OpenSpan;
 use super::trace::Event;
 use super::{Catalog, Runner, limits, maps};
+use crate::model::diagnostic::{Detail, Diagnostic, Level, Recording};
 use crate::model::key::EntityKey;
 use crate::model::map::Tree;
 use crate::model::row::{Row, Value};
 use crate::{
-    Abort, Application, Entries, FieldId, Invocation, Json, RequestHash, Scope, Span, Stamp, Stop,
-    Stored,
+    Abort, Application, Entries, FieldId, FunctionId, Invocation, Json, Monitor, RequestHash,
+    Scope, Span, Stamp, Stop, Stored,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +32,7 @@ pub(crate) struct Checked {
     /// The size as for a [`Run`](super::Run), without the contents of the trace.
     pub(crate) size: usize,
     pub(crate) output: usize,
+    pub(crate) recording: Recording,
     /// If so, another check on the same state may differ.
     pub(super) is_out_of_stack: bool,
 }
@@ -38,10 +41,11 @@ pub(super) fn check(
     runner: &mut Runner,
     key: &EntityKey,
     request: RequestHash,
+    is_traced: bool,
     trace: &[u8],
     row: &Row,
 ) -> Checked {
-    let Runner { application, catalog, decoded, stamp, stack_factor, .. } = runner;
+    let Runner { application, catalog, monitor, decoded, stamp, stack_factor, .. } = runner;
     let mut check = Check {
         application: &**application,
         catalog,
@@ -56,14 +60,23 @@ pub(super) fn check(
         output: 0,
         is_out_of_stack: false,
         verdict: None,
+        span_clock: is_traced.then_some(&**monitor),
+        function: Catalog::MISSING,
+        tick: 0,
+        recording: Recording::default(),
     };
     check.until_answer();
-    let Check { verdict, copy, size, output, is_out_of_stack, .. } = check;
+    if let Some(Verdict::Aborted(_)) = check.verdict {
+        let abort = Diagnostic::new(check.tick, check.function, "", Detail::Aborted);
+        check.recording.push(key.hash(), abort);
+    }
+    let Check { verdict, copy, size, output, recording, is_out_of_stack, .. } = check;
     Checked {
         verdict: verdict.expect("no call is waiting at the end of a trace"),
         copy,
         size,
         output,
+        recording,
         is_out_of_stack,
     }
 }
@@ -84,6 +97,12 @@ struct Check<'a> {
     is_out_of_stack: bool,
     /// Once there is a verdict, the functions that are still running are only unwound.
     verdict: Option<Verdict>,
+    /// Set if the call is traced.
+    span_clock: Option<&'a dyn Monitor>,
+    /// The running function, and the last tick that the trace has given.
+    function: FunctionId,
+    tick: u32,
+    recording: Recording,
 }
 
 impl<'a> Check<'a> {
@@ -139,13 +158,25 @@ impl<'a> Check<'a> {
     fn until_answer(&mut self) -> Option<Json> {
         loop {
             match self.next()? {
-                Event::Enter { function, arguments, result_used } => {
+                Event::Enter { function, arguments, result_used, tick } => {
                     let invocation =
                         Invocation { function, key: self.key.name(), arguments, result_used };
+                    let caller = std::mem::replace(&mut self.function, function);
+                    self.tick = tick;
+                    let span = self.span_clock.map(|clock| (OpenSpan::begin(tick, clock), clock));
                     let returned = super::invoke(self.application, invocation, self);
+                    if let Some((span, clock)) = span {
+                        let span =
+                            span.end(invocation, returned.is_ok().then_some(self.tick), clock);
+                        self.recording.push(self.key.hash(), span);
+                    }
+                    self.function = caller;
                     self.exit(&returned);
                 }
-                Event::Answer(result) => return Some(Json::from_slice(result)),
+                Event::Answer(result, tick) => {
+                    self.tick = tick;
+                    return Some(Json::from_slice(result));
+                }
                 event => unreachable!("{event:?} outside a function"),
             }
         }
@@ -222,6 +253,18 @@ impl Scope for Check<'_> {
         match super::check_event(topic, value) {
             Ok(()) => self.expect(&Event::Emit { topic, value }),
             Err(stop) => self.exit(&Err(stop)),
+        }
+    }
+
+    fn log(&mut self, level: Level, text: &str) {
+        if self.verdict.is_none() {
+            let line = Diagnostic::new(
+                self.tick,
+                self.function,
+                self.key.name(),
+                Detail::line(level, text),
+            );
+            self.recording.push(self.key.hash(), line);
         }
     }
 

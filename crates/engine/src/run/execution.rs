@@ -7,8 +7,10 @@ use super::decoded::Decoded;
 use super::entity::WorkingCopy;
 use super::maps::{self, MapReads};
 use super::schedule::Scheduled;
+use super::span::OpenSpan;
 use super::trace::Event;
 use super::{Outcome, Runner, limits, too_large};
+use crate::model::diagnostic::{Detail, Diagnostic, Level, Recording};
 use crate::model::event::{Emission, Emissions};
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
@@ -95,6 +97,7 @@ pub(crate) struct Run {
     /// The bytes that it made, or wants to have fetched. Values that it only read are left out.
     pub(crate) output: usize,
     pub(crate) events: Emissions,
+    pub(crate) recording: Recording,
 }
 
 impl Run {
@@ -154,6 +157,9 @@ pub(super) fn run(
         request: transaction.request,
         run: Run { touches, ..Run::default() },
         current: 0,
+        function: transaction.function,
+        tick: 0,
+        is_traced: transaction.history.is_traced,
         depth: 0,
         calls: 0,
         map_reads: 0,
@@ -184,6 +190,10 @@ struct Execution<'a, 'b> {
     run: Run,
     /// The entity whose function is running.
     current: usize,
+    function: FunctionId,
+    /// Counts calls and their answers: see [`diagnostic`](crate::model::diagnostic).
+    tick: u32,
+    is_traced: bool,
     depth: u32,
     calls: u32,
     map_reads: u32,
@@ -248,13 +258,15 @@ impl Execution<'_, '_> {
     /// Finds an entity among those that the run has touched, or else adds it.
     #[inline]
     fn touch(&mut self, key: &EntityKey, function: FunctionId) -> Result<usize, Stop> {
-        let (mut bytes, is_traced) =
-            (0, self.mode == RunMode::Optimistic && self.run.touches.len() > 0);
+        // An owner does not run a visit with known accesses, so it would make no span.
+        let may_group =
+            self.mode == RunMode::Optimistic && self.run.touches.len() > 0 && !self.is_traced;
+        let mut bytes = 0;
         let callee = self.run.touches.find_or_push(key, || {
             let row = (self.source)(key);
             bytes = limits::ENTITY_BYTES + row.as_ref().map_or(0, |row| row.small.len());
             let (trace, mut accesses) = self.runner.buffers.traces.pop().unwrap_or_default();
-            accesses.reset(is_traced);
+            accesses.reset(may_group);
             let copy = row.map(WorkingCopy::of);
             TouchedEntity {
                 copy,
@@ -273,12 +285,12 @@ impl Execution<'_, '_> {
 
     fn enter(&mut self, key: &EntityKey, invocation: Invocation) -> Result<Json, Stop> {
         let Invocation { function, arguments, result_used, .. } = invocation;
-        self.calls += 1;
+        (self.calls, self.tick) = (self.calls + 1, self.tick + 1);
         self.produce(invocation.key.len() + arguments.len())?;
         let callee = self.touch(key, function)?;
         self.run.touches[callee].is_read |= result_used;
         self.run.touches[callee].has_writer.0 |= self.runner.guesses.may_write(function);
-        let entry = Event::Enter { function, arguments, result_used };
+        let entry = Event::Enter { function, arguments, result_used, tick: self.tick };
         if self.run.touches[callee].copy.is_none() {
             return self.go_without(callee, invocation, &entry);
         }
@@ -287,7 +299,12 @@ impl Execution<'_, '_> {
         self.depth += 1;
         let revision = self.revision();
         let earlier_spans = self.run.touches[callee].map_reads.spans().0.len();
-        let returned = super::invoke(self.application, invocation, self);
+        let calling_function = std::mem::replace(&mut self.function, function);
+        let returned = match self.is_traced {
+            true => self.invoke_in_span(invocation),
+            false => super::invoke(self.application, invocation, self),
+        };
+        self.function = calling_function;
         let (returned, has_written) = (self.exit(returned), self.revision() != revision);
         (self.current, self.depth) = (caller, self.depth - 1);
         let touch = &self.run.touches[callee];
@@ -306,6 +323,16 @@ impl Execution<'_, '_> {
         }
         self.produce(result.len())?;
         Ok(result)
+    }
+
+    #[cold]
+    fn invoke_in_span(&mut self, invocation: Invocation) -> Result<Json, Stop> {
+        let span = OpenSpan::begin(self.tick, &*self.runner.monitor);
+        let returned = super::invoke(self.application, invocation, self);
+        let span =
+            span.end(invocation, returned.is_ok().then_some(self.tick), &*self.runner.monitor);
+        self.run.recording.push(self.run.touches.key(self.current).hash(), span);
+        returned
     }
 
     fn go_without(
@@ -503,7 +530,8 @@ impl Scope for Execution<'_, '_> {
         self.check(&invocation).map_err(|stop| self.keep(stop))?;
         let key = self.runner.catalog.entity(invocation.function, invocation.key.as_bytes());
         let result = self.enter(&key, invocation).map_err(|stop| self.keep(stop))?;
-        self.record(self.current, &Event::Answer(&result));
+        self.tick += 1;
+        self.record(self.current, &Event::Answer(&result, self.tick));
         Ok(result)
     }
 
@@ -517,6 +545,16 @@ impl Scope for Execution<'_, '_> {
             events.push(&Emission { entity: entity.as_ref(), function, topic, value });
             let bytes = limits::ENTITY_BYTES + entity.bytes().len() + value.len();
             self.produce(bytes).ok();
+        }
+    }
+
+    fn log(&mut self, level: Level, text: &str) {
+        let Run { touches, recording, .. } = &mut self.run;
+        touches[self.current].accesses.give_up();
+        // After a stop, a function runs on only if that stop happened on this worker.
+        if self.stop.is_none() {
+            let (key, line) = (touches.key(self.current), Detail::line(level, text));
+            recording.push(key.hash(), Diagnostic::new(self.tick, self.function, key.name(), line));
         }
     }
 

@@ -18,10 +18,12 @@ mod maps;
 pub(crate) mod sample;
 pub(crate) mod schedule;
 pub(crate) mod schema_check;
+mod span;
 mod trace;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use access::Backoff;
 pub(crate) use access::{Access, add_all};
@@ -84,6 +86,10 @@ pub mod limits {
     pub const TIMER_BYTES: usize = 64 << 10;
     /// An abort's code and its message are each cut to this length.
     pub const MESSAGE_BYTES: usize = 4096;
+    /// A log line is cut to this length. Neither this limit nor the next causes an abort.
+    pub const LINE_BYTES: usize = 8 << 10;
+    /// The log lines and spans of one transaction. Later ones are dropped.
+    pub const DIAGNOSTIC_BYTES: usize = 64 << 10;
 }
 
 /// How a transaction ended.
@@ -96,6 +102,8 @@ pub(crate) struct Runner {
     pub(crate) monitor: Box<dyn Monitor>,
     pub(crate) decoded: DecodedFields,
     pub(crate) stamp: Stamp,
+    /// See [`Monitor::slow_time`].
+    pub(crate) slow_time: Duration,
     stack_factor: usize,
     /// Counts runs and checks, to choose those that are made twice.
     turns: u64,
@@ -114,6 +122,7 @@ impl Runner {
         Self {
             application,
             catalog,
+            slow_time: monitor.slow_time(),
             monitor,
             decoded,
             stamp,
@@ -192,6 +201,7 @@ impl Runner {
         &mut self,
         key: &EntityKey,
         request: RequestHash,
+        is_traced: bool,
         trace: &[u8],
         row: &Row,
     ) -> Checked {
@@ -201,9 +211,9 @@ impl Runner {
             suspect: false,
             is_isolated_retry: false,
         });
-        let checked = check::check(self, key, request, trace, row);
+        let checked = check::check(self, key, request, is_traced, trace, row);
         if self.repeats() && !checked.is_out_of_stack {
-            let second = check::check(self, key, request, trace, row);
+            let second = check::check(self, key, request, is_traced, trace, row);
             if checked != second && !second.is_out_of_stack {
                 self.diverged(first_function(trace));
             }

@@ -21,10 +21,12 @@ pub(super) enum Event<'a> {
         #[serde(with = "serde_bytes")]
         arguments: &'a [u8],
         result_used: bool,
+        /// The place in program order, for [diagnostics](crate::model::diagnostic).
+        tick: u32,
     },
     Call(#[serde(borrow)] crate::Invocation<'a>),
-    /// What the last call returned.
-    Answer(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// What the last call returned, and the tick at which it did.
+    Answer(#[serde(with = "serde_bytes")] &'a [u8], u32),
     Return(#[serde(with = "serde_bytes")] &'a [u8]),
     Abort {
         code: &'a str,

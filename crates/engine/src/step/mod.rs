@@ -17,8 +17,8 @@ use crate::model::transaction::Order;
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
 use crate::{
-    Batch, CoolDown, EventChunk, FunctionId, GatewayId, Plan, QuarantineDecision, Refusals,
-    RequestHash, Sample,
+    Batch, CallReport, CoolDown, EventChunk, FunctionId, GatewayId, Plan, QuarantineDecision,
+    Refusals, RequestHash, Sample, StatsByFunction,
 };
 
 /// One worker's part of an epoch's input.
@@ -145,6 +145,9 @@ pub struct EpochReport {
     pub replies: Vec<(GatewayId, Bytes)>,
     /// Those that this worker's entities emitted. The same holds for them.
     pub events: Vec<EventChunk>,
+    /// The log lines and spans of the calls whose IDs this worker owns, and of its reads. The same
+    /// holds for them. A replay has none.
+    pub calls: Vec<CallReport>,
     pub stats: EpochStats,
 }
 
@@ -172,6 +175,7 @@ pub struct EpochStats {
     pub samples: Vec<Sample>,
     /// By the function that the client called.
     pub costs: Vec<(FunctionId, Cost)>,
+    pub functions: StatsByFunction,
 }
 
 /// Of the timers whose entities one worker owns. The counts of calls leave them out.

@@ -4,6 +4,7 @@
 //! nothing.
 
 pub(crate) mod browser;
+mod functions;
 
 use std::io;
 use std::time::Instant;
@@ -18,6 +19,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
 use crate::control::Status;
+use crate::latency::FunctionLatency;
 use crate::links;
 use crate::tuning::TUNING;
 
@@ -33,6 +35,7 @@ pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
         "/console/page.js" => (SCRIPT, include_str!("page.js")),
         "/console/overview.js" => (SCRIPT, include_str!("overview.js")),
         "/console/breakdown.js" => (SCRIPT, include_str!("breakdown.js")),
+        "/console/functions.js" => (SCRIPT, include_str!("functions.js")),
         "/console/chart.js" => (SCRIPT, include_str!("chart.js")),
         "/console/entities.js" => (SCRIPT, include_str!("entities.js")),
         "/console/forms.js" => (SCRIPT, include_str!("forms.js")),
@@ -44,6 +47,7 @@ pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
 struct Overview {
     status: Status,
     members: Vec<MemberStatus>,
+    functions: Vec<functions::FunctionSummary>,
 }
 
 #[derive(Serialize)]
@@ -56,12 +60,13 @@ struct MemberStatus {
 
 pub(crate) struct Console {
     workers: Links,
+    latency: FunctionLatency,
     latest: Mutex<Option<(Instant, Bytes)>>,
 }
 
 impl Console {
-    pub(crate) fn new(workers: Links) -> Self {
-        Self { workers, latest: Mutex::default() }
+    pub(crate) fn new(workers: Links, latency: FunctionLatency) -> Self {
+        Self { workers, latency, latest: Mutex::default() }
     }
 
     /// Returns the overview as JSON.
@@ -85,7 +90,10 @@ impl Console {
                         .and_then(Result::ok);
                 MemberStatus { name, address, worker_stats }
             }));
-        let overview = Overview { status, members: members.await };
+        let mut members = members.await;
+        let worker_stats = members.iter_mut().filter_map(|member| member.worker_stats.as_mut());
+        let functions = functions::summarize(worker_stats, &self.latency);
+        let overview = Overview { status, members, functions };
         let text = Bytes::from(serde_json::to_vec(&overview).expect("a vector takes any write"));
         *latest = Some((Instant::now(), text.clone()));
         text

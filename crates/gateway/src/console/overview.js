@@ -2,6 +2,7 @@
 
 import { showBreakdown } from "./breakdown.js";
 import { SPAN_MS, draw } from "./chart.js";
+import { showFunctions } from "./functions.js";
 import { byId, count, duration, element, request, sum } from "./page.js";
 
 const POLL_MS = 500;
@@ -146,9 +147,10 @@ async function poll() {
   const [overview, metrics, latency] = await Promise.all(["/v1/overview", "/metrics", "/v1/latency"].map((path) => request(path)));
   byId("sign-in").hidden = overview.ok;
   if (!overview.ok) return showHealth("Sign in to see this cluster", true);
-  const { status, members } = await overview.json();
+  const { status, members, functions } = await overview.json();
   const lines = [...(await metrics.text()).matchAll(LATENCY_BUCKET)];
   show(status, withRates(members), lines.map(([, bound, below]) => ({ bound: +bound, below: +below })));
+  showFunctions(functions);
   showBreakdown(await latency.json(), members);
 }
 

@@ -19,6 +19,7 @@ use crate::caller::Caller;
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Chunks, ReplyWriter, Submission};
+use crate::traces::Parent;
 use crate::tuning::TUNING;
 use crate::validate::{Validator, salvage_id};
 
@@ -26,6 +27,7 @@ impl Frontend {
     pub(super) async fn batch(
         &self,
         caller: &Caller,
+        parent: &Parent,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
         let received = Instant::now();
@@ -43,7 +45,7 @@ impl Frontend {
         let mut rest = &lines[..];
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), &self.backpressure);
-            let (calls, reads) = self.validate_some(&mut rest, &mut validator, &mut client);
+            let (calls, reads) = self.validate_some(&mut rest, parent, &mut validator, &mut client);
             self.submit_some(false, calls, client, &mut admitted, received).await;
             if reads.len() > 0 {
                 let client = ReplyWriter::new(sender.clone(), &self.backpressure);
@@ -69,6 +71,7 @@ impl Frontend {
     fn validate_some(
         &self,
         lines: &mut &[&[u8]],
+        parent: &Parent,
         validator: &mut Validator<'_>,
         client: &mut ReplyWriter,
     ) -> (Calls, Calls) {
@@ -82,7 +85,7 @@ impl Frontend {
             && let Some(line) = lines.split_off_first()
         {
             read += line.len();
-            if let Err(refusal) = validator.line(line, &mut calls, &mut reads) {
+            if let Err(refusal) = validator.line(line, parent, &mut calls, &mut reads) {
                 let id = salvage_id(line);
                 client.write(0, &self.metrics, |out| refusal.write(id.as_deref(), out));
             }

@@ -22,7 +22,7 @@ pub(crate) fn parse_origin(text: &str) -> anyhow::Result<HeaderValue> {
 pub(super) fn preflight() -> Response {
     let mut response = whole(StatusCode::NO_CONTENT, JSON, "");
     let headers = response.headers_mut();
-    let allowed = "authorization, content-type, idempotency-key";
+    let allowed = "authorization, content-type, idempotency-key, traceparent, tracestate";
     headers.insert(ACCESS_CONTROL_ALLOW_HEADERS, HeaderValue::from_static(allowed));
     headers.insert(ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("7200"));
     response

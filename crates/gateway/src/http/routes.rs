@@ -19,11 +19,13 @@ use super::{Frontend, Handler, body};
 use crate::caller::Caller;
 use crate::control::Status;
 use crate::outcome::Refusal;
+use crate::traces::Parent;
 use crate::tuning::TUNING;
 use crate::validate::{Unchecked, Validator, check_id, make_id, utf8};
 use crate::{console, limits, metrics};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 const UNREADABLE_ID: &str = "a request ID must be UTF-8, given once, and percent-encoded in a path";
 
 #[derive(Clone, Copy)]
@@ -148,10 +150,9 @@ impl Frontend {
         let query = head.uri.query().unwrap_or_default();
         Ok(match route {
             Route::Call(path, is_read) => {
-                let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
-                reply(self.call(caller, id()?, id_is_new, is_read, path, body).await?)
+                reply(self.call(caller, id()?, head, is_read, path, body).await?)
             }
-            Route::Batch => Box::pin(self.batch(caller, body)).await?,
+            Route::Batch => Box::pin(self.batch(caller, &parent(head), body)).await?,
             Route::Lookup(_) => {
                 caller.check_lookup(id()?)?;
                 reply(self.lookup(id()?).await?)
@@ -207,7 +208,7 @@ impl Frontend {
         &self,
         caller: &Caller,
         id: &str,
-        id_is_new: bool,
+        head: &Parts,
         is_read: bool,
         path: &str,
         body: &mut Incoming,
@@ -225,9 +226,12 @@ impl Frontend {
         let body = body::receive(body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
-        let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments };
+        let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
         let reply = batcher.submit_call(|calls| {
+            let parent = &parent(head);
+            let call =
+                Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
             Validator::new(&self.catalog, &self.backpressure.throttle, caller).call(&call, calls)
         })?;
         drop(body);
@@ -252,6 +256,10 @@ impl Frontend {
         self.backpressure.answered_within(TUNING.http.ready_after_reply)
             && self.has_seen_version.load(Ordering::Relaxed)
     }
+}
+
+fn parent(head: &Parts) -> Parent {
+    Parent::parse(head.headers.get(TRACEPARENT).and_then(|value| value.to_str().ok()))
 }
 
 fn call_id<'a>(head: &'a Parts, caller: &Caller) -> Option<Cow<'a, str>> {

@@ -16,7 +16,7 @@ use super::STAGES;
 
 /// Eight buckets for each doubling. Prometheus gets every fourth bound, to limit the number of
 /// series.
-const BUCKETS: usize = 136;
+pub(super) const BUCKETS: usize = 136;
 
 /// A bucket's number is a float's exponent and first three mantissa bits, so finding it needs no
 /// search.
@@ -24,12 +24,12 @@ const SHIFT: u32 = f32::MANTISSA_DIGITS - 1 - 3;
 /// The first bucket also counts all shorter times.
 const FIRST: u32 = 96_f32.to_bits() >> SHIFT;
 
-fn bucket(micros: u64) -> usize {
+pub(super) fn bucket(micros: u64) -> usize {
     (((micros as f32).to_bits() >> SHIFT).saturating_sub(FIRST) as usize).min(BUCKETS - 1)
 }
 
 /// The buckets' upper bounds in microseconds, from 0.1 ms to 11 s. The last bucket has none.
-fn bounds() -> impl Iterator<Item = u64> {
+pub(super) fn bounds() -> impl Iterator<Item = u64> {
     (1..BUCKETS as u32).map(|index| f32::from_bits((FIRST + index) << SHIFT) as u64)
 }
 

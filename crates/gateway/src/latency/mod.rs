@@ -11,16 +11,19 @@
 //! - The calls of one submission in one frame of replies share all their times, and are counted
 //!   together.
 
+mod by_function;
 mod histograms;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::{EpochTimes, Timing, TimingFrame};
 use epochwright_engine::Epoch;
 
+pub(crate) use self::by_function::FunctionLatency;
 pub(crate) use self::histograms::Histograms;
 use crate::tuning::TUNING;
 
@@ -46,6 +49,18 @@ const STAGES: [&str; 18] = [
 ];
 /// The number of steps that have a stage of their own. The last stage includes all later steps.
 const STEPS: usize = 8;
+
+/// The spans of a trace, each with the first of its stages.
+const SPANS: [(&str, &str); 6] = [
+    ("input log", "append_wait"),
+    ("wait for an epoch", "epoch_wait"),
+    ("deferred", "deferred"),
+    (EPOCH_SPAN, "step_1"),
+    ("commit", "cut_append"),
+    ("reply", "reply"),
+];
+/// The span in which functions run.
+pub(crate) const EPOCH_SPAN: &str = "epoch";
 
 /// When each stage began.
 type StageStarts = [Instant; STAGES.len()];
@@ -124,12 +139,12 @@ impl CallTimer {
         match *timing {
             Timing::Taken { epoch, at, ref records } => {
                 for &(ticket, read) in records {
-                    let record = ticket / crate::in_flight::TICKETS_EACH;
+                    let (record, _) = crate::in_flight::split_ticket(ticket);
                     self.taken.entry(record).or_insert(Taken { epoch, read, at });
                 }
             }
             Timing::CutAppended { epoch, at } => _ = self.cuts_appended.insert(epoch, at),
-            Timing::Replies(_) => {}
+            Timing::Replies(_) | Timing::Functions { .. } => {}
         }
         forget(&mut self.taken, |taken| now - taken.at);
         forget(&mut self.cuts_appended, |at| now - *at);
@@ -164,6 +179,23 @@ impl CallTimer {
             }
             (stages, calls)
         }));
+    }
+
+    /// The stages of a call that is being answered, merged into fewer, for its trace.
+    pub(crate) fn spans(
+        &self,
+        submission: &SubmissionTimes,
+        epoch: &EpochTimes<Instant>,
+        now: Instant,
+    ) -> Vec<(&'static str, Range<Instant>)> {
+        let (mut spans, mut end, mut began) = (Vec::new(), now, now);
+        for (stage, moment) in STAGES.iter().zip(self.moments(submission, epoch)).rev() {
+            began = began.min(moment);
+            if let Some((name, _)) = SPANS.iter().find(|(_, first)| first == stage) {
+                spans.push((*name, began..std::mem::replace(&mut end, began)));
+            }
+        }
+        spans.into_iter().rev().filter(|(_, times)| !times.is_empty()).collect()
     }
 
     fn moments(&self, submission: &SubmissionTimes, epoch: &EpochTimes<Instant>) -> StageStarts {

@@ -21,7 +21,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use self::link::{LinkEvent, WorkerLink};
 use crate::backpressure::Backpressure;
-use crate::in_flight::{TICKETS_EACH, large_part};
+use crate::in_flight::{TICKETS_EACH, large_part, split_ticket};
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::submission::Submission;
@@ -164,11 +164,12 @@ impl InFlightReads {
 
     /// Forwards the replies that have arrived, grouped by submission.
     fn handle_link_events(&mut self, events: impl Iterator<Item = LinkEvent>) {
+        let now = Instant::now();
         for event in events {
             match event {
                 LinkEvent::Broken => self.send_all_again(),
                 LinkEvent::Replies(frame) => {
-                    Reply::read_all(&frame).flatten().for_each(|it| self.answer(it))
+                    Reply::read_all(&frame).flatten().for_each(|it| self.answer(it, now))
                 }
             }
         }
@@ -180,16 +181,23 @@ impl InFlightReads {
         }
     }
 
-    fn answer(&mut self, Reply { ticket, answer }: Reply<'_>) {
-        let (number, index) = (ticket / TICKETS_EACH, ticket % TICKETS_EACH);
+    fn answer(&mut self, Reply { ticket, answer }: Reply<'_>, now: Instant) {
+        let (number, index) = split_ticket(ticket);
         let Some(pending) = self.pending.get_mut(&number) else { return };
         if answer == Answer::SendAgain {
             pending.is_due = true;
             return;
         }
         let Reads { backpressure, metrics, .. } = &self.reads;
-        let Submission { calls, client, .. } = &mut pending.submission;
-        let Some((label, .., tag)) = calls.answer(index as usize) else { return };
+        let Submission { calls, client, received, .. } = &mut pending.submission;
+        if let Some(trace) = calls.take_trace(index) {
+            trace.finish(&answer, &[]);
+        }
+        let function = calls.function(index);
+        let Some((label, .., tag)) = calls.answer(index) else { return };
+        if let Some(function) = function {
+            metrics.functions.record(function, label, &answer, now - *received);
+        }
         if !client.has_lines() {
             client.expect(pending.unanswered);
             self.unflushed.push(number);

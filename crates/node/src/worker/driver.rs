@@ -10,6 +10,7 @@ use epochwright_cluster::worker::{Effect, Event, Now, Observation, Worker};
 use mio::{Events, Poll};
 use tokio::sync::mpsc::Receiver;
 
+use super::call_reports::CallReporter;
 use super::gateways::Gateways;
 use super::guard::{self, CallGuard};
 use super::inbox::{self, InboxMessage};
@@ -31,6 +32,7 @@ pub(super) struct Driver {
     pub(super) storage: Storage,
     pub(super) gateways: Gateways,
     pub(super) metrics: Metrics,
+    pub(super) call_reporter: CallReporter,
     pub(super) status_recorder: StatusRecorder,
     pub(super) health: HealthReporter,
     pub(super) guard: Arc<CallGuard>,
@@ -174,6 +176,9 @@ impl Driver {
                 self.logs.trim(trim_point.control, trim_point.shards);
                 self.storage.clean(trim_point.checkpoint, trim_point.pinned);
             }
+            Effect::Observe(Observation::Calls(calls)) => {
+                self.call_reporter.report(calls, &self.gateways)
+            }
             Effect::Observe(observation) => self.observe(&observation),
             Effect::Exit => return ControlFlow::Break(()),
         }
@@ -193,6 +198,7 @@ impl Driver {
             Observation::View(view) => {
                 self.health.set_view(view);
                 self.storage.set_view(view);
+                self.call_reporter.set_view(view);
                 if self.worker.may_append_cuts() {
                     self.logs.expect_cuts();
                 }

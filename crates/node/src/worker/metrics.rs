@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use epochwright_cluster::worker::Observation;
-use epochwright_engine::TimerStats;
+use epochwright_engine::{FunctionStats, TimerStats};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -13,6 +13,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use super::function_metrics::FunctionMetrics;
 use super::timing::Straggler;
 
 const EPOCHS: [&str; 8] = ["1", "2", "3", "4", "5", "6", "7", "8+"];
@@ -67,6 +68,8 @@ struct Instruments {
     recoveries: Counter,
     recovery_seconds: By<Counter<f64, AtomicU64>>,
     diverged: ByName<Counter>,
+    functions: FunctionMetrics,
+    log_drops: Counter,
     registry: Registry,
 }
 
@@ -204,6 +207,8 @@ impl Default for Metrics {
             recoveries: new(r, "recoveries", "Views in which this worker began to run"),
             recovery_seconds: new(r, "recovery_seconds", "Time spent in recovery, by phase"),
             diverged: new(r, "diverged", "Repeated runs that gave a different result, by function"),
+            functions: FunctionMetrics::register(r),
+            log_drops: new(r, "function_log_drops", "Transactions that lost log lines or spans"),
             registry,
         }))
     }
@@ -218,7 +223,10 @@ impl Metrics {
                 // Clear the series, or every former peer would keep one forever.
                 m.step_straggler_seconds.clear();
             }
-            Observation::Taken { .. } | Observation::Began { .. } | Observation::Step { .. } => {}
+            Observation::Taken { .. }
+            | Observation::Began { .. }
+            | Observation::Step { .. }
+            | Observation::Calls(_) => {}
             Observation::Epoch {
                 epoch,
                 stats,
@@ -343,7 +351,12 @@ impl Metrics {
         self.0.store_bytes.set(found_bytes as i64);
     }
 
-    pub(super) fn render(&self) -> String {
+    pub(super) fn dropped_lines(&self, transactions: usize) {
+        self.0.log_drops.inc_by(transactions as u64);
+    }
+
+    pub(super) fn render(&self, functions: &[(String, FunctionStats)]) -> String {
+        functions.iter().for_each(|(name, stats)| self.0.functions.set(name, stats));
         let mut text = String::new();
         encode(&mut text, &self.0.registry).expect("a string takes any write");
         text
@@ -369,6 +382,7 @@ mod tests {
         metrics.record(&Observation::Recovered(Default::default()));
         metrics.record_straggler(&Straggler { step: 1, peer: "a", margin: took });
         metrics.diverged("a.b");
+        metrics.render(&[("a.b".into(), FunctionStats::default())]);
         crate::documented::assert_documented(&metrics.0.registry, "Worker");
     }
 }

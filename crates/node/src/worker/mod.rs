@@ -4,12 +4,16 @@
 //!   blocking, so that a step needs no hand-off between threads. It blocks only in its poll.
 //! - The *main thread* does the other fast IO: the logs, the listener, replies and metrics.
 //! - The *store threads* load, save and compact, so that this work delays no reply.
-//! - The [`HealthReporter`] and the [`CallGuard`]'s watchdog each have their own thread.
+//! - The [`HealthReporter`], the [`CallReporter`] and the [`CallGuard`]'s watchdog each have their own
+//!   thread.
 
 mod args;
+mod call_reports;
 mod driver;
 mod early_reader;
 mod frames;
+mod function_counts;
+mod function_metrics;
 mod gateways;
 mod guard;
 mod inbox;
@@ -43,6 +47,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
 pub(crate) use self::args::WorkerArgs;
+use self::call_reports::CallReporter;
 use self::driver::Driver;
 use self::gateways::Gateways;
 use self::guard::CallGuard;
@@ -105,7 +110,9 @@ async fn serve(
         let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
         let (status, incarnation) = (status_recorder.clone(), me.incarnation);
         let is_ready = move || status.is_serving(incarnation);
-        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), is_ready));
+        let functions = status_recorder.functions.clone();
+        let render = move || metrics.render(&functions.totals());
+        tokio::spawn(serve_metrics(listener, access, render, is_ready));
     }
     let poll = mio::Poll::new()?;
     let (inbox, arrivals) = inbox::open(poll.registry())?;
@@ -171,6 +178,7 @@ async fn serve(
         shards: log.shards(),
         seed: rand::random(),
     };
+    let call_reporter = CallReporter::start(&*application, metrics.clone())?;
     let engine = Engine::new(application, guard.monitor(metrics.clone()));
     let driver = Driver {
         peers: Peers::new(me, links, poll.registry().try_clone()?, inbox.clone()),
@@ -183,6 +191,7 @@ async fn serve(
         storage,
         gateways,
         metrics,
+        call_reporter,
         status_recorder,
         health,
         guard,

@@ -9,11 +9,15 @@ use epochwright_cluster::{HotEntity, Member, Recovery, StragglerSteps, WorkerSta
 use epochwright_engine::{Application, Sample};
 use parking_lot::Mutex;
 
+use super::function_counts::FunctionCounts;
 use super::timing::Straggler;
 use crate::tuning::TUNING;
 
 #[derive(Clone)]
-pub(super) struct StatusRecorder(Arc<Mutex<RecorderState>>);
+pub(super) struct StatusRecorder {
+    state: Arc<Mutex<RecorderState>>,
+    pub(super) functions: FunctionCounts,
+}
 
 struct RecorderState {
     application: Arc<dyn Application>,
@@ -40,35 +44,37 @@ impl Window {
 
 impl StatusRecorder {
     pub(super) fn new(application: Arc<dyn Application>) -> Self {
-        Self(Arc::new(Mutex::new(RecorderState {
+        let functions = FunctionCounts::new(&*application);
+        let state = Arc::new(Mutex::new(RecorderState {
             application,
             started: Instant::now(),
             worker_stats: WorkerStats::default(),
             checkpoint: None,
             members: Default::default(),
             windows: [Window::open(), Window::open()],
-        })))
+        }));
+        Self { state, functions }
     }
 
     /// Finds a member of the newest view.
     pub(super) fn member(&self, incarnation: u64) -> Option<Member> {
-        let [_, newest] = &self.0.lock().members;
+        let [_, newest] = &self.state.lock().members;
         newest.iter().find(|member| member.incarnation == incarnation).cloned()
     }
 
     /// Whether this incarnation has loaded partitions and run with them, and is still a member.
     pub(super) fn is_serving(&self, incarnation: u64) -> bool {
-        let views = &self.0.lock().members;
+        let views = &self.state.lock().members;
         views.iter().all(|members| members.iter().any(|member| member.incarnation == incarnation))
     }
 
     pub(super) fn worked(&self, time: Duration) {
-        self.0.lock().worker_stats.busy_seconds += time.as_secs_f64();
+        self.state.lock().worker_stats.busy_seconds += time.as_secs_f64();
     }
 
     pub(super) fn record_straggler(&self, straggler: &Straggler<'_>) {
         let (step, peer) = (straggler.step.min(StragglerSteps::MAX_STEP), straggler.peer);
-        let all = &mut self.0.lock().worker_stats.straggler_steps;
+        let all = &mut self.state.lock().worker_stats.straggler_steps;
         let closed = match all.binary_search_by_key(&(step, peer), |it| (it.step, &it.peer)) {
             Ok(index) => &mut all[index],
             Err(index) => all.insert_mut(
@@ -88,7 +94,7 @@ impl StatusRecorder {
             members: [ran, newest],
             windows,
             ..
-        } = &mut *self.0.lock();
+        } = &mut *self.state.lock();
         match observation {
             Observation::View(view) => {
                 newest.clone_from(&view.members);
@@ -97,6 +103,7 @@ impl StatusRecorder {
                     .retain(|closed| newest.iter().any(|member| member.name == closed.peer));
             }
             Observation::Epoch { stats, .. } => {
+                self.functions.add(&stats.functions);
                 worker_stats.committed += stats.committed;
                 worker_stats.aborted += stats.aborted;
                 worker_stats.epochs += 1;
@@ -144,7 +151,7 @@ impl StatusRecorder {
     }
 
     pub(super) fn read(&self) -> WorkerStats {
-        let notes = self.0.lock();
+        let notes = self.state.lock();
         let mut worker_stats = notes.worker_stats.clone();
         worker_stats.uptime_seconds = notes.started.elapsed().as_secs_f64();
         worker_stats.checkpoint_age_seconds = notes.checkpoint.map(|at| at.elapsed().as_secs_f64());
@@ -152,6 +159,7 @@ impl StatusRecorder {
         let (length, samples, application) = (*length, samples.clone(), notes.application.clone());
         // Release the lock, so that the engine thread does not wait for the counting.
         drop(notes);
+        (worker_stats.functions, worker_stats.function_seconds) = self.functions.recent();
 
         let mut counts = BTreeMap::<_, u32>::new();
         for sample in &samples {

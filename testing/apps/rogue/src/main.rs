@@ -2,11 +2,13 @@
 
 #![allow(unsafe_code, unreachable_pub)]
 
+mod chatty;
 mod machine;
 
 use std::hint::black_box;
 use std::time::Duration;
 
+use chatty::Chatty;
 use epochwright::{Result, application, entity, functions};
 use nix::sys::signal::{Signal, raise};
 use nix::time::ClockId;
@@ -105,7 +107,10 @@ fn main() -> std::process::ExitCode {
     unsafe { std::env::set_var("EPOCHWRIGHT_CALL_MEMORY", "128") };
     let is_next_version = std::env::var_os("ROGUE_NEXT_VERSION").is_some();
     epochwright::main!(
-        application =
-            if is_next_version { application!(Rogue, Novelty) } else { application!(Rogue) }
+        application = if is_next_version {
+            application!(Rogue, Chatty, Novelty)
+        } else {
+            application!(Rogue, Chatty)
+        }
     )
 }

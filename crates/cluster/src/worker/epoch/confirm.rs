@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Changes, Epoch, GatewayId, PartitionId};
+use epochwright_engine::{CallReport, Changes, Epoch, GatewayId, PartitionId};
 
 use crate::worker::checkpoint::history::AcceptedCut;
-use crate::worker::{Effect, Halt};
+use crate::worker::{Effect, Halt, Observation};
 
 /// The results of an epoch. Until its cut is accepted, the epoch may still be rolled back.
 pub(crate) struct Unconfirmed {
@@ -14,6 +14,7 @@ pub(crate) struct Unconfirmed {
     digest: u64,
     replies: Vec<(GatewayId, Bytes)>,
     checkpoint: Option<Taken>,
+    calls: Vec<CallReport>,
 }
 
 /// This worker's part of a checkpoint.
@@ -39,7 +40,12 @@ impl Unconfirmed {
         replies: Vec<(GatewayId, Bytes)>,
         checkpoint: Option<Taken>,
     ) -> Self {
-        Self { epoch, digest, replies, checkpoint }
+        Self { epoch, digest, replies, checkpoint, calls: Vec::new() }
+    }
+
+    /// Adds log lines and spans. An epoch that is rolled back must not show them either.
+    pub(crate) fn with_calls(self, calls: Vec<CallReport>) -> Self {
+        Self { calls, ..self }
     }
 
     pub(crate) fn epoch(&self) -> Epoch {
@@ -54,7 +60,7 @@ impl Unconfirmed {
         self,
         accepted: &AcceptedCut,
     ) -> Result<impl Iterator<Item = Effect> + use<>, Halt> {
-        let Self { epoch, digest, replies, checkpoint } = self;
+        let Self { epoch, digest, replies, checkpoint, calls } = self;
         let cut = accepted.cut();
         assert_eq!(cut.epoch, epoch);
         if cut.digest != digest {
@@ -62,7 +68,9 @@ impl Unconfirmed {
         }
         let replies = (!replies.is_empty()).then_some(Effect::Reply(Replies(replies, epoch)));
         let snapshot = checkpoint.map(|taken| Effect::Save(Snapshot { epoch, taken }));
-        Ok(replies.into_iter().chain(snapshot))
+        // A gateway needs the spans of a call before its reply.
+        let calls = (!calls.is_empty()).then_some(Effect::Observe(Observation::Calls(calls)));
+        Ok(calls.into_iter().chain(replies).chain(snapshot))
     }
 }
 

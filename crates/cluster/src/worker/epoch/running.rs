@@ -372,7 +372,8 @@ impl Running {
         );
         self.streaming = status.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.schedule.is_wanted_for_memory = status.full;
-        let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
+        let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint)
+            .with_calls(report.calls);
         self.unconfirmed_bytes += outcome.reply_bytes();
         self.unconfirmed.push_back((outcome, now));
         self.publisher.add(report.events, now);

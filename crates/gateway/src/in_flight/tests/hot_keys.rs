@@ -111,8 +111,16 @@ fn a_connection_refuses_calls_to_a_throttled_entity_and_no_others() {
     let catalog = Catalog::new(in_flight.application.clone());
     let is_taken = |key| {
         let (id, entity, function, arguments) = ("i", "e", "f", "{}");
-        let call =
-            Unchecked { id, id_is_new: false, is_read: false, entity, key, function, arguments };
+        let call = Unchecked {
+            id,
+            id_is_new: false,
+            is_read: false,
+            entity,
+            key,
+            function,
+            arguments,
+            parent: &Default::default(),
+        };
         Validator::new(&catalog, &in_flight.backpressure.throttle, &Default::default())
             .call(&call, &mut Calls::default())
             .is_ok()

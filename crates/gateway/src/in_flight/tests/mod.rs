@@ -61,7 +61,8 @@ fn functions() -> [Function; 2] {
 }
 
 fn in_flight(now: Instant) -> InFlight {
-    let (application, metrics) = (Arc::new(TwoFunctions(functions())), Arc::new(Metrics::new()));
+    let (application, metrics) =
+        (Arc::new(TwoFunctions(functions())), Arc::new(Metrics::new(&functions())));
     InFlight::new(GatewayId(0), application, SHARDS, Arc::new(Backpressure::new(now)), metrics, now)
 }
 

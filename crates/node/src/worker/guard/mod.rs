@@ -42,6 +42,9 @@ pub(super) struct Limits {
     /// Run one in this many transactions twice, to detect non-deterministic code; 0 turns this off
     #[arg(long, env = "EPOCHWRIGHT_REPEAT_ONE_IN", default_value_t = 997, value_name = "RUNS")]
     repeat_one_in: u32,
+    /// A call whose functions run for longer than this is logged, with its request ID
+    #[arg(long, env = "EPOCHWRIGHT_SLOW_CALL", default_value = "50ms", value_name = "DURATION")]
+    slow_call: humantime::Duration,
 }
 
 /// The call that is running. Only the engine thread writes it, so relaxed stores are enough.

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_engine::{Function, Monitor, Running};
 
@@ -51,6 +51,14 @@ impl Monitor for CallMonitor {
         self.started.elapsed()
     }
 
+    fn unix_micros(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+    }
+
+    fn slow_time(&self) -> Duration {
+        self.guard.limits.slow_call.into()
+    }
+
     fn enter(&self, running: Running) {
         self.runs.update(|runs| runs + 1);
         if running.suspect || self.guard.crash_marker_epochs.load(Relaxed) > 0 {
@@ -74,7 +82,7 @@ impl Monitor for CallMonitor {
     }
 
     fn diverged(&self, function: &Function) {
-        let function = format!("{}.{}", function.entity, function.name);
+        let function = function.to_string();
         if self.metrics.diverged(&function).is_power_of_two() {
             tracing::error!(
                 "{function}, or a function that it calls, is not deterministic: two runs on the same \

@@ -2,6 +2,7 @@
 
 mod bad_calls;
 mod damage;
+mod diagnosis;
 mod leaks;
 mod poison;
 mod reads;
