@@ -101,7 +101,8 @@ def test_only_sampled_calls_are_traced_and_a_trace_ends_at_an_abort(gateway: str
     post(f"{gateway}/v1/call/wallet/bo/get", {}, trace=unsampled, flags="00")
     post(
         f"{gateway}/v1/batch",
-        line("seat", "t", "purchase", fan="bo") | {"traceparent": f"00-{aborted}-{CALLERS_SPAN}-01"},
+        line("seat", "t", "purchase", fan="bo")
+        | {"traceparent": f"00-{aborted}-{CALLERS_SPAN}-01"},
         line("wallet", "bo", "get") | {"read": True},
         line("wallet", "bo", "get") | {"traceparent": "not valid"},
         trace=read,

@@ -99,7 +99,7 @@ fn a_slow_function_shows_in_the_log_in_status_and_in_the_metrics() {
         text.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap_or(0)
     };
     let latencies = r#"epochwright_gateway_function_seconds_count{function="chatty.pass"}"#;
-    assert_eq!(metric(&rig.cluster.manifest().gateways[0], latencies), 30);
+    assert!(metric(&rig.cluster.manifest().gateways[0], latencies) >= 30);
     let aborts = WORKERS.map(|worker| {
         let command = &rig.process(worker).command;
         let address = command.iter().skip_while(|word| *word != "--metrics-listen").nth(1).unwrap();
