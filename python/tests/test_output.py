@@ -46,7 +46,7 @@ def test_each_line_appears_once(tmp_path: Path) -> None:
     (tmp_path / "chatty.py").write_text(APP)
     with up(tmp_path / "chatty.py", tmp_path / "cluster") as cluster:
 
-        def send(*lines: dict[str, object]) -> list[Any]:
+        def send(*lines: dict[str, Any]) -> list[Any]:
             body = "\n".join(json.dumps({"entity": "chatty"} | line) for line in lines).encode()
             with urllib.request.urlopen(f"{cluster.gateways[0]}/v1/batch", body) as response:
                 return [json.loads(line) for line in response]

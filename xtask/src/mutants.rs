@@ -805,15 +805,27 @@ const LOG_LINE_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the lines of a visit that was left out are reported",
-        edits: &[("engine/src/commit/diagnostics.rs", "is_left_out(*order, chain)", "is_left_out(*order, chain) && false")],
+        edits: &[(
+            "engine/src/commit/diagnostics.rs",
+            "is_left_out(*order, chain)",
+            "is_left_out(*order, chain) && false",
+        )],
     },
     Mutant {
         bug: "a visit that logs is accepted without a run",
-        edits: &[("engine/src/run/access.rs", "_: Level, _: &str) {\n        self.accesses.give_up();", "_: Level, _: &str) {")],
+        edits: &[(
+            "engine/src/run/access.rs",
+            "_: Level, _: &str) {\n        self.accesses.give_up();",
+            "_: Level, _: &str) {",
+        )],
     },
     Mutant {
         bug: "a replay reports its lines",
-        edits: &[("engine/src/epoch/closing.rs", "(cx.diagnostics).filter(|_| is_free)", "(cx.diagnostics)")],
+        edits: &[(
+            "engine/src/epoch/closing.rs",
+            "(cx.diagnostics).filter(|_| is_free)",
+            "(cx.diagnostics)",
+        )],
     },
 ];
 

@@ -76,6 +76,8 @@ impl Reads {
             next_number: 0,
             unflushed: Vec::new(),
         };
+        // Or the first reads would be sent twice, and their functions would log twice.
+        view.mark_unchanged();
         in_flight.follow_view();
         let (mut events, mut sweeps) = (Vec::new(), interval(TUNING.replies.sweep_interval));
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);

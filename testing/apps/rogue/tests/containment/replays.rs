@@ -87,6 +87,6 @@ fn a_sample_of_runs_finds_the_function_that_is_not_deterministic() {
     }
     let metrics = get(rig.process("worker-0").metrics.as_ref().unwrap()).unwrap();
     assert!(metrics.contains(r#"diverged_total{function="rogue.gamble"}"#), "{metrics}");
-    assert!(!metrics.contains("rogue.add"), "{metrics}");
+    assert!(!metrics.contains(r#"diverged_total{function="rogue.add"}"#), "{metrics}");
     assert!(rig.log("worker-0").contains("rogue.gamble, or a function that it calls, is not"));
 }
