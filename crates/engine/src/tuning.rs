@@ -25,7 +25,7 @@ pub(crate) struct Tuning {
     pub(crate) diagnostics: Diagnostics,
     /// A transaction is shed after it has waited this many epochs for the store, which is a second
     /// or more. A read gets as many waits of any kind.
-    pub(crate) max_store_waits: u32,
+    pub(crate) max_store_waits: u16,
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
@@ -166,7 +166,7 @@ pub(crate) struct Commit {
     pub(crate) isolated_retry_rounds: u32,
     /// A transaction is shed after it has waited this many epochs for a time budget, so that a
     /// backlog ends.
-    pub(crate) max_budget_waits: u32,
+    pub(crate) max_budget_waits: u16,
     /// A worker sheds the transactions beyond this number that wait for the store, youngest first.
     /// Each runs again in every epoch, which would delay other calls.
     pub(crate) max_waiting_for_store: u32,

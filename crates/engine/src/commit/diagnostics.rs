@@ -5,8 +5,10 @@
 //! run or check costs one test.
 
 use std::collections::BTreeMap;
+use std::slice::from_ref;
 use std::time::Duration;
 
+use super::optimistic::VisitHeader;
 use crate::model::diagnostic::{Detail, Diagnostic, Recording, SizeLimit};
 use crate::model::key::EntityKey;
 use crate::model::transaction::Order;
@@ -22,6 +24,8 @@ pub(crate) struct Diagnostics {
     /// By transaction, and by the hash of the entity's key.
     visits: BTreeMap<(Name, u64), OfVisit>,
     bytes: usize,
+    /// Where other workers' visits abort. One that later stops aborting is left out.
+    aborts: BTreeMap<Name, (Chain, Diagnostic)>,
     slow: BTreeMap<Name, Diagnostic>,
 }
 
@@ -62,6 +66,11 @@ impl Diagnostics {
         }
     }
 
+    pub(super) fn note_abort(&mut self, header: &VisitHeader, function: FunctionId, tick: u32) {
+        let abort = Diagnostic::new(tick, function, "", Detail::Aborted);
+        self.aborts.insert((header.order, header.request), (header.chain, abort));
+    }
+
     #[cold]
     pub(super) fn note_slow(
         &mut self,
@@ -100,10 +109,13 @@ impl Diagnostics {
         &self,
         is_left_out: impl Fn(Order, Chain) -> bool,
     ) -> impl Iterator<Item = (Name, &[Diagnostic])> {
-        let visits = self.visits.iter().filter(move |(((order, _), _), visit)| {
-            !visit.chain.is_some_and(|chain| is_left_out(*order, chain))
-        });
-        let slow = self.slow.iter().map(|(name, slow)| (*name, std::slice::from_ref(slow)));
-        visits.map(|((name, _), visit)| (*name, &visit.diagnostics[..])).chain(slow)
+        let visits =
+            self.visits.iter().map(|((name, _), it)| (name, it.chain, &it.diagnostics[..]));
+        let aborts =
+            self.aborts.iter().map(|(name, (chain, it))| (name, Some(*chain), from_ref(it)));
+        let slow = self.slow.iter().map(|(name, slow)| (name, None, from_ref(slow)));
+        visits.chain(aborts).chain(slow).filter_map(move |(name @ (order, _), chain, some)| {
+            (!chain.is_some_and(|chain| is_left_out(*order, chain))).then_some((*name, some))
+        })
     }
 }

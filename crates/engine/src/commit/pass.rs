@@ -40,7 +40,8 @@ pub(super) struct Rules {
 enum VisitResult {
     Valid,
     Postponed,
-    Aborts(Box<Abort>),
+    /// With the tick at which it does.
+    Aborts(Box<Abort>, u32),
     Fails(Cause),
 }
 
@@ -121,7 +122,11 @@ impl<'a, 'b> Pass<'a, 'b> {
             return;
         }
         let validated = visit.validated;
-        let cause = match (self.examine(header, visit, arena, true), &*abort) {
+        let result = self.examine(header, visit, arena, true);
+        if let VisitResult::Aborts(_, tick) = result {
+            self.cx.diagnostics.note_abort(header, visit.function, tick);
+        }
+        let cause = match (result, &*abort) {
             (VisitResult::Fails(cause), _) => cause,
             (VisitResult::Valid | VisitResult::Postponed, None) => {
                 if against.is_none() && !header.aborted {
@@ -130,8 +135,8 @@ impl<'a, 'b> Pass<'a, 'b> {
                 return;
             }
             (VisitResult::Valid, Some(_)) if visit.validated == validated => return,
-            (VisitResult::Aborts(found), Some(known)) if found == *known => return,
-            (VisitResult::Aborts(found), None) => {
+            (VisitResult::Aborts(found, _), Some(known)) if found == *known => return,
+            (VisitResult::Aborts(found, _), None) => {
                 let message = Message::Aborted(header.order, &found.code, &found.message);
                 self.cx.outbox.send(*from, &message);
                 *abort = Some(found);
@@ -167,7 +172,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             arena.visits[at].validated = visit.validated;
             let cause = match result {
                 VisitResult::Valid | VisitResult::Postponed => continue,
-                VisitResult::Aborts(_) | VisitResult::Fails(Cause::Conflict) => {
+                VisitResult::Aborts(..) | VisitResult::Fails(Cause::Conflict) => {
                     match self.rerun(local, function, against.is_some(), arena) {
                         Ok(()) => break,
                         Err(cause) => cause,
@@ -234,7 +239,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
         let Context { runner, state, diagnostics, stats, .. } = &mut *self.cx;
         let trace = &arena.traces[visit.trace.clone()];
-        let Checked { verdict, copy, size, output, mut recording, .. } =
+        let Checked { verdict, copy, size, output, mut recording, tick, .. } =
             runner.check(key, header.request, header.is_traced, trace, row);
         let (now, name) = (runner.monitor.elapsed(), (header.order, header.request));
         let (took, of_function) = (now - self.budget.since, stats.functions.of(visit.function));
@@ -251,7 +256,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             Verdict::Different => VisitResult::Fails(Cause::Conflict),
             Verdict::Aborted(abort) => {
                 visit.validated = Some((before, before));
-                VisitResult::Aborts(abort)
+                VisitResult::Aborts(abort, tick)
             }
             Verdict::Same => self.mark_valid(visit, copy.row),
         }

@@ -4,8 +4,6 @@
 //! and writes nothing yet. If every worker made an offer, that step was the last. Otherwise the
 //! offers are ignored.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -16,7 +14,7 @@ use crate::epoch::dedup::Disposition;
 use crate::epoch::events::{self, Committed};
 use crate::epoch::failed_timers;
 use crate::model::application::OUT_OF_STACK;
-use crate::model::encoding::append;
+use crate::model::encoding::{append, read_all};
 use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
 use crate::model::map::Spans;
@@ -44,8 +42,8 @@ pub(crate) enum Message<'a> {
     /// To the owner of the entity that emitted it.
     Event(Committed<'a>),
     Timers(Started),
-    /// To the owner of the request's ID.
-    Diagnostics(Order, Cow<'a, [Diagnostic]>),
+    /// To the owner of the request's ID: encoded [`Diagnostic`]s.
+    Diagnostics(Order, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// What the offers have brought to one worker.
@@ -116,7 +114,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         }
     }
     for ((order, request), some) in commit.diagnostics(cx.diagnostics).filter(|_| is_free) {
-        outbox.send(cx.state.owner(request.short()), &Message::Diagnostics(order, some.into()));
+        encoded.clear();
+        some.iter().for_each(|diagnostic| append(&mut encoded, diagnostic));
+        outbox.send(cx.state.owner(request.short()), &Message::Diagnostics(order, &encoded));
     }
     if !timers.is_empty() {
         outbox.send(0, &Message::Timers(timers.clone()));
@@ -194,7 +194,7 @@ pub(crate) fn receive<'a>(
             Message::Hints(footprint) => hints.add(&footprint),
             Message::Event(event) => events.push(event),
             Message::Diagnostics(order, some) => {
-                diagnostics.extend(some.into_owned().into_iter().map(|it| (order, from, it)));
+                diagnostics.extend(read_all(some).map(|it| (order, from, it)));
             }
             Message::Timers(started) => started.iter().for_each(|count| timers.add(count)),
         }

@@ -86,7 +86,7 @@ impl SizeLimit {
 
     /// What to keep of the next diagnostic.
     pub(crate) fn apply(&mut self, diagnostic: Diagnostic) -> Option<Diagnostic> {
-        if matches!(diagnostic.detail, Detail::Slow(_) | Detail::Aborted) {
+        if matches!(diagnostic.detail, Detail::Slow(_)) {
             return Some(diagnostic);
         }
         let room = self.0?.checked_sub(diagnostic.bytes());

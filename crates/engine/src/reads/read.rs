@@ -32,7 +32,7 @@ pub(super) struct Read {
     awaited: usize,
     /// Some owner no longer has its snapshot.
     is_lost: bool,
-    waits: u32,
+    waits: u16,
 }
 
 /// What follows a run.

@@ -33,6 +33,8 @@ pub(crate) struct Checked {
     pub(crate) size: usize,
     pub(crate) output: usize,
     pub(crate) recording: Recording,
+    /// The tick at which the verdict became clear.
+    pub(crate) tick: u32,
     /// If so, another check on the same state may differ.
     pub(super) is_out_of_stack: bool,
 }
@@ -66,17 +68,14 @@ pub(super) fn check(
         recording: Recording::default(),
     };
     check.until_answer();
-    if let Some(Verdict::Aborted(_)) = check.verdict {
-        let abort = Diagnostic::new(check.tick, check.function, "", Detail::Aborted);
-        check.recording.push(key.hash(), abort);
-    }
-    let Check { verdict, copy, size, output, recording, is_out_of_stack, .. } = check;
+    let Check { verdict, copy, size, output, recording, tick, is_out_of_stack, .. } = check;
     Checked {
         verdict: verdict.expect("no call is waiting at the end of a trace"),
         copy,
         size,
         output,
         recording,
+        tick,
         is_out_of_stack,
     }
 }
