@@ -1,19 +1,24 @@
 //! An ID that has expired is rejected, cannot take effect, and leaves nothing in memory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochwright_engine::testing::{RandomApplication, SeededRng};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Engine, EpochReport, GatewayId, Input,
     Lockstep, Partition, Placement, QuarantineDecision, Reply, ReplyLookup, Request, RequestHash,
-    Retention, Secret, Stamp, Unmonitored,
+    Retention, Secret, Stamp, Unmonitored, expiring_hash,
 };
 
 const ID: &str = "until:10:x";
 
 fn cluster() -> Lockstep {
+    cluster_of(4)
+}
+
+fn cluster_of(partitions: u32) -> Lockstep {
     let application: Arc<dyn Application> = Arc::new(RandomApplication::new(1));
-    Lockstep::new(&application, &Placement::even(4, 1), || Box::new(Unmonitored))
+    Lockstep::new(&application, &Placement::even(partitions, 1), || Box::new(Unmonitored))
 }
 
 /// An epoch at `second`, with the same call under each of the IDs.
@@ -80,4 +85,43 @@ fn an_id_that_expires_while_the_store_is_asked_is_not_taken_for_new() {
     let unanswered: Vec<ReplyLookup> = cluster.engines[0].take_reply_lookups();
     cluster.engines[0].replies_looked_up(unanswered);
     assert_eq!(answers(&cluster.run(&input(11, &[]))), [Answer::IdExpired]);
+}
+
+/// Two IDs that a partition cannot tell apart without their replies.
+fn colliding_ids() -> [String; 2] {
+    let mut seen = BTreeMap::new();
+    let mut ids = (0..).map(|number| format!("until:99:{number}"));
+    ids.find_map(|id| {
+        let hash = expiring_hash(&Secret::PUBLIC, id.as_bytes());
+        seen.insert(hash, id.clone()).map(|earlier| [earlier, id])
+    })
+    .unwrap()
+}
+
+#[test]
+fn a_call_waits_for_its_lookup_although_every_old_id_has_expired_meanwhile() {
+    let (mut cluster, [recent, new]) = (cluster_of(1), colliding_ids());
+    let run_and_store = |cluster: &mut Lockstep, second, ids: &[&str]| {
+        let reports = cluster.run(&input(second, ids));
+        cluster.engines[0].checkpoint(cluster.epoch);
+        cluster.engines[0].release(cluster.epoch);
+        reports[0].finished
+    };
+    let evict_replies = |cluster: &mut Lockstep| {
+        [true, false].into_iter().for_each(|it| cluster.engines[0].set_short_of_memory(it));
+    };
+    run_and_store(&mut cluster, 10, &[ID]);
+    evict_replies(&mut cluster);
+    run_and_store(&mut cluster, 10, &[&recent]);
+    run_and_store(&mut cluster, 11, &[&new]);
+    let slow_lookups = cluster.engines[0].take_reply_lookups();
+    assert_eq!((slow_lookups.len(), memory(&cluster.engines[0]).1), (1, 0));
+
+    let mut runs = run_and_store(&mut cluster, 11, &[&new]);
+    cluster.engines[0].replies_looked_up(slow_lookups);
+    for _ in 0..2 {
+        evict_replies(&mut cluster);
+        runs += run_and_store(&mut cluster, 11, &[&new]);
+    }
+    assert_eq!(runs, 1);
 }

@@ -78,6 +78,10 @@ impl ReplyLookups {
         Self { room: Reservation::with_limit(retention.repeat_bytes), ..Self::default() }
     }
 
+    pub(crate) fn is_running(&self, id: &[u8]) -> bool {
+        self.waiting.contains_key(id)
+    }
+
     pub(crate) fn is_cleared(&self, id: &[u8]) -> bool {
         self.cleared.contains(id)
     }
