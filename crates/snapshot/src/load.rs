@@ -165,7 +165,7 @@ impl Snapshots {
 
 /// Whether the sink gets only hashes of this kind.
 fn is_hashed<S: Sink>(kind: u8) -> bool {
-    !S::TAKES_REPLIES && matches!(kind, kind::REPLY | kind::EXPIRING)
+    !S::TAKES_REPLIES && kind::is_reply(kind)
 }
 
 fn hashed_for<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &Segment> {

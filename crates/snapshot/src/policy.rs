@@ -225,7 +225,7 @@ impl Policy {
     }
 
     fn purge_tasks(&self, manifest: &Manifest, id: StackId, stack: &[Segment]) -> Vec<Task> {
-        if !matches!(id.kind, kind::REPLY | kind::EXPIRING) {
+        if !kind::is_reply(id.kind) {
             return vec![self.task(manifest, id, 0..stack.len())];
         }
         let places = (0..stack.len()).filter(|at| self.awaits_purge(&stack[*at]));

@@ -91,7 +91,7 @@ impl Snapshots {
 fn spans(manifest: &Manifest, small_bytes: u64) -> Vec<Extent> {
     let stacks = manifest.stacks().filter(|(id, _)| id.kind != kind::FIELD);
     let extents = stacks.flat_map(|(id, stack)| {
-        stack.iter().map(move |it| if id.kind == kind::REPLY { it.hashes() } else { it.whole() })
+        stack.iter().map(move |it| if kind::is_reply(id.kind) { it.hashes() } else { it.whole() })
     });
     let small = Vec::from_iter(extents.filter(|extent| extent.bytes < small_bytes));
     cover(&small, small_bytes, SPAN_FACTOR * small_bytes)

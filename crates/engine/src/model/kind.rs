@@ -20,3 +20,8 @@ pub const REPLY: u8 = b'r';
 /// Like [`REPLY`], for an ID that [expires](crate::model::expiry). It is then dropped without a
 /// tombstone.
 pub const EXPIRING: u8 = b'u';
+
+/// Whether entries of this kind are replies, of which a load reads only the hashes of the IDs.
+pub fn is_reply(kind: u8) -> bool {
+    matches!(kind, REPLY | EXPIRING)
+}

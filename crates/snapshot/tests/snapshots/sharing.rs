@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use epochwright_engine::{Placement, WorkerIndex};
+use epochwright_engine::{Partition, Placement, WorkerIndex};
 use epochwright_snapshot::{Error, ObjectStore, SharedRead, SharedReaders, Tuning};
 use futures::executor::block_on;
 use futures::lock::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Cluster, Map};
 use crate::unreliable::{Traffic, Unreliable};
@@ -36,6 +38,15 @@ impl SharedReaders for Reader {
     }
 }
 
+impl Reader {
+    /// Also sets the store's traffic to zero.
+    fn new(cluster: &Cluster, corrupt: fn(u64, Bytes) -> Option<Bytes>) -> Arc<Self> {
+        *cluster.store.traffic.lock() = Traffic::default();
+        let (store, (spans, requests)) = (cluster.store.clone(), Default::default());
+        Arc::new(Self { store, spans, requests, corrupt })
+    }
+}
+
 /// Loads each partition of the only worker by itself, and counts the store's requests.
 fn divide(corrupt: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
     let mut cluster = Cluster::new(Tuning::default(), Placement::even(NEW_OWNERS, 1));
@@ -46,10 +57,7 @@ fn divide(corrupt: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
         cluster.checkpoint();
         cluster.compact();
     }
-    *cluster.store.traffic.lock() = Traffic::default();
-    let (store, (spans, requests)) = (cluster.store.clone(), Default::default());
-    let reader = Arc::new(Reader { store, spans, requests, corrupt });
-    let newest = cluster.announced.last().unwrap();
+    let (reader, newest) = (Reader::new(&cluster, corrupt), cluster.announced.last().unwrap());
     for id in 0..NEW_OWNERS {
         let snapshots = block_on(cluster.snapshots.sharing(newest, &[id], reader.clone()))?;
         let loaded: Vec<Map> = block_on(snapshots.load_without_values(newest, &[id]))?;
@@ -69,4 +77,29 @@ fn twelve_new_owners_ask_the_store_about_as_often_as_one() {
 fn the_store_makes_up_for_refusals_and_wrong_bytes_are_noticed() {
     divide(|number, it| (number % 3 > 0).then_some(it)).unwrap();
     divide(|number, it| Some(if number == 4 { vec![0; it.len()].into() } else { it })).unwrap_err();
+}
+
+#[test]
+fn the_hashes_of_ids_that_expire_are_shared_like_those_of_other_ids() {
+    let requests = |key_prefix: &str| {
+        let mut cluster = Cluster::new(Tuning::default(), Placement::even(NEW_OWNERS, 1));
+        let mut rng = SmallRng::seed_from_u64(1);
+        for number in 0..6000 {
+            let (key, reply) = (format!("{key_prefix}{number}"), rng.random::<[u8; 80]>());
+            cluster.write(number % NEW_OWNERS as usize, key.into(), Some(reply.into()));
+            if number % 1000 == 999 {
+                cluster.checkpoint();
+            }
+        }
+        let reader = Reader::new(&cluster, |_, it| Some(it));
+        let newest = cluster.announced.last().unwrap();
+        for id in 0..NEW_OWNERS {
+            let snapshots =
+                block_on(cluster.snapshots.sharing(newest, &[id], reader.clone())).unwrap();
+            let loaded = block_on(snapshots.load_without_values::<Partition>(newest, &[id]));
+            assert_eq!(loaded.unwrap()[0].old_ids(), 500);
+        }
+        cluster.store.traffic.lock().gets
+    };
+    assert_eq!(requests("uuntil:99:"), requests("r"));
 }
