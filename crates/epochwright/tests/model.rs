@@ -236,6 +236,15 @@ fn a_large_field_is_changed_in_turn_by_concurrent_calls() {
 }
 
 #[test]
+fn calls_that_a_cluster_would_shed_are_sent_again() {
+    // Together they are more than a worker may defer.
+    let (kit, far) = (kit(), Vec::from_iter((0..8).map(|n| n.to_string().repeat(8000))));
+    let calls = Vec::from_iter((0..150).map(|_| kit.queue::<TallySheet>("a").add_to_all(&far)));
+    assert!(calls.iter().all(|call| call.outcome().is_ok()));
+    assert_eq!(count(&kit, &far[0]), 150);
+}
+
+#[test]
 fn clients_see_snake_case_names_json_values_and_no_internal_functions() {
     let kit = kit();
     let call = |function, arguments| kit.call("tally_sheet", "a", function, arguments);

@@ -32,6 +32,8 @@ pub struct Cluster {
     reads: BatchWriter,
     /// By entity type and name, the functions that say that they only read.
     read_only: BTreeSet<(String, String)>,
+    /// By ticket, the requests that the engines have and have not answered.
+    sent: BTreeMap<u64, Batch>,
     /// By ticket.
     replies: Vec<Option<Finished>>,
 }
@@ -52,7 +54,7 @@ impl Cluster {
         let read_only =
             application.functions().iter().zip(signatures).filter(|(_, it)| it.read_only);
         let read_only = read_only.map(|(it, _)| (it.entity.clone(), it.name.clone())).collect();
-        let replies = Vec::new();
+        let (sent, replies) = Default::default();
         Self {
             application,
             time: 0,
@@ -63,6 +65,7 @@ impl Cluster {
             waiting,
             reads,
             read_only,
+            sent,
             replies,
         }
     }
@@ -74,10 +77,15 @@ impl Cluster {
         let ticket = self.replies.len();
         self.replies.push(None);
         let id = &ticket.to_string();
-        let is_read = self.read_only.contains(&(call.entity.into(), call.function.into()));
-        let batch = if is_read { &mut self.reads } else { &mut self.waiting };
-        batch.push(&Request { ticket: ticket as u64, id, action: Action::Run(call) });
+        self.enqueue(&Request { ticket: ticket as u64, id, action: Action::Run(call) });
         Ok(ticket)
+    }
+
+    fn enqueue(&mut self, request: &Request<'_>) {
+        let is_read =
+            |call: Call| self.read_only.contains(&(call.entity.into(), call.function.into()));
+        let is_read = request.action.call().is_some_and(is_read);
+        if is_read { &mut self.reads } else { &mut self.waiting }.push(request);
     }
 
     /// Finishes every call that was submitted, unless this one has its reply already. Fails
@@ -148,28 +156,44 @@ impl Cluster {
 
     /// Returns whether some calls or reads need another epoch.
     fn run_epoch(&mut self) -> bool {
-        let record = mem::replace(&mut self.waiting, BatchWriter::new(GATEWAY)).finish();
+        let calls = send(&mut self.waiting, &mut self.sent);
         let reports = self.engines.run(&Input {
             stamp: Stamp { time: self.time, seed: self.engines.epoch },
-            shards: vec![vec![Batch::verify(record.into()).expect("it was just written")]],
+            shards: vec![vec![calls]],
             ..Input::default()
         });
         for (_, replies) in reports.iter().flat_map(|report| &report.replies) {
             for reply in Reply::read_all(replies) {
                 let Reply { ticket, answer } = reply.expect("it was just written");
-                self.replies[ticket as usize] = Some(finished(answer, self.engines.epoch));
+                let sent = self.sent.remove(&ticket).expect("each request is answered once");
+                if answer == Answer::Shed {
+                    // A client would send it again too.
+                    sent.requests().for_each(|request| self.enqueue(&request));
+                } else {
+                    self.replies[ticket as usize] = Some(finished(answer, self.engines.epoch));
+                }
             }
         }
         self.publish(&reports);
         self.digest = self.digest.rotate_left(1) ^ reports[0].digest;
+        let EpochReport { finished, deferred, .. } = reports[0];
+        let has_calls = deferred > 0 || self.waiting.requests() > 0;
+        assert!(!has_calls || finished + deferred > 0, "a call is too large to be deferred");
         // Reads begin once the calls are over, so they see those that were submitted before them.
-        if reports[0].deferred == 0 && self.reads.requests() > 0 {
-            let record = mem::replace(&mut self.reads, BatchWriter::new(GATEWAY)).finish();
-            let reads = Batch::verify(record.into()).expect("it was just written");
+        if !has_calls && self.reads.requests() > 0 {
+            let reads = send(&mut self.reads, &mut self.sent);
             self.engines.engines[0].read(&reads, |_| None);
         }
-        reports[0].deferred > 0 || self.engines.engines[0].has_reads()
+        has_calls || self.engines.engines[0].has_reads()
     }
+}
+
+/// Empties `queue`, and keeps each of its requests in `sent`.
+fn send(queue: &mut BatchWriter, sent: &mut BTreeMap<u64, Batch>) -> Batch {
+    let record = mem::replace(queue, BatchWriter::new(GATEWAY)).finish();
+    let batch = Batch::verify(record.into()).expect("it was just written");
+    sent.extend(batch.located().map(|(request, part)| (request.ticket, batch.with_part(part))));
+    batch
 }
 
 /// A test's own stack is too small for the deepest chain of calls that a worker allows.
