@@ -113,7 +113,7 @@ export class Client<Functions = Untyped> {
     { id = this.newId(), timeoutMs, signal, read }: CallOptions & { read?: boolean } = {},
   ): Promise<FinalReply<Result>> {
     const line = { id, entity, key, function: name, args, ...(read ? { read } : {}) };
-    const reply = await this.#batcher.send(line, timeoutMs ?? this.#timeout, signal);
+    const reply = await this.#batcher.send(line, timerDelay(timeoutMs ?? this.#timeout), signal);
     return reply as FinalReply<Result>;
   }
 
@@ -129,7 +129,7 @@ export class Client<Functions = Untyped> {
     if (id === "." || id === "..") {
       throw new TypeError("a URL cannot hold this ID; send the call again instead");
     }
-    const signal = AbortSignal.timeout(this.#timeout);
+    const signal = AbortSignal.timeout(timerDelay(this.#timeout));
     for (let attempts = 1; !signal.aborted; attempts++) {
       const reply = await this.#lookUp(id, signal).catch(() => undefined);
       if (reply?.outcome === "committed" || reply?.outcome === "aborted") return reply;
@@ -161,6 +161,11 @@ export class Client<Functions = Untyped> {
 function resultOf<Result>(reply: FinalReply<Result>): Result {
   if (reply.outcome === "aborted") throw new Aborted(reply.error, reply.id, reply.position);
   return reply.result;
+}
+
+/** A timer with a delay of over 24 days, such as `Infinity`, would fire at once. */
+function timerDelay(milliseconds: number): number {
+  return Math.min(Math.ceil(milliseconds), 2 ** 31 - 1);
 }
 
 /** `crypto.randomUUID` would do, but browsers offer it only to pages that came over https. */

@@ -35,10 +35,15 @@ export async function* readEvents<Value>(
   let failures = 0;
   let progressAt = performance.now();
   while (!signal?.aborted) {
-    const query = new URLSearchParams({ follow: String(follow), ...(after ? { after } : {}) });
+    // With heartbeats, silence means that the connection is dead, and not that the topic is idle.
+    const query = new URLSearchParams({
+      follow: `${follow}`,
+      heartbeat: "true",
+      after: after ?? "",
+    });
     const path = `/v1/events/${encodeURIComponent(topic)}?${query}`;
-    const failAfter = follow ? Number.POSITIVE_INFINITY : TUNING.laterSilence;
-    const chunks = gateways.send({ path, lateAfter: TUNING.lateEvent, failAfter, signal });
+    const limits = { lateAfter: TUNING.lateEvent, failAfter: TUNING.laterSilence };
+    const chunks = gateways.send({ path, ...limits, signal });
     try {
       let isComplete = false;
       for await (const { status, lines } of chunks) {

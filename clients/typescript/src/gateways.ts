@@ -72,7 +72,7 @@ export class Gateways {
         const { done, value } = await arriving(reader.read());
         const lines = decoder.decode(value, { stream: !done }).split("\n");
         lines[0] = partial + lines[0];
-        if (!done) partial = lines.pop() ?? "";
+        if (!done) partial = lines.pop()?.trimStart() ?? "";
         yield { status, lines: lines.filter((line) => line.trim() !== "") };
         if (done) return;
       }

@@ -9,7 +9,7 @@ export const TUNING = {
   linger: 1,
   /** A reply that is this late makes the client check the gateway's health. */
   lateReply: 150,
-  /** An event stream is often idle, so its gateway is checked less often. */
+  /** The same for an event stream, which has a heartbeat twice a second. */
   lateEvent: 2000,
   /** A gateway is silent if its health check takes this much longer than another gateway's. */
   healthMargin: 100,

@@ -141,3 +141,11 @@ test("without a gateway, a call's outcome is unknown and a read is unavailable",
   await assert.rejects(client.read("wallet", "w", "get"), { name: "Unavailable" });
   await assert.rejects(client.request("mine"), { name: "Unavailable" });
 });
+
+test("a client may wait without a limit", async () => {
+  const reply = '{"id":"mine","outcome":"committed","result":7,"position":[1,1]}';
+  const fetch = () => new Promise<Response>((end) => setTimeout(end, 20, new Response(reply)));
+  const client = new Client({ gateways: "http://127.0.0.1:1", fetch, timeoutMs: Infinity });
+  assert.equal(await client.call("wallet", "w", "get", {}, { id: "mine" }), 7);
+  assert.equal((await client.request("mine"))?.outcome, "committed");
+});

@@ -47,3 +47,30 @@ test("an event stream misses nothing although its gateway is killed", () =>
     const idle = client.events("lapses", { signal: AbortSignal.timeout(50) });
     assert.equal((await idle.next()).done, true);
   }));
+
+test("an event stream whose connection dies silently is opened again", () =>
+  Cluster.run(async ({ gateways }) => {
+    const client = new Client({ application, gateways });
+    await client.entity("wallet", "ada").deposit({ amount: 100 });
+    await client.entity("seat", "s").list({ price: 1, promoter: "p" });
+    await client.entity("hold", "s").place({ fan: "ada", seat: "s", seconds: 600 });
+    await client.entity("hold", "s").confirm();
+
+    // As behind a load balancer: the first stream's gateway is frozen, and another answers /healthz.
+    let streams = 0;
+    const balancer: typeof fetch = async (url, init) => {
+      if (!String(url).includes("/v1/events/") || streams++ > 0) return fetch(url, init);
+      const start = (body: ReadableStreamDefaultController) =>
+        init?.signal?.addEventListener("abort", () => body.error(init.signal?.reason));
+      return new Response(new ReadableStream({ start }));
+    };
+    const reader = new Client({ gateways, fetch: balancer });
+    const stream = reader.events("tickets", { signal: AbortSignal.timeout(30_000) });
+    assert.equal((await stream.next()).value?.key, "s");
+
+    // A stream that is merely idle stays open.
+    await stream.return(undefined);
+    streams = 1;
+    await reader.events("lapses", { signal: AbortSignal.timeout(7000) }).next();
+    assert.equal(streams, 2);
+  }));
