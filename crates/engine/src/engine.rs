@@ -77,6 +77,10 @@ impl Engine {
     pub const STACK_BYTES: usize =
         crate::limits::DEPTH as usize * crate::limits::REPLAY_STACK_FACTOR * (2 << 20);
 
+    /// The stack of any other thread that runs the application's decoders, to check or to export
+    /// fields. It is larger than a function's, so it can read whatever a function can.
+    pub const DECODER_STACK_BYTES: usize = 64 << 20;
+
     pub fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let runner = Runner::new(application, monitor);
         Self {

@@ -73,7 +73,9 @@ impl IssueArgs {
         };
         let mut authority = match self.renew {
             // The parser's error is dropped, since it may quote the key.
-            true => serde_json::from_str(&read(AUTHORITY_FILE)?).ok().context("it is damaged")?,
+            true => serde_json::from_str(&read(AUTHORITY_FILE)?)
+                .ok()
+                .with_context(|| format!("{} is damaged", folder.file(AUTHORITY_FILE).display()))?,
             false => self.create(&folder)?,
         };
         if !self.hosts.is_empty() {

@@ -127,13 +127,22 @@ impl Credentials {
         })
     }
 
+    /// Waits for any other `token` command. Fails if the folder has no credentials.
+    fn lock(&self) -> anyhow::Result<File> {
+        let file = self.authority();
+        let lock = File::open(&file).with_context(|| {
+            format!("cannot read {}; name the right folder with --credentials", file.display())
+        })?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
     fn edit(
         &self,
         change: impl FnOnce(&mut BTreeMap<String, Entry>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         // Without a lock, a concurrent command could bring a revoked token back.
-        let lock = File::open(self.authority()).context("that is not a credentials folder")?;
-        lock.lock()?;
+        let _lock = self.lock()?;
         let mut entries = self.entries()?;
         change(&mut entries)?;
         write_secret(&self.file(FILE), &(serde_json::to_string_pretty(&entries)? + "\n"))
@@ -144,6 +153,7 @@ impl Credentials {
 pub struct NamedTokenArgs {
     /// The folder that the `credentials` command made
     #[arg(long, global = true, env = "EPOCHWRIGHT_CREDENTIALS", default_value = "credentials")]
+    #[arg(value_name = "DIR")]
     credentials: PathBuf,
     #[command(subcommand)]
     command: Command,
@@ -153,6 +163,7 @@ pub struct NamedTokenArgs {
 enum Command {
     /// Make a token, and print it. It cannot be shown again
     Add {
+        /// A name by which to revoke it later
         name: String,
         #[command(flatten)]
         grant: Grant,
@@ -176,6 +187,7 @@ impl NamedTokenArgs {
             }
             Command::Revoke { name } => folder.revoke_token(&name)?,
             Command::List => {
+                let _lock = folder.lock()?;
                 for (name, entry) in folder.entries()? {
                     println!("{name}\t{}", serde_json::to_string(&entry.allows)?);
                 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 pub(crate) struct Tuning {
     /// Bounds how long an unauthenticated peer can hold a connection.
     pub(crate) handshake_timeout: Duration,
-    /// The least time between warnings about refused connections. Nodes redial many times a second, and outsiders as
-    /// often as they like.
+    /// The least time between warnings about refused connections. Nodes redial many times a
+    /// second, and outsiders as often as they like.
     pub(crate) warning_interval: Duration,
     /// How long to wait for a port. A large process that was killed can hold it for seconds.
     pub(crate) bind_timeout: Duration,

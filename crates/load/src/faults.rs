@@ -6,17 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use epochwright_local::processes::{kill_all, node_process, signal};
-use epochwright_local::{Process, Role, wait_until};
+use epochwright_local::{Manifest, Process, Role, wait_until};
 use nix::sys::signal::Signal;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 
-/// Long enough for a frozen node to be evicted, and for its clients to move on.
-const FREEZE: Duration = Duration::from_secs(2);
-/// Longer than `up` ever waits before it restarts a node, so it must have `--no-restart`.
-const RESTART: Duration = Duration::from_secs(4);
+use crate::tuning::TUNING;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub(crate) enum Target {
@@ -55,7 +52,7 @@ pub(crate) struct Faults {
 
 impl Faults {
     pub(crate) fn new(dir: &Path, targets: &[Target], seed: u64) -> anyhow::Result<Self> {
-        let manifest = crate::running(dir)?;
+        let manifest = Manifest::running(dir)?;
         for target in targets {
             let exists = manifest.with_role(target.role()).next().is_some();
             ensure!(exists, "this cluster has no {target:?} process; see `up --replicated`");
@@ -76,7 +73,7 @@ impl Faults {
         while !self.roles.is_empty() && sending.recv_timeout(gap) == Err(RecvTimeoutError::Timeout)
         {
             let (round, turn) = (faults.len() / self.roles.len(), faults.len() % self.roles.len());
-            let manifest = crate::running(&self.dir)?;
+            let manifest = Manifest::running(&self.dir)?;
             let nodes = Vec::from_iter(manifest.with_role(self.roles[turn]));
             let node = *nodes.choose(&mut self.random).context("no node has that role any more")?;
             let at_s = start.elapsed().as_secs_f64();
@@ -93,7 +90,7 @@ impl Faults {
 
 fn kill(node: &Process) -> anyhow::Result<()> {
     kill_all(&node.log_file)?;
-    if !wait_until(RESTART, || node_process(&node.log_file).is_some()) {
+    if !wait_until(TUNING.restart_timeout, || node_process(&node.log_file).is_some()) {
         // The node outlives this program, and `up` finds it by its log file.
         let mut child = node.spawn()?;
         std::thread::spawn(move || child.wait());
@@ -104,7 +101,7 @@ fn kill(node: &Process) -> anyhow::Result<()> {
 fn freeze(node: &Process) -> anyhow::Result<()> {
     let pid = node_process(&node.log_file).with_context(|| format!("{} is dead", node.name))?;
     signal(pid, Signal::SIGSTOP);
-    std::thread::sleep(FREEZE);
+    std::thread::sleep(TUNING.freeze);
     signal(pid, Signal::SIGCONT);
     Ok(())
 }

@@ -10,14 +10,14 @@ mod faults;
 mod report;
 mod send;
 mod template;
+mod tuning;
 
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use epochwright_client::{Client, Options};
-use epochwright_local::{Interrupt, Manifest};
+use epochwright_local::{GatewayArgs, Interrupt};
 
 use crate::faults::{Faults, Target};
 pub use crate::report::Report;
@@ -43,19 +43,8 @@ pub struct Load {
     /// How long to send calls from the template
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// The folder of a running `up`
-    #[arg(long)]
-    dir: Option<PathBuf>,
-    /// The gateways' URLs, if there is no --dir
-    #[arg(long, env = "EPOCHWRIGHT_GATEWAYS", value_name = "URL,...", value_delimiter = ',')]
-    #[arg(default_value = "http://127.0.0.1:7400")]
-    gateways: Vec<String>,
-    /// A file with the bearer token [default: $EPOCHWRIGHT_TOKEN]
-    #[arg(long, value_name = "FILE")]
-    token_file: Option<PathBuf>,
-    /// The certificate to trust for https [default: that of --dir, or the system's]
-    #[arg(long, env = "EPOCHWRIGHT_CA", value_name = "FILE")]
-    ca: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: GatewayArgs,
     /// Kill and freeze nodes with these roles during the load, one at a time
     #[arg(long, value_name = "ROLE,...", value_delimiter = ',', requires = "dir")]
     faults: Vec<Target>,
@@ -90,11 +79,15 @@ impl Load {
             None => calls.lines(),
         };
         ensure!(count > 0, "--rate and --duration come to no call at all");
-        let faults = self.dir.as_deref().map(|dir| Faults::new(dir, &self.faults, seed));
+        let faults = self.cluster.dir.as_deref().map(|dir| Faults::new(dir, &self.faults, seed));
         let faults = faults.transpose()?;
 
         let runtime = tokio::runtime::Runtime::new()?;
-        let sender = Sender::new(runtime.block_on(async { self.client() })?, calls, &run);
+        let sender = Sender::new(
+            runtime.block_on(async { self.cluster.client(self.timeout) })?,
+            calls,
+            &run,
+        );
         if let Some(setup) = &setup {
             runtime.block_on(sender.set_up(setup))?;
         }
@@ -120,22 +113,4 @@ impl Load {
         }
         Ok(report)
     }
-
-    fn client(&self) -> anyhow::Result<Client> {
-        let (gateways, ca) = match &self.dir {
-            None => (self.gateways.clone(), None),
-            Some(dir) => running(dir).map(|manifest| (manifest.gateways, manifest.ca))?,
-        };
-        let options = Options {
-            token: epochwright_link::client_token(self.token_file.as_deref())?,
-            ca: self.ca.clone().or(ca),
-            timeout: self.timeout,
-            ..Options::default()
-        };
-        Ok(Client::with_options(gateways, options)?)
-    }
-}
-
-fn running(dir: &std::path::Path) -> anyhow::Result<Manifest> {
-    Manifest::read(dir)?.with_context(|| format!("no cluster is running in {}", dir.display()))
 }

@@ -16,11 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::check::{Violation, Violations};
 use crate::template::{Calls, Line};
-
-/// The untimed stages keep this many calls in flight, which is too few to overload a cluster.
-const UNTIMED_CALLS: usize = 2000;
-/// One call in this many is sent twice at once, so that its attempts race with each other.
-const DUPLICATE_ONE_IN: u64 = 50;
+use crate::tuning::TUNING;
 
 /// What became of one call. Times are since the start of the load.
 pub(crate) struct Record {
@@ -95,7 +91,7 @@ impl Sender {
             sent.map(|_: Box<RawValue>| ()).with_context(failed)
         };
         for stage in setup.stages() {
-            stream::iter(stage).try_for_each_concurrent(UNTIMED_CALLS, send).await?;
+            stream::iter(stage).try_for_each_concurrent(TUNING.untimed_calls, send).await?;
         }
         Ok(())
     }
@@ -119,7 +115,8 @@ impl Sender {
             let (line, name) = self.calls.draw(index)?;
             let (client, is_read) = (self.client.clone(), line.read);
             let call = call(&self.client, &line)?.with_id(self.id(index));
-            let duplicate = (!is_read && index % DUPLICATE_ONE_IN == 0).then(|| call.clone());
+            let duplicate =
+                (!is_read && index % TUNING.duplicate_one_in == 0).then(|| call.clone());
             running.spawn(async move {
                 let send = async |call| (Answer::from(client.send(call).await), start.elapsed());
                 let sent = start.elapsed();
@@ -152,7 +149,7 @@ impl Sender {
                 .with_id(self.id(record.index));
             anyhow::Ok((record, Answer::from(self.client.send(call).await)))
         });
-        let mut answers = stream::iter(repeats).buffer_unordered(UNTIMED_CALLS);
+        let mut answers = stream::iter(repeats).buffer_unordered(TUNING.untimed_calls);
         let mut violations = Violations::default();
         while let Some((record, again)) = answers.try_next().await? {
             check(interrupt)?;

@@ -13,10 +13,8 @@ use anyhow::ensure;
 
 use crate::tuning::TUNING;
 
+/// A cluster has only 1,000 ports.
 pub(crate) const MAX_WORKERS: u16 = 900;
-
-// Shares of a worker's time. Workers wait for each other at every step and serve sockets too, so
-// they are saturated long before 1.
 
 /// A number of workers, `N`, or a range, `MIN..MAX`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -19,6 +19,7 @@
 
 mod autoscaler;
 pub mod folder;
+mod gateway_args;
 mod interrupt;
 pub mod launcher;
 mod manifest;
@@ -37,6 +38,7 @@ mod tuning;
 pub mod up;
 mod worker_manager;
 
+pub use gateway_args::GatewayArgs;
 pub use interrupt::Interrupt;
 pub use manifest::{Manifest, Process, Role};
 pub use program::Program;

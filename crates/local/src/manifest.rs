@@ -62,6 +62,11 @@ impl Manifest {
         read_json(&dir.join(FILE_NAME))
     }
 
+    /// Like [`read`](Self::read), but fails if there is none.
+    pub fn running(dir: &Path) -> anyhow::Result<Self> {
+        Self::read(dir)?.with_context(|| not_running(dir))
+    }
+
     pub fn process(&self, name: &str) -> anyhow::Result<&Process> {
         let found = self.processes.iter().find(|process| process.name == name);
         found.with_context(|| format!("the cluster has no node named {name}"))
@@ -82,6 +87,10 @@ impl Manifest {
             outcome => outcome,
         }
     }
+}
+
+pub(crate) fn not_running(dir: &Path) -> String {
+    format!("no cluster is running in {}; start one with `up`", dir.display())
 }
 
 impl Process {

@@ -24,9 +24,8 @@ pub(crate) enum Request {
 
 impl Request {
     pub(crate) fn make(&self, dir: &Path) -> anyhow::Result<()> {
-        let mut up = at_socket(dir, |path| UnixStream::connect(path)).with_context(|| {
-            format!("no cluster is running in {}; start one with `up`", dir.display())
-        })?;
+        let mut up = at_socket(dir, |path| UnixStream::connect(path))
+            .with_context(|| crate::manifest::not_running(dir))?;
         up.write_all(format!("{}\n", serde_json::to_string(self)?).as_bytes())?;
         let answer: Result<(), String> =
             read_line(&up).context("the cluster stopped before the change was complete")?;

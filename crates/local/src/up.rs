@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use clap::builder::RangedI64ValueParser;
 use clap::value_parser;
 use epochwright_link::{SecurityArgs, TokenArgs};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -23,6 +24,13 @@ use crate::topology::{Host, Topology};
 use crate::tuning::TUNING;
 use crate::worker_manager::WorkerManager;
 
+pub const DEFAULT_PARTITIONS: u32 = 1024;
+
+/// Parses a number of partitions, for `up` and for the coordinator alike.
+pub fn partitions_parser() -> RangedI64ValueParser<u32> {
+    value_parser!(u32).range(1..=65_536)
+}
+
 #[derive(clap::Args)]
 pub struct UpArgs {
     /// The cluster's folder; a later run in it continues with the same data
@@ -36,7 +44,7 @@ pub struct UpArgs {
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=32))]
     pub(crate) gateways: u16,
     /// How many partitions to make; fixed by the first run [default: 1024]
-    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, value_parser = partitions_parser())]
     pub(crate) partitions: Option<u32>,
     /// The first gateway's port; the other nodes get the free ports after it
     #[arg(long, default_value_t = 7400, value_parser = value_parser!(u16).range(1..))]

@@ -1,12 +1,11 @@
 //! The subcommands that query a running cluster: `call`, `request`, `events` and `status`.
 
 use std::io::Write;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use epochwright_client::{Call, Client, Error, Options, Reply};
-use epochwright_local::Manifest;
+use epochwright_client::{Call, Client, Error, Reply};
+use epochwright_local::GatewayArgs;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -65,19 +64,8 @@ pub(crate) enum ClientCommand {
 
 #[derive(clap::Args)]
 pub(crate) struct Cluster {
-    /// The gateways' URLs
-    #[arg(long, env = "EPOCHWRIGHT_GATEWAYS", value_name = "URL,...", value_delimiter = ',')]
-    #[arg(default_value = "http://127.0.0.1:7400")]
-    gateways: Vec<String>,
-    /// Use the gateways of the cluster that `up` runs in this folder
-    #[arg(long)]
-    dir: Option<PathBuf>,
-    /// A file with the bearer token, if the cluster requires one [default: $EPOCHWRIGHT_TOKEN]
-    #[arg(long, value_name = "FILE")]
-    token_file: Option<PathBuf>,
-    /// The certificate to trust for https [default: that of --dir, or the system's]
-    #[arg(long, env = "EPOCHWRIGHT_CA", value_name = "FILE")]
-    ca: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) gateways: GatewayArgs,
     /// How long to keep trying
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -133,24 +121,8 @@ impl ClientCommand {
 }
 
 impl Cluster {
-    pub(crate) fn token(&self) -> anyhow::Result<Option<String>> {
-        epochwright_link::client_token(self.token_file.as_deref())
-    }
-
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
-        let (gateways, ca) = match &self.dir {
-            None => (self.gateways.clone(), self.ca.clone()),
-            Some(dir) => {
-                let missing = || format!("no cluster is running in {}; see `up`", dir.display());
-                let manifest = Manifest::read(dir)?.with_context(missing)?;
-                (manifest.gateways, self.ca.clone().or(manifest.ca))
-            }
-        };
-        let token = self.token()?;
-        Ok(Client::with_options(
-            gateways,
-            Options { token, ca, timeout: self.timeout, ..Options::default() },
-        )?)
+        self.gateways.client(self.timeout)
     }
 }
 

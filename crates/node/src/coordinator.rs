@@ -8,6 +8,7 @@ use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{ControlRecord, Heartbeat};
 use epochwright_engine::Secret;
 use epochwright_link::{Links, SecurityArgs};
+use epochwright_local::up::{DEFAULT_PARTITIONS, partitions_parser};
 use epochwright_log::{Log, LogAddress, LogError, Stream};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
@@ -28,7 +29,7 @@ pub(crate) struct Args {
     #[arg(long)]
     log: LogAddress,
     /// The number of partitions of a new cluster. An existing cluster keeps its own
-    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..=65_536))]
+    #[arg(long, default_value_t = DEFAULT_PARTITIONS, value_parser = partitions_parser())]
     partitions: u32,
     /// Wait briefly for this many workers after a start, so that partitions are loaded only once
     #[arg(long, value_name = "N")]

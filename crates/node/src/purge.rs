@@ -21,7 +21,7 @@ use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Request};
 use epochwright_gateway::cursor_offsets;
 use epochwright_log::Stream;
 use epochwright_snapshot::{Error, Snapshots};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
 
 use crate::remote::{Cluster, ClusterArgs, HeldLease, position_line, until_available};
@@ -48,10 +48,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
             checkpoint.epoch
         );
         lease.change(Purpose::Purge(checkpoint.epoch)).await?;
-        let purged = tokio::try_join!(
-            purge_store(cluster, &snapshots, checkpoint.epoch),
-            purge_log(cluster, &lease)
-        );
+        let (store, log) =
+            (purge_store(cluster, &snapshots, checkpoint.epoch), purge_log(cluster, &lease));
+        let purged = cluster.reporting_stalls(try_join(store, log)).await;
         lease.release().await;
         purged?;
         eprintln!("The purge took {:.1?}.", began.elapsed());

@@ -308,9 +308,6 @@ pub(crate) struct UpgradeTuning {
     pub(crate) part_partitions: usize,
     /// How long a worker that refuses to take over tries to tell the log why.
     pub(crate) refusal_timeout: Duration,
-    /// The stack of a thread that may check fields, which runs the application's decoders. It is
-    /// only reserved.
-    pub(crate) check_stack_bytes: usize,
 }
 
 /// Statistics for the console and the latency breakdown.
@@ -494,7 +491,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         stopped_after: Duration::from_secs(3),
         part_partitions: 32,
         refusal_timeout: Duration::from_secs(2),
-        check_stack_bytes: 64 << 20,
     },
     functions: FunctionsTuning {
         window: Duration::from_secs(30),

@@ -70,8 +70,8 @@ async fn a_body_that_trickles_is_given_up() {
 async fn a_client_that_never_reads_is_dropped() {
     let mut socket = TcpStream::connect(gateway().await).await.unwrap();
     let requests = "GET /console/overview.js HTTP/1.1\r\n\r\n".repeat(1000);
-    let flood = async { while socket.write_all(requests.as_bytes()).await.is_ok() {} };
-    timeout(Duration::from_secs(200), flood).await.expect("the gateway never hung up");
+    let sending = async { while socket.write_all(requests.as_bytes()).await.is_ok() {} };
+    timeout(Duration::from_secs(200), sending).await.expect("the gateway never hung up");
 }
 
 #[tokio::test(start_paused = true)]

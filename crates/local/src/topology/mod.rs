@@ -18,9 +18,7 @@ use crate::ports::Ports;
 use crate::program::Program;
 use crate::readiness::{Check, StatusClient};
 use crate::security::Security;
-use crate::up::UpArgs;
-
-const DEFAULT_PARTITIONS: u32 = 1024;
+use crate::up::{DEFAULT_PARTITIONS, UpArgs};
 
 pub(crate) struct Topology<'a> {
     pub layout: DataLayout,

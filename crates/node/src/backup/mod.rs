@@ -39,7 +39,7 @@ pub(crate) struct Args {
     /// Read at most this many MB a second from the cluster's store; 0 is no limit
     #[arg(long, value_name = "MB", default_value_t = TUNING.backup.megabytes_per_second)]
     max_rate: u32,
-    /// Also read what is taken over from earlier backups, and replace it if it is damaged
+    /// Also read the files that earlier backups have stored, and copy damaged ones again
     #[arg(long)]
     repair: bool,
 }

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use epochwright_cluster::{Checkpoint, ControlLog, Purpose};
-use epochwright_engine::{Epoch, Position};
+use epochwright_engine::{Engine, Epoch, Position};
 use epochwright_link::{Credentials, Links};
 use epochwright_local::{Manifest, Process, Role};
 use epochwright_log::{Log, LogAddress, LogError, Stream};
@@ -69,9 +69,7 @@ impl ClusterArgs {
         let addresses = if let (Some(log), Some(store)) = (self.log, self.store) {
             Addresses { log, store, credentials: self.credentials }
         } else {
-            let manifest = Manifest::read(&self.dir)?.with_context(|| {
-                format!("no cluster is running in {}; just run `up` there", self.dir.display())
-            })?;
+            let manifest = Manifest::running(&self.dir)?;
             Addresses::of(manifest.with_role(Role::Worker).next().context("it has no workers")?)?
         };
         let mut builder = Builder::new_multi_thread();
@@ -80,7 +78,7 @@ impl ClusterArgs {
             builder.max_blocking_threads(TUNING.remote.blocking_threads);
         }
         let runtime =
-            builder.thread_stack_size(TUNING.upgrade.check_stack_bytes).enable_all().build()?;
+            builder.thread_stack_size(Engine::DECODER_STACK_BYTES).enable_all().build()?;
         let outcome = runtime.block_on(async {
             const SILENCE: &str = "the log does not answer, or has no checkpoint yet";
             let mut connecting = std::pin::pin!(Cluster::connect(&addresses));
@@ -172,7 +170,7 @@ impl Cluster {
             let control = self.wait_for(|control| control.next_offset() >= end).await;
             anyhow::Ok(self.checkpoint_from(control.last_cut().map_or(0, |cut| cut.epoch)).await)
         };
-        let taken = timeout(TUNING.remote.outage_timeout, taking).await;
+        let taken = timeout(TUNING.remote.outage_timeout, self.reporting_stalls(taking)).await;
         let advice = "the workers take no checkpoint; check that they run and can reach the store";
         Ok((taken.context(advice)??, lease))
     }
@@ -195,6 +193,31 @@ impl Cluster {
         let (checkpoint, control) =
             pinned.context("cannot pin a checkpoint; is the log slow?")??;
         Ok(Pinned { checkpoint, control, lease })
+    }
+
+    /// Runs `work`, and says when it has to wait because the cluster is stopped or drained.
+    pub(crate) async fn reporting_stalls<T>(&self, work: impl Future<Output = T>) -> T {
+        let last_cut = || self.control.borrow().last_cut().map(|cut| (cut.epoch, cut.draining));
+        let report = async {
+            let mut reported = None;
+            loop {
+                let before = last_cut();
+                sleep(TUNING.upgrade.stopped_after).await;
+                let stall = match (before, last_cut()) {
+                    (before, now) if before == now => Some("the workers to run again"),
+                    (Some((_, true)), Some((_, true))) => Some("a `drain` or an `upgrade` to end"),
+                    _ => None,
+                };
+                if let Some(awaited) = stall.filter(|_| stall != reported) {
+                    eprintln!("Waiting for {awaited}.");
+                }
+                reported = stall;
+            }
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            never = report => never,
+        }
     }
 
     async fn wait_for(&self, condition: impl Fn(&ControlLog) -> bool) -> ControlLog {

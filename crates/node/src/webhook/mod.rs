@@ -40,10 +40,11 @@ use crate::tuning::TUNING;
     after_help = "Example: webhook tickets https://example.com/hook --cursor-file tickets.cursor"
 )]
 pub(crate) struct Args {
+    /// The topic whose events to post
     topic: String,
     /// Where to post each event
     url: reqwest::Url,
-    /// Where to keep the place in the topic; without this file, every kept event is posted
+    /// Where to keep the place in the topic. If this file is missing, every kept event is posted
     #[arg(long, value_name = "FILE")]
     cursor_file: PathBuf,
     /// If there is no cursor file yet, post only the events from now on
@@ -81,7 +82,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     if let Some(address) = &args.metrics_listen {
         let listener = when_port_is_free(address, || TcpListener::bind(address)).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        let tokens = Tokens { call: args.cluster.token()?, admin: None };
+        let tokens = Tokens { call: args.cluster.gateways.token()?, admin: None };
         let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
         let metrics = metrics.clone();
         tokio::spawn(serve_metrics(listener, access, move || metrics.render(), || true));

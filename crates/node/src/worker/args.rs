@@ -35,6 +35,7 @@ pub(crate) struct WorkerArgs {
     /// An absolute folder, or s3://BUCKET[/PREFIX][?endpoint=URL]
     #[arg(long)]
     pub(super) store: StoreAddress,
+    /// The addresses of all the coordinators
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     pub(super) coordinators: Vec<String>,
     /// A scratch folder for this worker. Losing its contents is safe

@@ -159,8 +159,8 @@ pub(super) async fn tell_gateways(health: HealthReporter, gateways: Gateways) {
 /// Reads a size in bytes from a line such as `VmRSS: 1234 kB`.
 fn read_proc_bytes(file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
-    let read_proc_bytes = text.lines().find_map(|line| line.strip_prefix(label))?;
-    Some(read_proc_bytes.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    let value = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 /// The lowest limit of this process's cgroup and those above it, in either version of cgroups.

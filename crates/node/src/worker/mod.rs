@@ -73,7 +73,7 @@ pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow
         .thread_keep_alive(TUNING.store.idle_thread_lifetime)
         .on_thread_park(release_own_pages)
         .thread_name("store")
-        .thread_stack_size(TUNING.upgrade.check_stack_bytes)
+        .thread_stack_size(Engine::DECODER_STACK_BYTES)
         .enable_all()
         .build()?;
     let stopped = quick.block_on(serve(args, application, store.handle()));

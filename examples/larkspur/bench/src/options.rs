@@ -63,7 +63,7 @@ pub struct Options {
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub timeout: Duration,
     /// Give up after this long without any final reply
-    #[arg(long, default_value = "120s", value_parser = parse_duration, alias = "patience")]
+    #[arg(long, default_value = "120s", value_parser = parse_duration)]
     pub give_up_after: Duration,
     /// Bytes of history to keep in memory; the rest goes to a file in TMPDIR
     #[arg(long, default_value = "4000M", value_parser = count::<usize>)]

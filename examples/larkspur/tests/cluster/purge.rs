@@ -189,3 +189,25 @@ fn a_purge_drops_events_only_up_to_a_cursor() {
     assert_eq!(events(&client, &format!("&after={}", cursor(1))), before[2..]);
     assert_eq!(client.get(&format!("/v1/events/tickets?after={}", cursor(0))).status, 410);
 }
+
+#[test]
+fn a_purge_says_what_it_waits_for_and_then_finishes() {
+    let (dir, mut cluster) = start(&["--workers", "1", "--partitions", "8", "--no-restart"]);
+    let run = |subcommand: &str| {
+        let (mut command, output) = (Command::new(LARKSPUR), dir.path().join(subcommand));
+        let file = fs::File::create(&output).unwrap();
+        command.args([subcommand, "--dir"]).arg(dir.path());
+        let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();
+        let said = move |text| fs::read_to_string(&output).unwrap().contains(text).then_some(());
+        (child, move |text: &'static str| eventually(text, || said(text)))
+    };
+    let (mut drain, drain_says) = run("drain");
+    drain_says("quiesced");
+    let (mut purge, purge_says) = run("purge");
+    purge_says("Waiting for a `drain`");
+    cluster.kill("worker-0").unwrap();
+    drain.kill().and_then(|()| drain.wait()).unwrap();
+    purge_says("Waiting for the workers");
+    cluster.revive("worker-0").unwrap();
+    assert!(eventually("the purge to end", || purge.try_wait().unwrap()).success());
+}

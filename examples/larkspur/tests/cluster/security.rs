@@ -121,6 +121,7 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
 fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
     let keys = tempfile::tempdir().unwrap();
     let folder = keys.path().to_str().unwrap();
+    fails_with(&format!("token list --credentials {folder}"), "ca.pem");
     assert!(succeeds(&format!("credentials --dir {folder}")));
     let (_dir, cluster) = start(&["--workers", "2", "--gateways", "1", "--credentials", folder]);
     let dir = cluster.dir().display();

@@ -126,6 +126,13 @@ fn a_run_that_cannot_work_says_why() {
 }
 
 #[test]
+fn a_number_of_partitions_that_no_coordinator_takes_is_not_recorded() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(refusal(dir.path(), &["--partitions", "65537"]).contains("65536"));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
+#[test]
 fn the_demo_runs_a_checked_sale() {
     let demo = ["demo", "--program", LARKSPUR, "--duration", "1s"];
     let output = Command::new(TOOLS).args(demo).output().unwrap();

@@ -9,7 +9,7 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use chatty::Chatty;
-use epochwright::{Result, application, entity, functions};
+use epochwright::{Result, application, entity, functions, value};
 use nix::sys::signal::{Signal, raise};
 use nix::time::ClockId;
 
@@ -92,6 +92,29 @@ fn descend(depth: u64) -> u64 {
     if black_box(true) { descend(depth + 1) + black_box(frame)[0] } else { 0 }
 }
 
+/// Its value can be nested almost as deeply as a function can read.
+#[entity]
+pub struct Chain {
+    first: Link,
+}
+
+#[value]
+#[derive(Default)]
+pub struct Link {
+    data: [[u64; 32]; 2],
+    next: Option<Box<Link>>,
+}
+
+#[functions]
+impl Chain {
+    pub fn lengthen(&mut self, links: u32) {
+        for _ in 0..links {
+            let next = Some(Box::new(std::mem::take(&mut self.first)));
+            self.first = Link { next, ..Link::default() };
+        }
+    }
+}
+
 #[entity]
 pub struct Novelty {}
 
@@ -108,9 +131,9 @@ fn main() -> std::process::ExitCode {
     let is_next_version = std::env::var_os("ROGUE_NEXT_VERSION").is_some();
     epochwright::main!(
         application = if is_next_version {
-            application!(Rogue, Chatty, Novelty)
+            application!(Rogue, Chain, Chatty, Novelty)
         } else {
-            application!(Rogue, Chatty)
+            application!(Rogue, Chain, Chatty)
         }
     )
 }

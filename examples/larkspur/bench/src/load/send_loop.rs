@@ -161,8 +161,8 @@ impl SendLoop {
 
     /// The time to leave between batches, beyond the tick.
     fn pause(&self) -> Micros {
-        let crowding = (self.gateways.in_flight() / EASY_IN_FLIGHT) as Micros;
-        if self.pace.transport == Transport::Batch { 2 * TICK * crowding * crowding } else { 0 }
+        let excess = (self.gateways.in_flight() / EASY_IN_FLIGHT) as Micros;
+        if self.pace.transport == Transport::Batch { 2 * TICK * excess * excess } else { 0 }
     }
 
     fn dispatch(self: &Rc<Self>, mut ready: impl Iterator<Item = Open>) {

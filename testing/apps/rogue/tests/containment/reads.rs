@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use epochwright_local::Role;
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, eventually, line};
+use crate::rig::{Rig, eventually, get, line};
 
 const PROMISED: Duration = Duration::from_secs(30);
 
@@ -70,4 +70,17 @@ fn a_read_that_kills_workers_after_it_has_run_is_quarantined() {
     );
     assert!(rig.client.insist(&innocent).iter().all(|reply| reply["result"] == 0));
     assert_eq!(rig.client.call("after", "bad", "add")["result"], 1);
+}
+
+#[test]
+fn browsing_a_deeply_nested_value_does_not_overflow_the_gateways_stack() {
+    let rig = Rig::start(1);
+    for (id, links) in [("build", 900), ("read back", 1)] {
+        let mut call = line(id, "", "lengthen", json!({"links": links}));
+        call["entity"] = "chain".into();
+        assert_eq!(rig.client.insist(&[call])[0]["outcome"], "committed");
+    }
+    rig.await_checkpoint();
+    let page = get(&format!("{}/v1/entities/chain", rig.cluster.manifest().gateways[0]));
+    assert_eq!(page.expect("the gateway answers").matches(r#""data":"#).count(), 902);
 }
