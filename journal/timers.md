@@ -43,6 +43,22 @@ Timers now get only the 2 ms while any call is queued. These are alternating run
 | always a quarter (34a84cd) | 197,406, 143,370, 258,126 | 3,027, 2,349, 2,978 | 3,254, 2,810, 2,976 |
 | **giving way** (23a1a6e) | 0, 0, 0 | 130, 96, 160 | 478, 1,035, 1,339 |
 
+## Timers that cannot run
+
+An independent review found that a timer whose topic is blocked stopped all the other timers of its function. It is shed and stays due, so it stays first in its queue, and every epoch took the oldest.
+It also counted as time spent without a finished timer, so the quota shrank until a handful of them filled it. A timer that is shed for a late value from the store did the same.
+
+| option | verdict |
+|---|---|
+| Move the timer to a later time | That is a write by a transaction that had no effect, and it would change the timer's ID. |
+| Remember each shed timer, and skip it | The memory and the plan would grow with their number. |
+| **Go on where the last epoch stopped** | The plan gains one place for each such queue. Nothing is stored, and a recovery simply begins with the oldest again. |
+
+So the first shed timer begins a sweep, which tries each timer that is due by then once. In the test, 20,000 timers are blocked. Ten healthy ones still run within a second, and all run once the topic is free.
+
+Our first version let a sweep last for at least a second, to save tries. But then a timer that was shed only once, in a slow epoch, also waited a second, and two older tests failed. The timers' budget already bounds what the tries cost.
+A healthy timer can still wait for one whole sweep, so several million blocked timers on one worker would make it miss its 30 s.
+
 ## Memory
 
 The first index (b167182) held each timer's time, name and entity key, and an unnamed timer had a random name. It missed the target of 100 bytes in three shapes, and random names made each change to a large map a walk through cold nodes.

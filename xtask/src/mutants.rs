@@ -260,8 +260,12 @@ const TIMER_MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/epoch/timers.rs", ".take(count)", ".take(count.max(1000))")],
     },
     Mutant {
+        bug: "a replay starts the oldest timers, though the first run passed over shed ones",
+        edits: &[("engine/src/epoch/timers.rs", "self.of(queue, after, partition)", "self.of(queue, TimerRef(&[]), partition)")],
+    },
+    Mutant {
         bug: "a timer that is shed is removed",
-        edits: &[("engine/src/epoch/timers.rs", "Disposition::Shed | Disposition::TopicBlocked => {}", "Disposition::Shed | Disposition::TopicBlocked => finished.push(timer),")],
+        edits: &[("engine/src/epoch/timers.rs", "=> spent.shed += 1,", "=> finished.push(timer),")],
     },
     Mutant {
         bug: "a loaded timer is left out of the index",

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use epochwright_engine::testing::{Oracle, RandomApplication, SeededRng};
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochReport, Function,
+    Abort, Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochReport, Function,
     FunctionId, GatewayId, Input, Invocation, Json, Lockstep, Monitor, Partition, Placement,
     QuarantineDecision, Reply, Request, Running, Scope, Secret, Stamp, Stop, TimerRun,
 };
@@ -190,6 +190,13 @@ impl Application for Scheduler {
                 CLOCK.set(CLOCK.get() + Duration::from_millis(1));
                 0
             }
+            "emit" if invocation.key.contains("blocked") => {
+                scope.emit("blocked", b"1");
+                0
+            }
+            "emit" if invocation.key.contains("aborts") => {
+                return Err(Stop::Abort(Abort { code: "no".into(), message: "no".into() }.into()));
+            }
             _ => 0,
         };
         (0..timers).try_for_each(|_| scope.schedule(None, 0, call))?;
@@ -219,6 +226,41 @@ fn timers_that_multiply_or_are_slow_take_a_bounded_part_of_each_epoch_and_delay_
         assert_eq!((counts["plain"], reports[0].stats.committed), (1, 1));
         assert!(counts["double"] <= 1000 && (1..=20).contains(&counts["slow"]), "{counts:?}");
         assert!(epoch < 20 || counts["double"] > 50 && counts["slow"] <= 2, "{counts:?}");
+    }
+}
+
+#[test]
+fn timers_that_emit_to_a_blocked_topic_delay_no_others_and_run_once_it_is_unblocked() {
+    // More than an epoch ever starts, and all due at the same time.
+    const STUCK: usize = 20_000;
+    const EPOCH_MICROS: u64 = 10_000;
+    let application = Scheduler::with(&["set", "emit"]);
+    for (stuck_key, topic) in [("emit blocked", "blocked"), ("emit aborts", "failed_timers")] {
+        let (mut first, mut replay) =
+            (cluster(&application, 2, None), cluster(&application, 3, None));
+        // Returns how many timers ran.
+        let mut run = |is_blocked: bool, calls: &[Call]| {
+            for engine in &mut first.engines {
+                engine.block_topics(is_blocked.then(|| topic.into()).into_iter().collect());
+            }
+            let epoch = first.epoch;
+            let mut input =
+                input(epoch * EPOCH_MICROS, epoch as usize * 100, calls.iter().copied());
+            let (reports, runs) = (first.run(&input), RUNS.take());
+            input.replay = Some(reports[0].plan.clone());
+            assert_eq!(replay.run(&input)[0].digest, reports[0].digest);
+            assert_eq!(RUNS.take().len(), runs.len());
+            runs.len()
+        };
+        run(true, &[set(stuck_key, "1000"); STUCK / 1000]);
+        let keys = Vec::from_iter((0..10).map(|n| format!("emit {n}")));
+        let healthy = Vec::from_iter(keys.iter().map(|key| set(key, "1")));
+        for _ in 0..2 {
+            let second = (0..100).map(|epoch| run(true, if epoch == 0 { &healthy } else { &[] }));
+            assert_eq!(second.sum::<usize>(), healthy.len(), "{topic}");
+        }
+        assert_eq!((0..200).map(|_| run(false, &[])).sum::<usize>(), STUCK, "{topic}");
+        assert_eq!(next_timer(&first), None);
     }
 }
 

@@ -196,7 +196,7 @@ pub(crate) fn receive<'a>(
             Message::Diagnostics(order, some) => {
                 diagnostics.extend(read_all(some).map(|it| (order, from, it)));
             }
-            Message::Timers(started) => started.iter().for_each(|count| timers.add(count)),
+            Message::Timers(started) => started.iter().for_each(|stretch| timers.add(stretch)),
         }
     }
     Closing {

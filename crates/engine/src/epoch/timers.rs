@@ -11,8 +11,9 @@
 //! function committed or aborted. The transaction does not remove the entry itself: an abort would undo
 //! that, and all the timers of one entity would conflict. A timer that is shed simply stays due.
 //!
-//! How many timers an epoch starts depends on [clocks](super::timer_quota), so the counts go into the
-//! plan. Which ones they are, and their places in the order, follow from the counts and the state.
+//! How many timers an epoch starts, and where in each queue it begins, depends on
+//! [clocks and on what was shed](super::timer_quota), so both go into the plan. Which timers those are, and
+//! their places in the order, follow from the plan and the state.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,7 +33,7 @@ use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
 use crate::run::Runner;
 use crate::state::admitted::{Admitted, IdClaim};
 use crate::state::{State, Work};
-use crate::step::plan::Started;
+use crate::step::plan::{Started, Stretch};
 use crate::tuning::TUNING;
 use crate::{Answer, EpochStats, FunctionId, PartitionId, RequestHash};
 
@@ -96,15 +97,16 @@ impl Timers {
     }
 
     /// Starts timers that are due, as many as the budget allows, or else as the plan says.
-    pub(crate) fn start(&mut self, is_paused: bool, quotas: &Quotas, cx: &mut Context) {
+    pub(crate) fn start(&mut self, is_paused: bool, quotas: &mut Quotas, cx: &mut Context) {
         self.is_paused = is_paused;
         let (state, time) = (&*cx.state, cx.runner.stamp.time);
         let deferred = self.running.iter().map(|timer| DueTimer::decode(&timer.bytes).id);
         let due = Due { state, time, deferred: deferred.collect() };
+        let started = &mut self.started;
         let mut chosen = match cx.directives.started_timers() {
-            Some(started) => due.take_listed(started),
+            Some(listed) => due.take_listed(listed, started),
             None if is_paused || self.budget.is_zero() => return,
-            None => due.take_oldest(self.budget, quotas),
+            None => due.take_oldest(self.budget, quotas, started),
         };
         if chosen.is_empty() {
             return;
@@ -115,7 +117,6 @@ impl Timers {
             for (nth, Chosen { partition, root, bytes }) in (0..).zip(timers) {
                 let order = Order::of_timer(nth * partitions + partition);
                 let timer = Running::new(order, DeferralHistory::default(), root, bytes, cx.runner);
-                self.started.add((timer.queue, partition, 1));
                 self.running.push(timer);
             }
         }
@@ -158,11 +159,11 @@ impl Timers {
                     let partition = state.partition_mut(timer.root.hash());
                     partition.deferred.push(Admitted { claim, bytes: timer.bytes });
                 }
-                Disposition::Shed | Disposition::TopicBlocked => {}
+                Disposition::Shed | Disposition::TopicBlocked => spent.shed += 1,
             }
         }
         remove(finished, state);
-        quotas.learn(spent, &stats.costs);
+        quotas.learn(spent, &stats.costs, runner.stamp.time);
         let (mut next, time) = (None, runner.stamp.time);
         for index in state.partitions().map(|partition| &partition.timers) {
             next = index.queues().map(|(_, first)| first).chain(next).min();
@@ -233,13 +234,14 @@ struct Due<'a> {
 
 impl<'a> Due<'a> {
     /// Oldest first, with those that are deferred.
-    fn of(
-        &self,
+    fn of<'b>(
+        &'b self,
         queue: QueueId,
+        after: TimerRef<'b>,
         id: PartitionId,
-    ) -> impl Iterator<Item = (TimerRef<'a>, PartitionId)> {
+    ) -> impl Iterator<Item = (TimerRef<'b>, PartitionId)> {
         let index = self.state.held(id).map(|partition| &partition.timers);
-        let timers = index.into_iter().flat_map(move |index| index.due(queue, self.time));
+        let timers = index.into_iter().flat_map(move |index| index.due(queue, after, self.time));
         timers.map(move |timer| (timer, id))
     }
 
@@ -263,15 +265,26 @@ impl<'a> Due<'a> {
         })
     }
 
-    fn take_listed(&self, started: &Started) -> Vec<Chosen> {
-        let listed = started.iter().flat_map(|(queue, id, count)| {
-            self.of(queue, id).flat_map(move |timer| self.find(queue, timer)).take(count)
-        });
-        listed.collect()
+    /// Adds this worker's part of `listed` to `started`.
+    fn take_listed(&self, listed: &Started, started: &mut Started) -> Vec<Chosen> {
+        let mut chosen = Vec::new();
+        for Stretch { queue, after, partition, count } in listed.iter() {
+            let timers = self.of(queue, after, partition).flat_map(|timer| self.find(queue, timer));
+            for timer in timers.take(count) {
+                started.add(Stretch { queue, after, partition, count: 1 });
+                chosen.push(timer);
+            }
+        }
+        chosen
     }
 
     /// Each function gets an equal part of the budget, and what one leaves goes to the others.
-    fn take_oldest(&self, mut budget: Duration, quotas: &Quotas) -> Vec<Chosen> {
+    fn take_oldest(
+        &self,
+        mut budget: Duration,
+        quotas: &mut Quotas,
+        started: &mut Started,
+    ) -> Vec<Chosen> {
         let mut queues: BTreeMap<QueueId, (u64, Vec<PartitionId>)> = BTreeMap::new();
         for partition in self.state.partitions() {
             for (queue, first) in partition.timers.queues().filter(|it| it.1 <= self.time) {
@@ -289,13 +302,20 @@ impl<'a> Due<'a> {
             let quota =
                 quota.max(1).min(TUNING.timers.max_started.saturating_sub(before).div_ceil(parts));
             let last_byte = bytes + TUNING.timers.max_started_bytes.saturating_sub(bytes) / parts;
-            let oldest = partitions.into_iter().map(|id| self.of(queue, id)).kmerge();
-            for timer in oldest.flat_map(|timer| self.find(queue, timer)).take(quota) {
-                bytes += timer.bytes.len();
+            let (after, mut last) = (quotas.resume_after(queue), None);
+            let oldest = partitions.into_iter().map(|id| self.of(queue, after, id)).kmerge();
+            let found = oldest.flat_map(|it| self.find(queue, it).map(move |timer| (it.0, timer)));
+            for (place, timer) in found.take(quota) {
+                started.add(Stretch { queue, after, partition: timer.partition, count: 1 });
+                (bytes, last) = (bytes + timer.bytes.len(), Some(place));
                 chosen.push(timer);
                 if bytes > last_byte {
                     break;
                 }
+            }
+            if quota > 0 {
+                let last = last.map(|last| last.0.to_vec());
+                quotas.advance(queue, last);
             }
             budget = budget.saturating_sub(cost * (chosen.len() - before) as u32);
         }

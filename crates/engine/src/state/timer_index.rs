@@ -59,9 +59,14 @@ impl TimerIndex {
         self.queues.iter().map(|(id, queue)| (*id, queue.first_due))
     }
 
-    /// Those of one queue that are due at `time`, oldest first, without repeats.
-    pub(crate) fn due(&self, queue: QueueId, time: u64) -> impl Iterator<Item = TimerRef<'_>> {
-        let timers = self.queues.get(&queue).into_iter().flat_map(Queue::iter);
+    /// Those of one queue that come after `after` and are due at `time`, oldest first, without repeats.
+    pub(crate) fn due<'a>(
+        &'a self,
+        queue: QueueId,
+        after: TimerRef<'a>,
+        time: u64,
+    ) -> impl Iterator<Item = TimerRef<'a>> {
+        let timers = self.queues.get(&queue).into_iter().flat_map(move |queue| queue.after(after));
         timers.take_while(move |id| id.due() <= time).dedup()
     }
 }
@@ -77,6 +82,13 @@ struct Queue {
 impl Queue {
     fn iter(&self) -> impl Iterator<Item = TimerRef<'_>> {
         self.pages.values().flat_map(|page| read_all(page))
+    }
+
+    fn after<'a>(&'a self, id: TimerRef<'a>) -> impl Iterator<Item = TimerRef<'a>> {
+        let first = self.pages.range::<[u8], _>((Unbounded, Included(id.0))).next_back();
+        let later = self.pages.range::<[u8], _>((Excluded(id.0), Unbounded));
+        let timers = first.into_iter().chain(later).flat_map(|(_, page)| read_all(page));
+        timers.skip_while(move |other| *other <= id)
     }
 
     fn page_of(&mut self, id: TimerRef) -> Option<&mut Vec<u8>> {
@@ -181,6 +193,9 @@ mod tests {
             assert!(model.first().is_none_or(|first| TimerRef(first).due() == queue.first_due));
             if step % 1000 == 0 {
                 assert!(queue.iter().map(|id| id.0).eq(model.iter()));
+                let after = model.get(at / 2).map_or(&[][..], |id| id);
+                let later = model.iter().filter(|id| id[..] > *after);
+                assert!(queue.after(TimerRef(after)).map(|id| id.0).eq(later));
                 let bytes: usize = model.iter().map(Vec::len).sum();
                 assert!(queue.pages.len() <= 2 + bytes / (PAGE_BYTES / 8));
             }

@@ -2,7 +2,7 @@
 //!
 //! Apart from these exceptions, an epoch's outcome is a serial run of its transactions in their
 //! [`Order`]. An exception may depend on clocks and on placement, so each is logged, and a replay
-//! follows it. So is the number of timers that the epoch started from each queue.
+//! follows it. So are the timers that the epoch started from each queue.
 //!
 //! A plan also has hints, which cannot change the outcome. They list the entities that long
 //! transactions took many epochs to find. A replay that starts in the middle would otherwise need a
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::PartitionId;
 use crate::model::encoding::{append, read_all};
-use crate::model::timer::QueueId;
+use crate::model::timer::{QueueId, TimerRef};
 use crate::model::transaction::Order;
 use crate::run::Footprint;
 use crate::tuning::TUNING;
@@ -54,22 +54,39 @@ const TIMERS: i64 = 6;
 /// The kind of entry after which the rest of a plan is its hints.
 const HINTS: i64 = 7;
 
-/// By queue, how many timers each partition has started.
+/// Neighbours among the due timers of one queue and partition.
+pub(crate) struct Stretch<'a> {
+    pub(crate) queue: QueueId,
+    /// It begins with the first timer after this. That is the oldest, if this is empty.
+    pub(crate) after: TimerRef<'a>,
+    pub(crate) partition: PartitionId,
+    pub(crate) count: usize,
+}
+
+/// The timers that an epoch has started. A worker's stretches of one queue all begin at the same place.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Started(BTreeMap<QueueId, BTreeMap<PartitionId, usize>>);
+pub(crate) struct Started(BTreeMap<(QueueId, Vec<u8>), BTreeMap<PartitionId, usize>>);
 
 impl Started {
-    pub(crate) fn add(&mut self, (queue, partition, count): (QueueId, PartitionId, usize)) {
-        *self.0.entry(queue).or_default().entry(partition).or_default() += count;
+    pub(crate) fn add(&mut self, Stretch { queue, after, partition, count }: Stretch) {
+        *self.0.entry((queue, after.0.to_vec())).or_default().entry(partition).or_default() +=
+            count;
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (QueueId, PartitionId, usize)> {
-        let counts = self.0.iter().flat_map(|(queue, all)| all.iter().map(move |it| (queue, it)));
-        counts.map(|(queue, (partition, count))| (*queue, *partition, *count))
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Stretch<'_>> {
+        self.0.iter().flat_map(|((queue, after), counts)| {
+            let (queue, after) = (*queue, TimerRef(after));
+            counts.iter().map(move |(&partition, &count)| Stretch {
+                queue,
+                after,
+                partition,
+                count,
+            })
+        })
     }
 }
 
