@@ -1,6 +1,5 @@
 //! The configuration of one run, and its phases.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -139,30 +138,37 @@ pub(crate) async fn play_and_then(world: Rc<World>, last_check: impl Future<Outp
     let readers =
         (0..if world.config.has_additions { 3 } else { 0 }).map(|_| world.act_as_reader(end));
     let clients = join(join(clients, world.send_hot_bursts(end)), join_all(readers));
-    let is_in_last_check = Rc::new(Cell::new(false));
     let faults = async {
         nemesis::inject_faults(&world, end).await;
         nemesis::resize(&world, world.size.get());
         world.trace(format_args!("calm"));
-        let (late, is_in_last_check) = (Rc::clone(&world), Rc::clone(&is_in_last_check));
-        world.scheduler.after(REJOIN_TIMEOUT, move || {
-            if !is_in_last_check.get() {
-                late.fail("no progress after the faults".into());
-            }
-        });
-        world.scheduler.now()
+        (world.scheduler.now(), start_watchdog(&world, REJOIN_TIMEOUT))
     };
-    let (_, calm) = join(clients, faults).await;
+    let (_, (calm, watchdog)) = join(clients, faults).await;
     if world.scheduler.now() - calm > RESUME_TIMEOUT {
         world.fail("calls resumed too late after the faults".into());
     }
     settle(&world).await;
     audit(&world).await;
-    is_in_last_check.set(true);
+    // The watchdog's clock stands still during the last check.
+    drop(watchdog);
+    let left = (calm + REJOIN_TIMEOUT).saturating_sub(world.scheduler.now());
     last_check.await;
-    is_in_last_check.set(false);
+    let _watchdog = start_watchdog(&world, left);
     world.await_timers().await;
     conclude(&world).await;
+}
+
+/// Fails the run after `limit`, unless the result has been dropped by then.
+fn start_watchdog(world: &Rc<World>, limit: Duration) -> Rc<()> {
+    let guard = Rc::new(());
+    let (late, watched) = (Rc::clone(world), Rc::downgrade(&guard));
+    world.scheduler.after(limit, move || {
+        if watched.strong_count() > 0 {
+            late.fail("no progress after the faults".into());
+        }
+    });
+    guard
 }
 
 pub(crate) async fn conclude(world: &World) {
