@@ -151,7 +151,9 @@ one more handover must succeed.
 
 The first 1,000 seeds made 1,552 handovers. Another 734 were given up, and workers refused 282 times. One seed failed, because its last handover
 took over 30 s. It was not stuck: with slices of 2 KB and a slow store, each worker's first load needed over 13,000 requests. That limit now leaves
-out the first load, which the run's own limit of 180 s still bounds. The same seeds then passed.
+out each process's first load, which the run's own limit of 180 s still bounds. The same seeds then passed.
+
+At first it left out every preload. An independent review saw that a handover could then begin its load again and again, and still pass. With the stricter limit the first 1,000 seeds pass too.
 
 Of ten planted bugs, the simulator found seven within 16 seeds, and the coordinator's tests two. The tenth let a view mix versions, which does
 no harm where all versions behave alike. The simulator now checks that rule directly.

@@ -30,8 +30,8 @@ use crate::worker::Process;
 use crate::world::World;
 use crate::{Run, events, scenario, timers};
 
-/// A handover without faults must be over after this long, not counting its first load. With tiny
-/// slices and a slow store, that can take ten thousand requests.
+/// A handover without faults must be over after this long, not counting each new process's first
+/// load. With tiny slices and a slow store, that can take ten thousand requests.
 const CALM_HANDOVER_MILLIS: usize = 30_000;
 
 /// Runs one seed with many handovers among its faults, and with one afterwards that must succeed.

@@ -45,8 +45,9 @@ pub(crate) struct Process {
     liveness: RefCell<Liveness>,
     pub(crate) condition: Cell<Condition>,
     pub(crate) awaits_record: Cell<bool>,
-    /// A preload is reading its first checkpoint.
+    /// This process's first preload is reading its first checkpoint.
     pub(crate) is_preloading: Cell<bool>,
+    has_preloaded: Cell<bool>,
     beat: Cell<u64>,
     pressure: Cell<Pressure>,
     /// The tasks in progress, each with the name under which a crash now would be counted.
@@ -144,6 +145,7 @@ impl World {
             slowdown: Cell::new(1),
             awaits_record: Cell::new(false),
             is_preloading: Cell::new(false),
+            has_preloaded: Cell::new(false),
             has_power: Cell::new(true),
             node: Node::Worker(index),
             inbox,

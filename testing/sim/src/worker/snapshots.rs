@@ -94,7 +94,7 @@ impl StoreTasks {
                 host.world.sleep_random(0..1500).await;
             }
             let load = async || check_and_load(&snapshots, &from, &ids, check.as_ref()).await;
-            host.process.is_preloading.set(true);
+            host.process.is_preloading.set(!host.process.has_preloaded.replace(true));
             let loaded = persist(&host, load).await;
             host.process.is_preloading.set(false);
             preloaded(&host, ticket, loaded);
