@@ -30,9 +30,13 @@ const SHARDS: u16 = 8;
 /// An entity's key.
 type Key = u32;
 
-/// Each test runs on a thread of its own, and so always draws the same keys.
+/// The limits must hold for any keys. Each test runs on a thread of its own, and prints its seed.
 fn any_key() -> Key {
-    thread_local!(static RANDOM: RefCell<StdRng> = StdRng::seed_from_u64(0).into());
+    thread_local!(static RANDOM: RefCell<StdRng> = {
+        let seed = rand::random();
+        println!("the keys' seed is {seed}");
+        StdRng::seed_from_u64(seed).into()
+    });
     RANDOM.with_borrow_mut(|random| random.random())
 }
 
