@@ -76,6 +76,10 @@ In that sale the p99 was 10.5 and 16.9 ms with purges running all the time, and 
 
 A small purge took 35 s in an earlier version. Every lease held back the trimming of the control log, so the purge waited for its own first lease to expire. Only a pin needs that.
 
+**Damage.** Workers skip a damaged object and go on, so a purge used to wait for ever, as an independent review found. A time limit would also end healthy purges of a large store, and a worker's report would need a
+new message and would be lost with the worker. So after 10 s without progress the command reads what is left, and fails with the name of any damaged object. It stops reading as soon as the workers make progress.
+The price is that a purge with a very low `--compaction-rate` reads the store more than once.
+
 ## How it is tested
 
 `purge_leaves_no_trace` stores random texts as a small field, a large value, a key, a blanked field and an expired reply. It first checks that all of them are in the store and the log, so that it can fail.

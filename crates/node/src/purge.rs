@@ -7,6 +7,9 @@
 //! - It has each stream of the log start a new file, and waits until the workers have trimmed the
 //!   stream into that file.
 //!
+//! The workers skip a damaged object and go on, so they could never finish. Whenever they make no progress,
+//! the command therefore reads what they have left, and fails if it meets damage.
+//!
 //! Apart from the events that the operator names, the command deletes nothing itself. The workers do, by
 //! the same rules as always, so it can be stopped at any moment and run again.
 
@@ -65,10 +68,14 @@ async fn purge_store(
     through: Epoch,
 ) -> anyhow::Result<()> {
     let mut watch = StoreWatch { cluster, next: through, reported: Instant::now() };
-    while let bytes @ 1.. =
-        watch.read(async |it| snapshots.unpurged_bytes(it, through).await).await?
-    {
-        watch.report(format_args!("{:.1} MB are still to be rewritten", bytes as f64 / 1e6));
+    let mut unpurged = u64::MAX;
+    while unpurged > 0 {
+        unpurged = tokio::select! {
+            fewer = watch.until_fewer_unpurged(snapshots, through, unpurged) => fewer?,
+            damage = find_damage(cluster, snapshots, through) => {
+                return Err(damage).context("the purge cannot finish");
+            }
+        };
     }
     let mut replaced = watch.read(async |it| snapshots.unused_objects(it).await).await?;
     while !replaced.is_empty() {
@@ -81,6 +88,24 @@ async fn purge_store(
     }
     eprintln!("Store: done.");
     Ok(())
+}
+
+/// Waits, and then reads what the workers have yet to rewrite, again and again until it meets damage.
+async fn find_damage(cluster: &Cluster, snapshots: &Snapshots, through: Epoch) -> Error {
+    let mut missing = BTreeSet::new();
+    loop {
+        sleep(TUNING.remote.purge_stall).await;
+        let Ok(bounds) = cluster.log.bounds(Stream::Control).await else { continue };
+        cluster.wait_for(|control| control.next_offset() >= bounds.end).await;
+        match snapshots.check_unpurged(&cluster.checkpoint_from(through).await, through).await {
+            // Clean-up may have overtaken the read. If so, the newest checkpoint no longer uses the object.
+            Err(Error::Missing { object }) if !missing.contains(&object) => {
+                missing.insert(object);
+            }
+            Err(damage) if !damage.is_transient() => return damage,
+            _ => {}
+        }
+    }
 }
 
 /// Looks at one checkpoint after another.
@@ -105,6 +130,24 @@ impl StoreWatch<'_> {
                     self.report(format_args!("trying again: {error}"));
                 }
                 outcome => return outcome,
+            }
+        }
+    }
+
+    /// Returns the bytes that are still to be rewritten, once they are fewer than `before`.
+    async fn until_fewer_unpurged(
+        &mut self,
+        snapshots: &Snapshots,
+        through: Epoch,
+        before: u64,
+    ) -> Result<u64, Error> {
+        loop {
+            let bytes = self.read(async |it| snapshots.unpurged_bytes(it, through).await).await?;
+            if bytes > 0 {
+                self.report(format_args!("{:.1} MB are still to be rewritten", bytes as f64 / 1e6));
+            }
+            if bytes < before {
+                return Ok(bytes);
             }
         }
     }

@@ -279,6 +279,9 @@ pub(crate) struct RemoteTuning {
     pub(crate) retry_pause: Duration,
     /// The least time between two lines of progress.
     pub(crate) progress_interval: Duration,
+    /// A purge that has made no progress for this long looks for damage. That reads the store a second
+    /// time, so it is longer than a usual merge and the checkpoint that records it.
+    pub(crate) purge_stall: Duration,
     /// An export works on as many groups of partitions at once as fit in this many stored bytes, and
     /// on one at least. Its memory is a few times that.
     pub(crate) export_bytes: u64,
@@ -482,6 +485,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         outage_timeout: Duration::from_secs(60),
         retry_pause: Duration::from_millis(250),
         progress_interval: Duration::from_secs(2),
+        purge_stall: Duration::from_secs(10),
         export_bytes: 128 << 20,
     },
     backup: BackupTuning { megabytes_per_second: 40, attempts: 3, parallel_moves: 16 },

@@ -43,7 +43,11 @@ impl Snapshots {
         self.check_stacks(stacks.values().map(Vec::as_slice).collect(), check).await
     }
 
-    async fn check_stacks(&self, stacks: Vec<&[Segment]>, check: &Check) -> Result<(), Error> {
+    pub(crate) async fn check_stacks(
+        &self,
+        stacks: Vec<&[Segment]>,
+        check: &Check,
+    ) -> Result<(), Error> {
         let batches = stream::iter(self.batches(stacks, self.tuning.slice_bytes).await?);
         let mut batches =
             pin!(batches.map(|batch| self.fill(batch)).buffered(self.tuning.batches_ahead));

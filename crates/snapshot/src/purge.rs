@@ -15,12 +15,14 @@
 //! enough, and clean-up has deleted the objects that were replaced.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::Epoch;
+use epochwright_engine::{Epoch, kind};
 
 use crate::name::ObjectName;
-use crate::{Error, Snapshots, Writer};
+use crate::segment::Segment;
+use crate::{Check, Error, Snapshots, Writer};
 
 impl Writer {
     /// Makes compactions due until every segment is clean through `epoch`, or until the view ends.
@@ -41,6 +43,27 @@ impl Snapshots {
         let manifests = self.all_manifests(checkpoint).await?;
         let segments = manifests.values().flat_map(|manifest| manifest.segments());
         Ok(segments.filter(|it| it.clean_through < epoch).map(|it| it.bytes()).sum())
+    }
+
+    /// Reads the segments of each worker that has yet to finish a purge through `epoch`, and fails if one
+    /// is damaged. Even a clean one can stop the purge, since a compaction merges several stacks at once.
+    pub async fn check_unpurged(&self, checkpoint: &Checkpoint, epoch: Epoch) -> Result<(), Error> {
+        let is_unpurged = |stack: &&[Segment]| stack.iter().any(|it| it.clean_through < epoch);
+        let accept_all: Check = Arc::new(|_, _| Ok(()));
+        for manifest in self.all_manifests(checkpoint).await?.values() {
+            let (unpurged, clean): (Vec<_>, _) =
+                manifest.stacks().map(|(_, stack)| stack).partition(is_unpurged);
+            if unpurged.is_empty() {
+                continue;
+            }
+            self.check_stacks(unpurged, &accept_all).await?;
+            self.check_stacks(clean, &accept_all).await?;
+            for (_, stack) in manifest.stacks().filter(|(id, _)| id.kind == kind::FIELD) {
+                self.value_indexes(checkpoint.view.secret, stack).await?;
+                self.value_indexes.remove(stack);
+            }
+        }
+        Ok(())
     }
 
     /// The stored objects in which `checkpoint` has no segment. If it is clean, only these can hold what

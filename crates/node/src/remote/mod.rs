@@ -220,7 +220,7 @@ impl Cluster {
         }
     }
 
-    async fn wait_for(&self, condition: impl Fn(&ControlLog) -> bool) -> ControlLog {
+    pub(crate) async fn wait_for(&self, condition: impl Fn(&ControlLog) -> bool) -> ControlLog {
         let mut control = self.control.clone();
         control.wait_for(|it| condition(it)).await.expect("the follower never ends").clone()
     }

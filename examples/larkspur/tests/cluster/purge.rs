@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_infra::Cluster;
 use epochwright_local::Role;
@@ -146,6 +146,37 @@ fn a_purge_leaves_no_trace_in_the_embedded_log_or_a_folder() {
 #[ignore = "slow: Kafka and Ceph, and Kafka closes a segment only after half a minute"]
 fn a_purge_leaves_no_trace_in_kafka_or_ceph() {
     purge_leaves_no_trace(&["--workers", "3", "--partitions", "8", "--replicated"]);
+}
+
+#[test]
+#[ignore = "slow: a purge looks for damage only after ten seconds without progress"]
+fn a_purge_fails_and_names_a_damaged_object() {
+    let (dir, cluster) = start(&["--workers", "1"]);
+    let (client, text) = (Client::of(&cluster, 0), secret());
+    let profile = json!({"profile": text}).to_string();
+    await_checkpoint(&client, client.call("set", "wallet/ada/set_profile", &profile).position()[0]);
+    let objects = fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path());
+    let damaged = Vec::from_iter(objects.filter_map(|path| {
+        let mut bytes = fs::read(&path).ok()?;
+        let at = bytes.windows(text.len()).position(|window| window == text.as_bytes())?;
+        bytes[at] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        Some(path.file_name()?.to_str()?.to_owned())
+    }));
+    assert!(!damaged.is_empty());
+
+    let mut purge = Command::new(LARKSPUR);
+    let mut purge =
+        purge.args(["purge", "--dir"]).arg(dir.path()).stderr(Stdio::piped()).spawn().unwrap();
+    let began = Instant::now();
+    while purge.try_wait().unwrap().is_none() && began.elapsed() < Duration::from_secs(90) {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    purge.kill().unwrap();
+    let output = purge.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    assert!(damaged.iter().any(|name| said.contains(&format!("{name} is unusable"))), "{said}");
 }
 
 #[test]
