@@ -69,8 +69,8 @@ enum Task {
     Rescale(rescale::Rescale),
     /// Record this release's stored data and wire formats, which later builds are tested against
     Fixture,
-    /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
-    Mutants,
+    /// Plant known bugs in copies of the sources, and check that the simulator or a test finds each
+    Mutants(mutants::Mutants),
 }
 
 /// A slow test runs a cluster, often with Kafka and Ceph, and needs about this many cores to keep
@@ -91,7 +91,7 @@ fn main() -> anyhow::Result<()> {
         Task::Packages => packages::check(),
         Task::Deploy => deploy::test(),
         Task::Fixture => fixture::record(),
-        Task::Mutants => mutants::run(),
+        Task::Mutants(mutants) => mutants.run(),
         Task::Figures(figures) => figures.run(),
         Task::Compare(comparison) => comparison.run(),
         Task::Rescale(rescale) => rescale.run(),

@@ -115,7 +115,7 @@ pub struct Survey {
     pub failures: BTreeMap<u64, String>,
 }
 
-/// Runs seeds on every core, until they run out or `max_failures` have failed.
+/// Runs seeds on every core, until they run out or `max_failures` have failed. It prints each failure at once.
 pub fn survey(seeds: Range<u64>, max_failures: usize) -> Survey {
     survey_of(run, seeds, max_failures)
 }
@@ -132,7 +132,10 @@ pub fn survey_of(run: fn(u64, bool) -> Run, seeds: Range<u64>, max_failures: usi
             for (what, count) in counts.into_iter().chain([("seeds", 1)]) {
                 *survey.counts.entry(what).or_default() += count;
             }
-            survey.failures.extend(failure.map(|failure| (seed, failure)));
+            if let Some(failure) = failure {
+                eprintln!("seed {seed} failed: {failure}");
+                survey.failures.insert(seed, failure);
+            }
             enough.store(survey.failures.len() >= max_failures, Ordering::Relaxed);
         }
     };

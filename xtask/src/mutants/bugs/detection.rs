@@ -1,0 +1,92 @@
+//! Bugs in failure detection. No answer depends on it, so they cost only time. The timed scenarios of the
+//! simulator and of the coordinators must find them.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area = Area {
+    name: "detection",
+    finder: Finder::Tests(
+        "--package epochwright-cluster --package epochwright-sim --lib --test coordinator",
+    ),
+    mutants: MUTANTS,
+};
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "waiting workers of any version restart a cluster that has lost its members",
+        edits: &[("cluster/src/coordinator/versions.rs", "commonest.filter(|_| allows_any)", "commonest.filter(|_| allows_any || true)")],
+    },
+    Mutant {
+        bug: "a coordinator forces the view of an upgrade whose preload is slow",
+        edits: &[("cluster/src/coordinator/moves.rs", " && view.version() == health.version", "")],
+    },
+    Mutant {
+        bug: "a stalled step does not hasten pings and heartbeats",
+        edits: &[("cluster/src/health/liveness.rs", "(condition.step > 0)", "false")],
+    },
+    Mutant {
+        bug: "one prober is enough for a quick eviction",
+        edits: &[("cluster/src/coordinator/checks.rs", "nth_back(1)", "nth_back(0)")],
+    },
+    Mutant {
+        bug: "a prober that hears a worker does not clear it",
+        edits: &[("cluster/src/coordinator/checks.rs", "lasted.min(report.silence + health.unheard_for(prober))", "lasted")],
+    },
+    Mutant {
+        bug: "a coordinator that hears a minority evicts quickly",
+        edits: &[("cluster/src/coordinator/checks.rs", "2 * audible.count()", "99 * audible.count()")],
+    },
+    Mutant {
+        bug: "a recovering worker is evicted quickly",
+        edits: &[("cluster/src/coordinator/heartbeats.rs", "(activity == Activity::Running)", "true")],
+    },
+    Mutant {
+        bug: "stalls do not lengthen timeouts",
+        edits: &[("cluster/src/coordinator/suspicion.rs", ".max(TUNING.detection.noise_factor * self.noise)", "")],
+    },
+    Mutant {
+        bug: "false alarms do not lengthen timeouts",
+        edits: &[("cluster/src/coordinator/suspicion.rs", ".after(alarms)", ".after(0)")],
+    },
+    Mutant {
+        bug: "the workers of one machine are evicted one by one",
+        edits: &[("cluster/src/coordinator/suspicion.rs", "at(0.5)", "at(1.0)")],
+    },
+    Mutant {
+        bug: "the spokes of a silent hub go on reading the control log slowly",
+        edits: &[("cluster/src/worker/control_relay.rs", "hub.incarnation == peer", "false")],
+    },
+    Mutant {
+        bug: "an eviction that brought cuts back delays finding a worker without the log",
+        edits: &[("cluster/src/coordinator/suspicion.rs", "!it.was_eviction ||", "true ||")],
+    },
+    Mutant {
+        bug: "suspicions that overlap each raise an alarm",
+        edits: &[("cluster/src/coordinator/suspicion.rs", "since < last.raised", "false")],
+    },
+    Mutant {
+        bug: "a slow CPU probe is not compared with new probes of the others",
+        edits: &[("cluster/src/health/liveness.rs", " || self.is_cpu_probe_wanted", "")],
+    },
+    Mutant {
+        bug: "a starved engine does not start a CPU probe",
+        edits: &[("cluster/src/health/liveness.rs", "self.starved > self.cpu_probe_began ||", "")],
+    },
+    Mutant {
+        bug: "a worker that wakes from a pause waits for its next heartbeat",
+        edits: &[("cluster/src/health/liveness.rs", " || has_woken", "")],
+    },
+    Mutant {
+        bug: "a spare is let back on the strength of an old CPU probe",
+        edits: &[("cluster/src/health/liveness.rs", "condition.activity == Activity::Spare", "false")],
+    },
+    Mutant {
+        bug: "a spare waits for a recent checkpoint",
+        edits: &[("cluster/src/worker/recovery/planned_view.rs", "is_growth && ", "false && ")],
+    },
+    Mutant {
+        bug: "a spare waits for any checkpoint",
+        edits: &[("cluster/src/coordinator/moves.rs", "is_overdue && ", "false && ")],
+    },
+];

@@ -1,0 +1,48 @@
+//! Bugs in the handover to another version.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area = Area {
+    name: "handovers",
+    finder: Finder::Seeds { flags: "--handovers", first: 0 },
+    mutants: MUTANTS,
+};
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a new version does not check what changed after its preload began",
+        edits: &[("cluster/src/worker/recovery/preload.rs", "let schema = self.schema.clone();", "let schema = None;")],
+    },
+    Mutant {
+        bug: "a new version does not check large values",
+        edits: &[("engine/src/run/schema_check.rs", "[ENTITY, FIELD, ENTRY];", "[ENTITY, ENTRY, ENTRY];")],
+    },
+    Mutant {
+        bug: "a new version does not check the entries of sorted maps",
+        edits: &[("engine/src/run/schema_check.rs", "[ENTITY, FIELD, ENTRY];", "[ENTITY, FIELD, FIELD];")],
+    },
+    Mutant {
+        bug: "a new version does not check what it loads without a preload",
+        edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.schema_to_check()", "None")],
+    },
+    Mutant {
+        bug: "worker 0 hands over as soon as the drain begins",
+        edits: &[("cluster/src/worker/recovery/planned_view.rs", "is_upgrade && quiesced", "is_upgrade && (quiesced || planned_view.is_draining)")],
+    },
+    Mutant {
+        bug: "the members go on taking calls in a handover",
+        edits: &[("cluster/src/worker/context.rs", "self.is_handing_over || ", "")],
+    },
+    Mutant {
+        bug: "old workers go on draining after a failed handover",
+        edits: &[
+            ("cluster/src/worker/epoch/running.rs", "cx.is_handing_over = status.hands_over;", "cx.is_handing_over |= status.hands_over;"),
+            ("cluster/src/worker/reactions.rs", "is_handing_over) = (None, false);", "is_handing_over) = (None, self.context.is_handing_over);"),
+        ],
+    },
+    Mutant {
+        bug: "a view may have workers of two versions",
+        edits: &[("cluster/src/control/mod.rs", " && view.has_one_version()", "")],
+    },
+];

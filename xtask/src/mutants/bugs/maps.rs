@@ -1,0 +1,69 @@
+//! Bugs in sorted maps. The first seed is the simulator's `MAP_SEEDS`.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area = Area {
+    name: "maps",
+    finder: Finder::Seeds { flags: "--additions", first: 1 << 34 },
+    mutants: MUTANTS,
+};
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a range takes a gap in an excerpt for the end of the map",
+        edits: &[("engine/src/model/map/mod.rs", "missing.filter(|_| limit > 0)", "missing.filter(|_| limit == span.limit)")],
+    },
+    Mutant {
+        bug: "a descending range reads past the start of an excerpt",
+        edits: &[("engine/src/model/map/excerpt.rs", "span.is_descending && **low > *span.low", "false")],
+    },
+    Mutant {
+        bug: "the serial lane does not return the removal of an entry that it never had",
+        edits: &[("engine/src/model/map/excerpt.rs", "append(&mut contents, &(Bytes::new(key), None::<&Bytes>));", "")],
+    },
+    Mutant {
+        bug: "the serial lane clears only the entries that it has",
+        edits: &[("engine/src/model/map/excerpt.rs", "old.is_some() && new.is_none()", "old.is_some() && false")],
+    },
+    Mutant {
+        bug: "entries that arrive late overwrite the serial lane's writes",
+        edits: &[("engine/src/model/map/excerpt.rs", "if excerpt.blind_writes.get(key).is_none() {", "if true {")],
+    },
+    Mutant {
+        bug: "an excerpt counts a blind write as a new entry",
+        edits: &[("engine/src/run/execution.rs", "self.guess_entries().map(|()| len)", "Ok(len)")],
+    },
+    Mutant {
+        bug: "a run that guessed an entry finishes",
+        edits: &[("engine/src/run/execution.rs", "self.guess_entries()?;", "")],
+    },
+    Mutant {
+        bug: "a visit that reads a range goes in a group, and so misses phantoms",
+        edits: &[("engine/src/run/execution.rs", "accesses.give_up();\n        let scan", "let scan")],
+    },
+    Mutant {
+        bug: "rows are equal if their maps have the same size",
+        edits: &[("engine/src/model/map/diff.rs", "&& changes(Some(self), Some(other)).next().is_none()", "")],
+    },
+    Mutant {
+        bug: "a checkpoint and the redo log miss removed entries",
+        edits: &[("engine/src/state/partition/maps.rs", "None => self.changes.delete(&stored),", "None => {}")],
+    },
+    Mutant {
+        bug: "a rollback undoes the writes of entries oldest first",
+        edits: &[("engine/src/state/partition/mod.rs", "Vec::from_iter(entries).into_iter().rev()", "Vec::from_iter(entries)")],
+    },
+    Mutant {
+        bug: "a rollback of an entity's fields drops its maps",
+        edits: &[("engine/src/state/partition/mod.rs", "&row.with_maps(now.maps())", "&row")],
+    },
+    Mutant {
+        bug: "redone entries do not reach the next checkpoint",
+        edits: &[("engine/src/state/partition/redo.rs", "self.redo_entries(entries);", "self.set_entries(entries);")],
+    },
+    Mutant {
+        bug: "a preload misses the entries of later checkpoints",
+        edits: &[("engine/src/state/partition/entries.rs", "self.set_entries([(EntryKey::check(rest, value)?, value)])", "_ = (rest, value)")],
+    },
+];

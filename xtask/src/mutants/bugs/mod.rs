@@ -1,0 +1,37 @@
+//! The planted bugs, by area.
+
+mod additions;
+mod checkpoints;
+mod commit;
+mod deletions;
+mod detection;
+mod events;
+mod handovers;
+mod large_values;
+mod log_lines;
+mod maps;
+mod protocol;
+mod recovery;
+mod restores;
+mod store;
+mod timers;
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREAS: &[Area] = &[
+    protocol::AREA,
+    checkpoints::AREA,
+    recovery::AREA,
+    large_values::AREA,
+    maps::AREA,
+    additions::AREA,
+    timers::AREA,
+    events::AREA,
+    deletions::AREA,
+    restores::AREA,
+    handovers::AREA,
+    commit::AREA,
+    log_lines::AREA,
+    detection::AREA,
+    store::AREA,
+];

@@ -1,0 +1,50 @@
+//! Bugs in rollbacks, redo logs, preloads and the quarantine.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area =
+    Area { name: "recovery", finder: Finder::Seeds { flags: "", first: 0 }, mutants: MUTANTS };
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a call is set aside without an isolated retry",
+        edits: &[("cluster/src/health/quarantine.rs", "if *is_isolated_retry && earlier.is_some() && ", "if ")],
+    },
+    Mutant {
+        bug: "a preload that lags skips a checkpoint",
+        edits: &[(
+            "snapshot/src/delta.rs",
+            "try_join_all(manifests).await?) {",
+            "try_join_all(manifests).await?).rev().take(1) {",
+        )],
+    },
+    Mutant {
+        bug: "survivors do not roll back",
+        edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.engine.roll_back(base);", "")],
+    },
+    Mutant {
+        bug: "a redo entry is used though another view's attempt at its epoch was accepted",
+        edits: &[("cluster/src/worker/checkpoint/redo_log.rs", "it.cut().view == author.0", "true")],
+    },
+    Mutant {
+        bug: "a redo forgets the deferred calls",
+        edits: &[("engine/src/state/partition/redo.rs", "deferred = calls", "deferred = calls.and(None)")],
+    },
+    Mutant {
+        bug: "a redo goes past the shortest redo log",
+        edits: &[("cluster/src/worker/recovery/redo.rs", "digests.get(&epoch)", "digests.get(&epoch.min(reach))")],
+    },
+    Mutant {
+        bug: "a spilled redo log is taken for input",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "spill::body(&bytes).is_some()", "false")],
+    },
+    Mutant {
+        bug: "spilled writes are redone as another worker's",
+        edits: &[("cluster/src/worker/recovery/redo.rs", "cx.redo_logs.extend(author, entry)", "cx.redo_logs.extend((author.0, authors[0].1), entry)")],
+    },
+    Mutant {
+        bug: "damaged writes are redone",
+        edits: &[("cluster/src/worker/recovery/redo.rs", "if difference != 0", "if false")],
+    },
+];
