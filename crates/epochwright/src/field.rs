@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use crate::frame::Frame;
 use crate::hash_order;
-use crate::layout::{Layout, Parts, decode};
+use crate::layout::{Layout, Parts, decode, encode};
 use crate::scratch::Scratch;
 
 /// What a field's type must be able to do.
@@ -69,7 +69,7 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
         if this.changed.take() {
             hash_order::refuse_in(&**this, || format!("the field `{}`", this.layout.name));
             let mut bytes = Scratch::default();
-            if let Err(error) = rmp_serde::encode::write_named(&mut *bytes, &**this) {
+            if let Err(error) = encode(&**this, &mut bytes) {
                 panic!("the field `{}` cannot be stored: {error}", this.layout.name);
             }
             Frame::with(|frame| frame.scope.write(FieldId(ID), &bytes));

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use epochwright_engine::{Claim, FieldId, FieldSchema};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::item_counts::loses_items;
 use crate::sorted_map::field::changed_kind;
@@ -27,6 +27,21 @@ pub(crate) type Decode<T> = fn(&[u8], Parts) -> Result<T, String>;
 pub enum Parts {
     Skip,
     Refuse,
+}
+
+/// rmp-serde reads nothing that is nested this deeply, although it writes it.
+const UNREADABLE_DEPTH: usize = 1024;
+
+/// Appends a value in its stored form. Fails if it could never be read again.
+#[inline]
+pub(crate) fn encode(value: &impl Serialize, out: &mut Vec<u8>) -> Result<(), String> {
+    let start = out.len();
+    rmp_serde::encode::write_named(out, value).map_err(|error| error.to_string())?;
+    // Each level takes at least one byte.
+    if out.len() - start >= UNREADABLE_DEPTH {
+        decode::<IgnoredAny>(&out[start..], Parts::Skip)?;
+    }
+    Ok(())
 }
 
 #[inline]

@@ -87,7 +87,7 @@ impl<K: Key, V: Value> SortedMap<K, V> {
         hash_order::refuse_in(&value, || format!("the field `{name}`"));
         let mut bytes = Scratch::default();
         bytes.push(conversions.len().try_into().expect("a map has at most 255 conversions"));
-        if let Err(error) = rmp_serde::encode::write_named(&mut *bytes, &value) {
+        if let Err(error) = crate::layout::encode(&value, &mut bytes) {
             panic!("a value of the field `{name}` cannot be stored: {error}");
         }
         self.put(&key, Some(&bytes));
