@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use crate::catalogue::{CATALOGUE, Fault, LONG_FAULTS};
 use crate::load::Traffic;
 use crate::network::Network;
-use crate::promises::Evidence;
+use crate::promises::{Evidence, Promise};
 use crate::purger::Purger;
 use crate::testbed::Testbed;
 use crate::{random_run, trial};
@@ -79,6 +79,15 @@ pub struct ChaosArgs {
 impl ChaosArgs {
     /// Fails if a promise was broken. A missed target is only reported.
     pub fn run(&self) -> anyhow::Result<()> {
+        self.run_beside(|_, _| Ok(|| None))
+    }
+
+    /// Like [`run`](Self::run), with further clients. `start` gets the gateways and the seed. What
+    /// it returns is called after the last fault, to stop those clients and to check their replies.
+    pub fn run_beside<Finish: FnOnce() -> Option<Promise>>(
+        &self,
+        start: impl FnOnce(&[String], u64) -> anyhow::Result<Finish>,
+    ) -> anyhow::Result<()> {
         let interrupt = Interrupt::catch()?;
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let mut scratch = tempfile::tempdir()?;
@@ -92,9 +101,10 @@ impl ChaosArgs {
         let mut evidence = Evidence::default();
         let program = self.program()?;
         let purger = self.purge.then(|| Purger::start(program, dir.clone()));
+        let finish = start(&testbed.manifest().gateways, seed)?;
         let figures = self.play(&mut testbed, seed, &mut evidence)?;
-        evidence.purges = purger.map(Purger::finish);
-        let promises = evidence.judge(&testbed.deaths);
+        let mut promises = evidence.judge(&testbed.deaths);
+        promises.extend(finish().into_iter().chain(purger.map(Purger::finish)));
         let had_network = testbed.has_network();
         drop(testbed);
 

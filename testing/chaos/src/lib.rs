@@ -37,3 +37,4 @@ mod throttle;
 mod trial;
 
 pub use command::ChaosArgs;
+pub use promises::Promise;

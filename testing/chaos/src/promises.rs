@@ -7,14 +7,13 @@ use std::time::Duration;
 use larkspur_bench::{Report, Violation};
 use serde::Serialize;
 
-use crate::purger::Purges;
 use crate::round::{PROMISED, Rejoin, Round};
 
 #[derive(Serialize)]
-pub(crate) struct Promise {
-    promise: &'static str,
+pub struct Promise {
+    pub promise: &'static str,
     pub kept: bool,
-    evidence: String,
+    pub evidence: String,
 }
 
 /// What all the rounds and histories of a run have shown.
@@ -28,7 +27,6 @@ pub(crate) struct Evidence {
     timers: u64,
     events: u64,
     pub examples: Vec<String>,
-    pub purges: Option<Purges>,
     rounds: usize,
     /// `Duration::MAX` if commits once never resumed.
     worst_wait: Duration,
@@ -112,14 +110,6 @@ impl Evidence {
                 format!("died by themselves: {deaths:?}"),
             ),
         ];
-        if let Some(Purges { finished, failed, worked_afterwards }) = self.purges {
-            let evidence = format!("{finished} commands finished, and {failed} failed");
-            promises.push(promise(
-                "Export and purge work after the faults",
-                worked_afterwards,
-                evidence,
-            ));
-        }
         if self.had_holds {
             promises.push(self.about(TIMERS, format!("{} timers replayed", self.timers)));
             promises.push(self.about(EVENTS, format!("{} events compared", self.events)));

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use epochwright_local::Program;
 
+use crate::promises::Promise;
+
 const COMMANDS: [&[&str]; 2] = [&["export", "--entity", "wallet"], &["purge"]];
 /// After the faults, up to three commands must finish within this time. A purge waits 40 s for Kafka.
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -23,11 +25,11 @@ pub(crate) struct Purger {
 }
 
 #[derive(Default)]
-pub(crate) struct Purges {
-    pub finished: usize,
-    pub failed: usize,
+struct Purges {
+    finished: usize,
+    failed: usize,
     /// The command that was running when the faults ended came to an end, and then both succeeded.
-    pub worked_afterwards: bool,
+    worked_afterwards: bool,
 }
 
 impl Purger {
@@ -69,8 +71,11 @@ impl Purger {
         Self { faults_ended, thread }
     }
 
-    pub(crate) fn finish(self) -> Purges {
+    pub(crate) fn finish(self) -> Promise {
         self.faults_ended.send(Instant::now()).ok();
-        self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        let Purges { finished, failed, worked_afterwards: kept } =
+            self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        let evidence = format!("{finished} commands finished, and {failed} failed");
+        Promise { promise: "Export and purge work after the faults", kept, evidence }
     }
 }

@@ -1,5 +1,8 @@
 //! One entity type with one sorted map, and transactions that use the maps of several entities.
 
+pub mod model;
+pub mod workload;
+
 use epochwright::{Result, SortedMap, abort, entity, functions, value};
 
 pub type Entries = Vec<(u64, u64)>;

@@ -2,30 +2,31 @@
 
 use std::collections::BTreeMap;
 
-use queues::{Entries, Operation};
 use serde_json::{Value, json};
 
+use crate::{Entries, Operation};
+
 #[derive(Clone, Debug)]
-pub(crate) struct Transaction {
-    pub(crate) root: String,
-    pub(crate) body: Body,
-    pub(crate) is_read: bool,
+pub struct Transaction {
+    pub root: String,
+    pub body: Body,
+    pub is_read: bool,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Body {
+pub enum Body {
     Ask(Vec<(String, Operation)>),
     Tell(Vec<(String, Operation)>),
     Take(String, u64),
 }
 
 impl Transaction {
-    pub(crate) fn new(root: impl ToString, body: Body) -> Self {
+    pub fn new(root: impl ToString, body: Body) -> Self {
         Self { root: root.to_string(), body, is_read: false }
     }
 
     /// Its function and arguments.
-    pub(crate) fn call(&self) -> (&'static str, Value) {
+    pub fn call(&self) -> (&'static str, Value) {
         match &self.body {
             Body::Ask(steps) => ("ask", json!({"steps": steps})),
             Body::Tell(steps) => ("tell", json!({"steps": steps})),
@@ -35,17 +36,17 @@ impl Transaction {
 }
 
 /// The entries that a transaction returned, or the code of its abort.
-pub(crate) type Outcome = Result<Entries, String>;
+pub type Outcome = Result<Entries, String>;
 
 #[derive(Default)]
-pub(crate) struct Model {
-    pub(crate) queues: BTreeMap<String, BTreeMap<u64, u64>>,
+pub struct Model {
+    pub queues: BTreeMap<String, BTreeMap<u64, u64>>,
     /// What the running transaction has overwritten.
     undo: Vec<(String, u64, Option<u64>)>,
 }
 
 impl Model {
-    pub(crate) fn run(&mut self, transaction: &Transaction) -> Outcome {
+    pub fn run(&mut self, transaction: &Transaction) -> Outcome {
         let outcome = self.try_run(transaction);
         let undo = std::mem::take(&mut self.undo);
         for (queue, key, value) in undo.into_iter().rev().filter(|_| outcome.is_err()) {

@@ -12,9 +12,9 @@ use epochwright_engine::{
     Partition, Placement, Reply, Request, Router, Secret, Unmonitored,
 };
 use queues::Operation::{self, *};
+use queues::model::{Body, Model, Transaction};
 
 use crate::allocations::{self, ALLOCATED};
-use crate::model::{Body, Model, Transaction};
 
 const WORKERS: u16 = 4;
 const MAP: &str = "map";

@@ -3,4 +3,3 @@
 mod allocations;
 mod cluster;
 mod costs;
-mod model;
