@@ -40,10 +40,10 @@ mod transcripts;
 mod tuning;
 
 pub use engine::Engine;
-pub use epoch::reply_lookup::{ReplyLookup, Retention};
+pub use epoch::reply_lookup::ReplyLookup;
 pub use lockstep::{Input, Lockstep};
 pub use model::application::{
-    Abort, Application, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
+    Abort, Application, Function, FunctionId, Invocation, Json, Scope, Stop, Stored, version_hash,
 };
 pub use model::description::{Description, Signature};
 pub use model::diagnostic::{CallReport, Detail, Diagnostic, Level, Origin};
@@ -68,10 +68,9 @@ pub use model::stamp::{Epoch, Stamp};
 pub use model::stored_entity::StoredEntity;
 pub use model::text::text;
 pub use model::timer::TimerRun;
-pub use model::{expiry, kind};
+pub use model::{expiry, kind, limits};
 pub use reads::Router;
 pub use run::export::{Exporter, Selection};
-pub use run::limits;
 pub use run::sample::Sample;
 pub use run::schedule::cancel_timer;
 pub use run::schema_check::{SchemaCheck, Unreadable};
@@ -82,6 +81,7 @@ pub use step::plan::Plan;
 pub use step::{
     Cost, EpochInput, EpochReport, EpochStats, Inbox, Outbox, Progress, StepSummary, TimerStats,
 };
+pub use tuning::Retention;
 
 /// Bytes that are not what their format says they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,9 +2,9 @@
 //!
 //! They affect speed, memory and which calls are deferred or shed, but never the result of a call.
 //! [`TUNING`] is a constant, so reading a field costs nothing at run time.
+//! [`Retention`] has the memory budgets that a worker sets at run time.
 //!
-//! Limits that applications can observe are in [`limits`](crate::limits), and the memory budgets
-//! that a worker sets at run time are in [`Retention`](crate::Retention). Constants of a stored
+//! Limits that applications can observe are in [`limits`](crate::limits). Constants of a stored
 //! format, or of a data structure's layout, stay beside it.
 
 use std::time::Duration;
@@ -121,6 +121,32 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     max_store_waits: 512,
 };
+
+/// The memory budgets for replies and decoded values.
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    /// The budget for recent replies. Those that are in no announced checkpoint stay regardless.
+    pub reply_bytes: usize,
+    /// The limit for copies of large stored replies on their way to gateways, and again for those on
+    /// their way from the store.
+    pub repeat_bytes: usize,
+    /// The budget for decoded large values, and for the values that they keep in memory.
+    pub decoded_bytes: usize,
+    /// One ID in this many is treated as possibly old without cause, so that a small simulation
+    /// exercises what takes a real cluster millions of calls. Zero for none.
+    pub mistake_one_in: u64,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self {
+            reply_bytes: 128 << 20,
+            repeat_bytes: 32 << 20,
+            decoded_bytes: 128 << 20,
+            mistake_one_in: 0,
+        }
+    }
+}
 
 /// The commit rule: passes, deferral and the serial lane.
 pub(crate) struct Commit {

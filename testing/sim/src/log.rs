@@ -176,7 +176,7 @@ impl World {
             ControlRecord::Intent(_)
             | ControlRecord::Drain(_)
             | ControlRecord::Upgrade(_)
-            | ControlRecord::Refusal(_) => {}
+            | ControlRecord::UpgradeRefusal(_) => {}
             ControlRecord::Lease(lease) => self.trace(format_args!("{from:?}: {lease:?}")),
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);

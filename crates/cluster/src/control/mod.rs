@@ -43,8 +43,8 @@ use serde::{Deserialize, Serialize};
 use self::events::{EventProgress, TopicEnds};
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::{
-    CrashReport, Drain, Intent, Lease, Quarantine, QuarantineDecisions, Refusal, ScreenedBatch,
-    Upgrade, View, ViewNumber,
+    CrashReport, Drain, Intent, Lease, Quarantine, QuarantineDecisions, ScreenedBatch, Upgrade,
+    UpgradeRefusal, View, ViewNumber,
 };
 
 const FORMAT: u8 = 2;
@@ -149,7 +149,7 @@ pub enum ControlRecord {
     ScreenedBatch(ScreenedBatch),
     Lease(Lease),
     Upgrade(Upgrade),
-    Refusal(Refusal),
+    UpgradeRefusal(UpgradeRefusal),
 }
 
 impl ControlRecord {
@@ -181,7 +181,7 @@ pub struct ControlLog {
     decisions: QuarantineDecisions,
     screened_batches: ScreenedBatches,
     intent: Option<Intent>,
-    refusal: Option<(u64, Refusal)>,
+    refusal: Option<(u64, UpgradeRefusal)>,
     /// The offset of the newest checkpoint cut, or 0.
     checkpoint_cut: u64,
     next_offset: u64,
@@ -263,7 +263,7 @@ impl ControlLog {
                 }
                 is_accepted
             }
-            ControlRecord::Refusal(refusal) => {
+            ControlRecord::UpgradeRefusal(refusal) => {
                 self.refusal = Some((offset, refusal.clone()));
                 true
             }
@@ -349,7 +349,7 @@ impl ControlLog {
     }
 
     /// The last refusal, unless it is before `offset`.
-    pub fn refusal_from(&self, offset: u64) -> Option<&Refusal> {
+    pub fn refusal_from(&self, offset: u64) -> Option<&UpgradeRefusal> {
         self.refusal.as_ref().filter(|(at, _)| *at >= offset).map(|(_, refusal)| refusal)
     }
 

@@ -18,7 +18,6 @@
 //! version that it has not checked, and replays no epoch in which another version ran a call.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// An operator's request for another version. It is only advice, and expires unless it is repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,20 +33,15 @@ pub struct Upgrade {
 
 /// Why a worker could not take over. It appends this as it stops, for the operator's command.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refusal {
+pub struct UpgradeRefusal {
     pub version: u64,
     pub reason: String,
 }
 
-impl Refusal {
+impl UpgradeRefusal {
     /// The reason may quote a stored value, so it is shortened to fit any log.
     pub fn new(version: u64, mut reason: String) -> Self {
         reason.truncate(reason.floor_char_boundary(8 << 10));
         Self { version, reason }
     }
-}
-
-/// Identifies a version of the application in the control log.
-pub fn version_hash(version: &str) -> u64 {
-    xxh3_64(version.as_bytes())
 }

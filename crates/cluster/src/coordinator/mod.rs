@@ -137,7 +137,7 @@ impl Coordinator {
         match record {
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
-            | ControlRecord::Refusal(_)
+            | ControlRecord::UpgradeRefusal(_)
             | ControlRecord::Drain(_)
             | ControlRecord::Lease(_) => {
                 return;

@@ -80,7 +80,7 @@ impl Loans {
                 };
                 let Some(right) = right else { continue };
                 let row = cx.state.read(key);
-                let extent = if bytes_for(extent, &row) <= room.value_bytes {
+                let extent = if row.value_bytes(extent) <= room.value_bytes {
                     extent
                 } else {
                     CopyExtent::Row
@@ -130,19 +130,14 @@ impl LoanBudget {
         (extent, spans): (CopyExtent, Spans),
         row: &'a Row,
     ) -> Copy<'a> {
-        let is_whole =
-            bytes_for(CopyExtent::ALL, row) <= TUNING.commit.lend_whole_bytes.min(self.value_bytes);
+        let is_whole = row.value_bytes(CopyExtent::ALL)
+            <= TUNING.commit.lend_whole_bytes.min(self.value_bytes);
         let sent = if is_whole { CopyExtent::ALL } else { extent };
-        self.value_bytes = self.value_bytes.saturating_sub(bytes_for(sent, row));
+        self.value_bytes = self.value_bytes.saturating_sub(row.value_bytes(sent));
         let row = row.pack(sent, spans, self.entry_bytes);
         self.entry_bytes = self.entry_bytes.saturating_sub(row.entry_bytes());
         Copy { lane, right, key: key.as_ref(), extent, row }
     }
-}
-
-fn bytes_for(extent: CopyExtent, row: &Row) -> usize {
-    let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
-    lengths.filter(|bytes| extent.covers(*bytes)).sum()
 }
 
 /// What the serial lane may do with a copy. The other lanes' writes are all checked by the owner.

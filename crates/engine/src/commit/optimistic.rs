@@ -21,11 +21,11 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyRef};
 use crate::model::map::Spans;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction};
-use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity, first_function, limits};
+use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity, first_function};
 use crate::state::{State, Work};
 use crate::step::failure::{Cause, Chain};
 use crate::tuning::TUNING;
-use crate::{Abort, FunctionId, RequestHash, Sample, StepSummary, WorkerIndex};
+use crate::{Abort, FunctionId, RequestHash, Sample, StepSummary, WorkerIndex, limits};
 
 /// What every owner must know of a transaction.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

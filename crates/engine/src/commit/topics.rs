@@ -6,10 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Topic;
 use crate::model::event::Emissions;
-use crate::run::limits;
 use crate::tuning::TUNING;
+use crate::{Topic, limits};
 
 #[derive(Default)]
 pub(crate) struct TopicGate {

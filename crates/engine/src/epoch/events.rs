@@ -22,7 +22,7 @@ pub(crate) struct Committed<'a> {
     rank: i64,
     index: u32,
     topic: &'a str,
-    history: EventRecord<'a>,
+    record: EventRecord<'a>,
 }
 
 /// Sends the events of the transaction at `position`, and adds them to the digest.
@@ -39,8 +39,8 @@ pub(crate) fn send<'a>(
         let json = to_json(position, index, (kind, entity.name()), value);
         let hash = xxh3_64_with_seed(&json, xxh3_64(topic.as_bytes()));
         outbox.summary.digest = outbox.summary.digest.wrapping_add(hash);
-        let history = EventRecord { key: key.as_bytes(), json: &json };
-        let event = Committed { entity: entity.hash(), rank: position.rank, index, topic, history };
+        let record = EventRecord { key: key.as_bytes(), json: &json };
+        let event = Committed { entity: entity.hash(), rank: position.rank, index, topic, record };
         outbox.send(cx.state.owner(entity.hash()), &Message::Event(event));
     }
 }
@@ -71,7 +71,7 @@ pub(crate) fn keep(epoch: Epoch, mut events: Vec<Committed>, state: &mut State) 
         let topic = Topic::from(events[0].topic);
         let mut bytes = Vec::new();
         for (at, event) in events.iter().enumerate() {
-            append(&mut bytes, &event.history);
+            append(&mut bytes, &event.record);
             let partition = place(event);
             if bytes.len() >= TUNING.events.chunk_bytes
                 || events.get(at + 1).map(place) != Some(partition)

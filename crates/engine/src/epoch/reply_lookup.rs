@@ -16,33 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::model::expiry;
 use crate::model::waiter::{Answers, Waiter};
 use crate::tuning::TUNING;
-use crate::{Answer, PartitionId, Reservation};
-
-/// The memory budgets for replies and decoded values.
-#[derive(Clone, Copy, Debug)]
-pub struct Retention {
-    /// The budget for recent replies. Those that are in no announced checkpoint stay regardless.
-    pub reply_bytes: usize,
-    /// The limit for copies of large stored replies on their way to gateways, and again for those on
-    /// their way from the store.
-    pub repeat_bytes: usize,
-    /// The budget for decoded large values, and for the values that they keep in memory.
-    pub decoded_bytes: usize,
-    /// One ID in this many is treated as possibly old without cause, so that a small simulation
-    /// exercises what takes a real cluster millions of calls. Zero for none.
-    pub mistake_one_in: u64,
-}
-
-impl Default for Retention {
-    fn default() -> Self {
-        Self {
-            reply_bytes: 128 << 20,
-            repeat_bytes: 32 << 20,
-            decoded_bytes: 128 << 20,
-            mistake_one_in: 0,
-        }
-    }
-}
+use crate::{Answer, PartitionId, Reservation, Retention};
 
 /// A lookup in the store, which fills in `reply` if it finds one.
 #[derive(Clone, Debug, Default)]

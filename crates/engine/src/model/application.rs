@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::field::FieldId;
 use crate::{Description, Entries, IntegerField, Level, Span, StoredEntity, TypeSchema};
@@ -91,6 +92,16 @@ pub trait Application: Send + Sync {
 
     /// Runs a function. It may panic: the engine catches that.
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop>;
+}
+
+/// Identifies a [version](Application::version) in the control log and in checkpoints.
+pub fn version_hash(version: &str) -> u64 {
+    xxh3_64(version.as_bytes())
+}
+
+/// The types that an application has, without those that it drops.
+pub(crate) fn live_types(application: &dyn Application) -> impl Iterator<Item = &TypeSchema> {
+    application.schema().iter().filter(|declared| declared.is_live())
 }
 
 /// One function, to be run on one entity.

@@ -13,6 +13,7 @@ pub(crate) mod integer;
 pub(crate) mod key;
 pub mod kind;
 pub(crate) mod large;
+pub mod limits;
 pub(crate) mod map;
 pub(crate) mod monitor;
 pub(crate) mod placement;

@@ -96,9 +96,8 @@ pub struct CoolDown {
 
 impl CoolDown {
     pub(crate) fn sheds(&self, request: RequestHash, function: FunctionId) -> bool {
-        self.shed_functions.iter().any(|shed_functions| {
-            shed_functions.is_none_or(|shed_functions| shed_functions == function)
-        }) && self.is_sampled_out(request)
+        self.shed_functions.iter().any(|shed| shed.is_none_or(|shed| shed == function))
+            && self.is_sampled_out(request)
     }
 
     pub fn is_sampled_out(&self, request: RequestHash) -> bool {

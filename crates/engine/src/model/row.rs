@@ -60,11 +60,7 @@ impl Row {
     /// The length of its fields, those that are only in the store included.
     #[cfg(test)]
     pub(crate) fn bytes(&self) -> usize {
-        self.small.len() + self.large_fields().iter().map(|(_, large)| large.bytes()).sum::<usize>()
-    }
-
-    pub(crate) fn differs_from(&self, old: &Self) -> bool {
-        self != old
+        self.small.len() + self.value_bytes(CopyExtent::ALL)
     }
 
     pub(crate) fn get(&self, field: FieldId) -> Value<'_> {
@@ -154,6 +150,19 @@ impl Row {
 
     pub(crate) fn large_fields(&self) -> &[(FieldId, Large)] {
         self.large.as_deref().map_or(&[], |large| &large.values)
+    }
+
+    /// The large values that a copy of this extent includes.
+    pub(crate) fn values_within(
+        &self,
+        extent: CopyExtent,
+    ) -> impl Iterator<Item = &(FieldId, Large)> {
+        self.large_fields().iter().filter(move |(_, large)| extent.covers(large.bytes()))
+    }
+
+    /// Their total length, whether or not they are in memory.
+    pub(crate) fn value_bytes(&self, extent: CopyExtent) -> usize {
+        self.values_within(extent).map(|(_, large)| large.bytes()).sum()
     }
 
     pub(crate) fn large(&self, field: FieldId) -> Option<&Large> {

@@ -1,9 +1,8 @@
 //! The [schemas](super::schema) of the versions that have run, which each checkpoint records.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::application::Application;
+use super::application::{Application, version_hash};
 use super::schema::{Claim, Named, TypeSchema};
 
 /// How many versions are remembered. Going back to an older one may need `stored_as`.
@@ -28,7 +27,7 @@ impl SchemaHistory {
             let old = self.types.iter().find(|old| old.stored == new.stored);
             new.parts = merge(old.map_or(&[], |old| &old.parts), &new.parts);
         }
-        let version = xxh3_64(application.version().as_bytes());
+        let version = version_hash(application.version());
         let mut versions = self.versions.clone();
         versions.retain(|other| *other != version);
         versions.push(version);
@@ -42,7 +41,7 @@ impl SchemaHistory {
     }
 
     pub(crate) fn has_run(&self, application: &dyn Application) -> bool {
-        self.versions.contains(&xxh3_64(application.version().as_bytes()))
+        self.versions.contains(&version_hash(application.version()))
     }
 }
 

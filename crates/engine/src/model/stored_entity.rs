@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use super::extent::CopyExtent;
 use super::key::EntityKey;
 use super::row::{Row, Value};
 use super::timer::TIMERS;
@@ -28,7 +29,7 @@ impl StoredEntity {
 
     /// The length of its large values, also of those that were not loaded.
     pub fn value_bytes(&self) -> usize {
-        self.row.large_fields().iter().map(|(_, large)| large.bytes()).sum()
+        self.row.value_bytes(CopyExtent::ALL)
     }
 
     /// Whether a sorted map, or its timers, have more entries than it shows.

@@ -12,8 +12,7 @@ use smallvec::SmallVec;
 
 use super::key::{EntityKey, TypeTag};
 use super::row::Row;
-use crate::run::limits;
-use crate::{FieldId, Position, RequestHash, Secret};
+use crate::{FieldId, Position, RequestHash, Secret, limits};
 
 /// No field of an application can have this name.
 pub(crate) const TIMERS: FieldId = FieldId::named("\0timers");

@@ -37,7 +37,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::messages::{Message, ReadId};
 use self::read::{Read, Snapshot, Step};
@@ -136,7 +135,7 @@ impl Reads {
             answers: Answers::new(Reservation::default()),
             answered: 0,
             reports: ReadReports::default(),
-            version: xxh3_64(runner.application.version().as_bytes()),
+            version: crate::version_hash(runner.application.version()),
         }
     }
 
@@ -380,9 +379,7 @@ impl Reads {
         state: &State,
     ) -> Option<Row> {
         let row = self.versions.get(key, epoch, present, state)?;
-        let mut needed =
-            row.large_fields().iter().filter(|(_, large)| extent.covers(large.bytes()));
-        if !needed.any(|(_, large)| large.value().is_none()) {
+        if row.values_within(extent).all(|(_, large)| large.value().is_some()) {
             return Some(row);
         }
         let at = self.wanted[0].find_or_push(key, || extent);

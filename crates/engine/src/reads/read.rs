@@ -164,6 +164,5 @@ impl Read {
 
 /// The size of a copy without its entries, much as a transaction's limit counts it.
 pub(super) fn bytes(row: &Row, extent: CopyExtent) -> usize {
-    let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
-    limits::ENTITY_BYTES + row.small.len() + lengths.filter(|it| extent.covers(*it)).sum::<usize>()
+    limits::ENTITY_BYTES + row.small.len() + row.value_bytes(extent)
 }

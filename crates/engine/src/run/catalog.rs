@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::{Application, FieldId, Function, FunctionId, Secret};
 
@@ -21,8 +22,8 @@ impl Catalog {
     pub(crate) fn new(application: &dyn Application) -> Self {
         let functions = application.functions();
         let tag = |function: &Function| {
-            let mut types = application.schema().iter().filter(|declared| declared.is_live());
-            let declared = types.find(|declared| declared.name == function.entity);
+            let declared =
+                live_types(application).find(|declared| declared.name == function.entity);
             Self::tag(declared.map_or(&function.entity, |declared| &declared.stored))
         };
         let mut types = BTreeMap::new();
@@ -77,6 +78,12 @@ impl Catalog {
 
     pub(crate) fn tag(stored_name: &str) -> TypeTag {
         FieldId::named(stored_name).0.to_le_bytes()
+    }
+
+    /// The name of the type that has this tag, unless it has been dropped.
+    pub(crate) fn type_name(application: &dyn Application, tag: TypeTag) -> Option<&str> {
+        let found = live_types(application).find(|declared| Self::tag(&declared.stored) == tag);
+        found.map(|declared| &*declared.name)
     }
 
     /// The entity that `function` runs on when called with `key`, which is UTF-8.

@@ -434,7 +434,7 @@ impl Scope for Execution<'_, '_> {
     fn write(&mut self, field: FieldId, value: &[u8]) {
         self.run.touches[self.current].accesses.give_up();
         if let Err(stop) = self.copy().write(field, value) {
-            self.exit(Err(stop)).map_err(|stop| self.keep(stop)).ok();
+            self.fail(stop);
         }
         let bytes = self.copy().weigh(field);
         self.run.output += value.len();
@@ -537,7 +537,7 @@ impl Scope for Execution<'_, '_> {
 
     fn emit(&mut self, topic: &str, value: &[u8]) {
         if let Err(stop) = super::check_event(topic, value) {
-            self.exit(Err(stop)).map_err(|stop| self.keep(stop)).ok();
+            self.fail(stop);
         } else if self.stop.is_none() {
             self.record(self.current, &Event::Emit { topic, value });
             let Run { touches, events, .. } = &mut self.run;
@@ -563,7 +563,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn note_out_of_stack(&mut self) {
-        self.exit(Err(Stop::out_of_stack())).map_err(|stop| self.keep(stop)).ok();
+        self.fail(Stop::out_of_stack());
     }
 
     fn revision(&self) -> u32 {

@@ -9,6 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use super::Catalog;
+use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, VALUE_ID};
 use crate::model::timer::{TIMERS, Timer};
@@ -80,13 +81,12 @@ pub struct Exporter {
 impl Exporter {
     /// The names of the types that can be exported.
     pub fn types(application: &dyn Application) -> Vec<&str> {
-        let live = application.schema().iter().filter(|declared| declared.is_live());
-        live.map(|declared| &*declared.name).collect()
+        live_types(application).map(|declared| &*declared.name).collect()
     }
 
     pub fn new(application: Arc<dyn Application>, entity: &str) -> Result<Self, String> {
-        let mut live = application.schema().iter().filter(|declared| declared.is_live());
-        let Some(declared) = live.find(|declared| declared.name == entity) else {
+        let Some(declared) = live_types(&*application).find(|declared| declared.name == entity)
+        else {
             let types = Self::types(&*application).join(", ");
             return Err(format!("there is no entity type `{entity}`; the types are {types}"));
         };
@@ -160,8 +160,6 @@ impl Exporter {
         for (number, (name, timer)) in timers.into_iter().enumerate() {
             let (due, Timer { function, target, arguments, .. }) = (timer.due(name), timer);
             let (tag, key) = target.unwrap_or((self.tag, entity.key()));
-            let mut live = self.application.schema().iter().filter(|declared| declared.is_live());
-            let callee = live.find(|declared| Catalog::tag(&declared.stored) == tag);
             // An unnamed timer is stored under bytes that are not UTF-8.
             write_text(
                 if number > 0 { r#",{"name":"# } else { r#"{"name":"# },
@@ -169,7 +167,7 @@ impl Exporter {
                 out,
             );
             write!(out, r#","due":{due}"#).expect("a vector takes any write");
-            write_text(r#","entity":"#, callee.map(|declared| &*declared.name), out);
+            write_text(r#","entity":"#, Catalog::type_name(&*self.application, tag), out);
             write_text(r#","key":"#, Some(key), out);
             write_text(r#","function":"#, Some(function), out);
             out.extend([br#","args":"#, arguments, b"}"].concat());

@@ -19,8 +19,6 @@ impl Sample {
 
     /// Its type and its key.
     pub fn entity<'a>(&'a self, application: &'a dyn Application) -> (&'a str, &'a str) {
-        let mut types = application.schema().iter().filter(|declared| declared.is_live());
-        let found = types.find(|declared| Catalog::tag(&declared.stored) == self.0.tag());
-        (found.map_or("", |declared| &declared.name), self.0.name())
+        (Catalog::type_name(application, self.0.tag()).unwrap_or_default(), self.0.name())
     }
 }

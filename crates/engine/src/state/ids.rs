@@ -78,7 +78,7 @@ impl Default for Ids {
 }
 
 impl Ids {
-    /// Returns how many partitions the cluster has. It makes no difference once there is an ID.
+    /// Chooses the number of buckets from the cluster's number of partitions, unless there is an ID already.
     pub(super) fn share_among(&mut self, partitions: usize) {
         self.planned_buckets =
             (CLUSTER_BUCKETS / partitions.next_power_of_two()).clamp(1, MAX_BUCKETS);

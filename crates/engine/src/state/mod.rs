@@ -139,7 +139,7 @@ impl State {
         &mut self,
         entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>,
     ) {
-        let mut changed = entities.filter(|(_, old, new)| new.differs_from(old)).peekable();
+        let mut changed = entities.filter(|(_, old, new)| new != old).peekable();
         let mut some = Vec::with_capacity(TUNING.state.prefetch_batch);
         while changed.peek().is_some() {
             some.extend(changed.by_ref().take(TUNING.state.prefetch_batch));

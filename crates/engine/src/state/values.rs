@@ -17,8 +17,7 @@ impl State {
             return Vec::new();
         }
         let (row, partition) = (self.read(key), self.partition_id(key.hash()));
-        let needed = row.large_fields().iter().filter(|(_, large)| extent.covers(large.bytes()));
-        needed
+        row.values_within(extent)
             .filter(|(_, large)| large.read().is_none())
             .filter_map(|(field, large)| large.absent(partition, || field_key(FIELD, key, *field)))
             .collect()

@@ -79,7 +79,7 @@ impl Oracle {
         stamp: Stamp,
         answer: &Answer,
     ) -> Result<(), String> {
-        let version = xxhash_rust::xxh3::xxh3_64(self.application.version().as_bytes());
+        let version = crate::version_hash(self.application.version());
         let encoded = postcard::to_stdvec(&call).expect("a vector takes any write");
         let request = crate::reads::identify(&self.catalog.secret, version, arrived, &encoded);
         let (expected, written, emitted) = self.run(request, call, stamp);

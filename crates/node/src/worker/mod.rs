@@ -35,7 +35,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use epochwright_cluster::worker::{Event, Halt, Identity, Worker};
-use epochwright_cluster::{ControlRecord, Member, Refusal, Service, version_hash};
+use epochwright_cluster::{ControlRecord, Member, Service, UpgradeRefusal, version_hash};
 use epochwright_engine::{Application, Engine};
 use epochwright_gateway::{Access, serve_metrics};
 use epochwright_link::when_port_is_free;
@@ -209,7 +209,7 @@ async fn serve(
     let stopped = stopped.await.context("the engine's thread panicked")?;
     let halt = stopped.as_ref().err().and_then(anyhow::Error::downcast_ref::<Halt>);
     if let Some(halt) = halt.filter(|halt| halt.is_refusal()) {
-        let refusal = ControlRecord::Refusal(Refusal::new(version, halt.to_string()));
+        let refusal = ControlRecord::UpgradeRefusal(UpgradeRefusal::new(version, halt.to_string()));
         let appended = log.append(Stream::Control, refusal.encode().into());
         drop(timeout(TUNING.upgrade.refusal_timeout, appended).await);
     }

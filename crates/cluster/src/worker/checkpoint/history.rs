@@ -73,7 +73,7 @@ impl History {
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
             | ControlRecord::Upgrade(_)
-            | ControlRecord::Refusal(_)
+            | ControlRecord::UpgradeRefusal(_)
             | ControlRecord::Lease(_) => return Entry::Other,
             ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
             ControlRecord::Drain(drain) => return Entry::Drain(*drain),

@@ -161,7 +161,7 @@ impl Maps {
 }
 
 /// Visits the entries of a span, whose limit is at least 1, for as long as `visit` returns true.
-fn visit_span<'a>(tree: &'a Tree, span: Span, mut visit: impl tree::VisitHeader<'a>) {
+fn visit_span<'a>(tree: &'a Tree, span: Span, mut visit: impl tree::Visitor<'a>) {
     let mut left = span.limit;
     let visit = |key: &'a [u8], value| {
         left -= 1;

@@ -97,12 +97,12 @@ impl Tree {
     }
 
     /// Visits the entries from `low` on in ascending order, for as long as `visit` returns true.
-    pub(crate) fn ascend<'a>(&'a self, low: &[u8], mut visit: impl VisitHeader<'a>) {
+    pub(crate) fn ascend<'a>(&'a self, low: &[u8], mut visit: impl Visitor<'a>) {
         self.root.iter().for_each(|root| _ = root.ascend(low, &mut visit));
     }
 
     /// The same for the entries below `high`, or for all of them, in descending order.
-    pub(crate) fn descend<'a>(&'a self, high: Option<&[u8]>, mut visit: impl VisitHeader<'a>) {
+    pub(crate) fn descend<'a>(&'a self, high: Option<&[u8]>, mut visit: impl Visitor<'a>) {
         self.root.iter().for_each(|root| _ = root.descend(high, &mut visit));
     }
 
@@ -119,9 +119,9 @@ impl std::fmt::Debug for Tree {
 }
 
 /// Takes a key and its value, and says whether to go on.
-pub(crate) trait VisitHeader<'a>: FnMut(&'a [u8], &'a [u8]) -> bool {}
+pub(crate) trait Visitor<'a>: FnMut(&'a [u8], &'a [u8]) -> bool {}
 
-impl<'a, F: FnMut(&'a [u8], &'a [u8]) -> bool> VisitHeader<'a> for F {}
+impl<'a, F: FnMut(&'a [u8], &'a [u8]) -> bool> Visitor<'a> for F {}
 
 impl Branch {
     /// The last child whose least key is at most `key`, or else the first child.
@@ -219,7 +219,7 @@ impl Node {
         [Self::Branch(shared)].into_iter().chain(right.map(Self::branch)).collect()
     }
 
-    fn ascend<'a>(&'a self, low: &[u8], visit: &mut impl VisitHeader<'a>) -> ControlFlow<()> {
+    fn ascend<'a>(&'a self, low: &[u8], visit: &mut impl Visitor<'a>) -> ControlFlow<()> {
         match self {
             Self::Leaf(leaf) => {
                 let mut entries = Unpack(leaf).skip_while(|(key, _)| *key < low);
@@ -233,11 +233,7 @@ impl Node {
         }
     }
 
-    fn descend<'a>(
-        &'a self,
-        high: Option<&[u8]>,
-        visit: &mut impl VisitHeader<'a>,
-    ) -> ControlFlow<()> {
+    fn descend<'a>(&'a self, high: Option<&[u8]>, visit: &mut impl Visitor<'a>) -> ControlFlow<()> {
         match self {
             Self::Leaf(leaf) => {
                 let below = Unpack(leaf).take_while(|(key, _)| high.is_none_or(|high| *key < high));

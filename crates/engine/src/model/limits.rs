@@ -1,0 +1,46 @@
+//! The limits on a transaction. Passing one is a final abort, with the code given here.
+
+/// `bad_key`, which an empty key gets too. A client may use 1 KiB, and the rest is for keys
+/// that functions derive from those.
+pub const KEY_BYTES: usize = 8 << 10;
+/// Calls within calls: `too_deep`.
+pub const DEPTH: u32 = 256;
+/// A replay gives a function this many times its usual stack. That covers the function itself,
+/// and the filling of any cache that was already full in its first run.
+pub const REPLAY_STACK_FACTOR: usize = 2;
+/// `too_many_calls`.
+pub const CALLS: u32 = 1_000_000;
+/// One encoded field: `state_too_large`.
+pub const FIELD_BYTES: usize = 16 << 20;
+/// One encoded key of a sorted map, and one value: `entry_too_large`.
+pub const ENTRY_KEY_BYTES: usize = 4 << 10;
+pub const ENTRY_VALUE_BYTES: usize = 1 << 20;
+/// The entries that one range may ask for, and the bytes that it may return: `range_too_large`.
+pub const RANGE_ENTRIES: u32 = 10_000;
+pub const RANGE_BYTES: usize = 16 << 20;
+/// Arguments or a result, as JSON: `arguments_too_large`, `result_too_large`.
+pub const VALUE_BYTES: usize = 4 << 20;
+/// `transaction_too_large`: the keys, arguments and results of all its calls, the large fields
+/// and the entries that it reads or writes, [`MAP_OPERATION_BYTES`] for each use of a sorted map,
+/// and for each entity its small fields and [`ENTITY_BYTES`].
+pub const TRANSACTION_BYTES: usize = 64 << 20;
+pub const ENTITY_BYTES: usize = 128;
+pub const MAP_OPERATION_BYTES: usize = 64;
+/// One event's value, as JSON: `event_too_large`. A default Kafka consumer takes twice this.
+/// Each event also counts towards [`TRANSACTION_BYTES`], with its entity's key and [`ENTITY_BYTES`].
+pub const EVENT_BYTES: usize = 512 << 10;
+/// The topics that one worker's transactions emit to within an hour. This one is not an abort:
+/// a call that would pass it gets `retry`.
+pub const TOPICS: usize = 256;
+/// How far ahead a timer may be: `bad_time`.
+pub const TIMER_DELAY: std::time::Duration = std::time::Duration::from_secs(3660 * 86_400);
+/// `bad_timer_name`, which an empty name gets too.
+pub const TIMER_NAME_BYTES: usize = u8::MAX as usize;
+/// A timer's arguments, as JSON: `timer_too_large`.
+pub const TIMER_BYTES: usize = 64 << 10;
+/// An abort's code and its message are each cut to this length.
+pub const MESSAGE_BYTES: usize = 4096;
+/// A log line is cut to this length. Neither this limit nor the next causes an abort.
+pub const LINE_BYTES: usize = 8 << 10;
+/// The log lines and spans of one transaction. Later ones are dropped.
+pub const DIAGNOSTIC_BYTES: usize = 64 << 10;
