@@ -54,12 +54,12 @@ pub use model::function_stats::{FunctionStats, StatsByFunction};
 pub use model::integer::IntegerField;
 pub use model::large::{Absent, Found};
 pub use model::map::{Entries, Span};
-pub use model::monitor::{
-    CoolDown, Monitor, QuarantineDecision, Refusal, Refusals, RequestHash, Running, Unmonitored,
-};
+pub use model::monitor::{Monitor, Running, Unmonitored};
 pub use model::placement::{PartitionId, Placement, WorkerIndex};
+pub use model::quarantine::{CoolDown, QuarantineDecision, Refusal, Refusals};
 pub use model::reply::{Answer, Position, Reply};
 pub use model::request::{Action, Backlog, Batch, BatchWriter, Call, GatewayId, Request, Trend};
+pub use model::request_hash::RequestHash;
 pub use model::reservation::Reservation;
 pub use model::schema::{Claim, FieldSchema, Named, TypeSchema};
 pub use model::schema_history::SchemaHistory;

@@ -39,6 +39,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_stalls_in_sublane: 4,
         extra_round_epoch: 4,
         extra_rounds: 1,
+        dry_run_rounds: 4,
         min_following_epochs: 48,
         max_following_epochs: 3072,
         staying_epochs: 8,
@@ -98,6 +99,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     state: State {
         prefetch_batch: 64,
+        bytes_per_value: 320,
         page_bytes: 128 << 10,
         sparse_page_factor: 4,
         max_page_bytes: 4 << 20,
@@ -177,6 +179,9 @@ pub(crate) struct Commit {
     pub(crate) extra_round_epoch: u32,
     /// How many rounds it gets then. Each adds two steps to the epoch.
     pub(crate) extra_rounds: u32,
+    /// After this many rounds, the serial lane makes dry runs only when the head of its queue has
+    /// changed. Behind one long transaction they would find nothing new.
+    pub(crate) dry_run_rounds: u32,
     /// Calls follow their root to the serial lane, which keeps the root there. After this many
     /// epochs they stop following for a while, in case the conflicts are over.
     pub(crate) min_following_epochs: Epoch,
@@ -308,6 +313,9 @@ pub(crate) struct State {
     /// more, but each lies on its own memory pages, and the TLB has only one or two thousand
     /// entries.
     pub(crate) prefetch_batch: usize,
+    /// The memory that a large value takes even while it is absent: its cell, its entity's slot and
+    /// lists, and its entry in the snapshots' value index.
+    pub(crate) bytes_per_value: usize,
     /// The mean size of a packed page. It bounds the work of splitting or reindexing one, which a
     /// single write may cause.
     pub(crate) page_bytes: usize,

@@ -66,7 +66,7 @@ pub(crate) struct Policy {
     /// The newest checkpoint that the manifest includes.
     pub epoch: Epoch,
     /// The newest checkpoint stored in this view, and the cluster's time then. Both are 0 at first.
-    counted: (Epoch, u64),
+    last_stored: (Epoch, u64),
     /// Segments are merged until they are clean through this epoch.
     pub purge_through: Epoch,
     garbage_counts: BTreeMap<PartitionId, GarbageCount>,
@@ -82,7 +82,7 @@ impl Policy {
             busy: BTreeMap::new(),
             time: 0,
             epoch,
-            counted: (0, 0),
+            last_stored: (0, 0),
             purge_through: 0,
             garbage_counts: BTreeMap::new(),
             checkpoints: 0,
@@ -93,7 +93,7 @@ impl Policy {
     /// An idle cluster takes few checkpoints, so each of those counts as several. Otherwise its store
     /// would take half an hour to shrink after a deletion.
     pub(crate) fn count_checkpoint(&mut self, epoch: Epoch) {
-        let (previous, time) = std::mem::replace(&mut self.counted, (epoch, self.time));
+        let (previous, time) = std::mem::replace(&mut self.last_stored, (epoch, self.time));
         let gap = if previous == 0 { 0 } else { self.time - time };
         self.checkpoints += (gap / self.tuning.usual_checkpoint_gap.as_micros() as u64).max(1);
         self.epoch = epoch;
@@ -144,7 +144,7 @@ impl Policy {
 
     /// A purge through a later epoch than the manifest's could never finish, so it waits.
     pub(crate) fn awaits_purge(&self, segment: &Segment) -> bool {
-        segment.clean_through < self.purge_through && self.purge_through <= self.counted.0
+        segment.clean_through < self.purge_through && self.purge_through <= self.last_stored.0
     }
 
     fn task(&self, manifest: &Manifest, stack: StackId, range: Range<usize>) -> Task {
@@ -154,7 +154,7 @@ impl Policy {
         let clean_through = match (stack.kind, segments.get(range.end)) {
             // A reply is never overwritten, and any merge drops those that have expired.
             (kind::REPLY, _) => Epoch::MAX,
-            (kind::EXPIRING, _) => self.counted.0,
+            (kind::EXPIRING, _) => self.last_stored.0,
             _ if !bottom => 0,
             // The output is exactly the state before the next run's first change.
             (_, None) => self.epoch,
@@ -176,10 +176,9 @@ impl Policy {
 
     fn plan_minor(&self, manifest: &Manifest) -> Vec<Task> {
         let mut tasks = Vec::new();
-        // Writes may stop before enough checkpoints pile up, and major compaction cannot look past
-        // unmerged segments.
         let enough = self.tuning.minor_checkpoints;
-        let overdue = self.checkpoints >= self.last_minor_at + 4 * enough as u64;
+        let overdue =
+            self.checkpoints >= self.last_minor_at + self.tuning.max_unmerged_checkpoints();
         if self.unmerged_objects(manifest).len() < enough
             && !overdue
             && !self.purge_needs_minor(manifest)
@@ -219,7 +218,7 @@ impl Policy {
         // Take one long merge per job. More would delay the short merges, and fewer would starve
         // the long ones.
         let (long, mut tasks): (Vec<_>, Vec<_>) =
-            due.partition(|task| task.bytes() > 4 * self.tuning.slice_bytes);
+            due.partition(|task| task.bytes() > self.tuning.long_merge_bytes());
         tasks.extend(long.into_iter().max_by_key(|task| runs(&task.inputs).count()));
         if tasks.is_empty() { self.rewrite_sparse_objects(manifest) } else { tasks }
     }

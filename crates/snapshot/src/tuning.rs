@@ -92,6 +92,17 @@ impl Tuning {
         self.slice_bytes / 4
     }
 
+    /// A minor compaction is due after this many checkpoints, however few had changes, because a
+    /// major compaction cannot look past unmerged segments.
+    pub(crate) fn max_unmerged_checkpoints(&self) -> u64 {
+        4 * self.minor_checkpoints as u64
+    }
+
+    /// A job has only one merge that is larger than this.
+    pub(crate) fn long_merge_bytes(&self) -> u64 {
+        4 * self.slice_bytes
+    }
+
     /// How much is read at once to bring a short large value with its neighbours.
     pub(crate) fn neighbourhood_bytes(&self) -> u64 {
         self.block_bytes * 4

@@ -116,7 +116,7 @@ impl CheckpointMetadata {
         Self { schema: self.schema.with(application).into(), ..self }
     }
 
-    /// Takes the ends that the cuts up to this one have reported, counted yet or not.
+    /// Takes the ends that the cuts up to this one have reported, even those that do not count yet.
     pub(crate) fn with_topic_ends(self, topic_ends: TopicEnds) -> Self {
         Self { topic_ends, ..self }
     }

@@ -205,7 +205,7 @@ impl QuarantineDecisions {
         current.map(|&(request, decision, _)| (request, decision)).collect()
     }
 
-    pub fn has_isolated_retries(&self) -> bool {
+    pub(crate) fn has_isolated_retries(&self) -> bool {
         self.all
             .iter()
             .any(|(_, decision, _)| matches!(decision, QuarantineDecision::IsolatedRetry(_)))

@@ -9,6 +9,12 @@ pub(crate) struct Worker {
     /// No input is taken while more transactions than this are deferred, since each adds to every
     /// cut.
     pub(crate) max_deferred: u64,
+    /// An epoch that defers more than one call for this many that finish is followed after the
+    /// shortest gap, since those calls are waiting.
+    pub(crate) hurry_divisor: u64,
+    /// Otherwise the gap between epochs grows with the log's latency, up to this many times
+    /// [`Settings::epoch_gap`](super::Settings::epoch_gap).
+    pub(crate) max_gap_factor: u32,
     /// The most time that one epoch adds to the estimate of a replay. A longer epoch was waiting
     /// for something, and its replay would not.
     pub(crate) max_epoch_work: Duration,
@@ -77,6 +83,8 @@ pub(super) const WORKER: Worker = Worker {
     topic_ends_micros: 3_600_000_000,
     max_topic_ends: 4096,
     max_deferred: 500_000,
+    hurry_divisor: 200,
+    max_gap_factor: 4,
     max_epoch_work: Duration::from_secs(1),
     timer_share: 0.25,
     min_timer_budget: Duration::from_millis(2),

@@ -5,16 +5,14 @@
 //! [`retry_pause`](super::Settings::retry_pause) between attempts, until they succeed, find damage
 //! or are cancelled.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use epochwright_engine::{
-    Absent, CallReport, Epoch, EpochStats, EventChunk, GatewayId, Partition, PartitionId,
-    ReplyLookup, SchemaHistory, Secret, Topic, WorkerIndex,
+    Absent, Epoch, EventChunk, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret, Topic,
+    WorkerIndex,
 };
 
-use super::{PeerFrame, PeerMessage, Replies, Snapshot};
-use crate::{Checkpoint, Load, Member, StepId, View, ViewNumber};
+use super::{Observation, PeerFrame, PeerMessage, Replies, Snapshot};
+use crate::{Checkpoint, Member, View, ViewNumber};
 
 pub enum Effect {
     /// Follow the control log from its first offset, in place of any earlier reader.
@@ -139,90 +137,4 @@ pub struct TrimPoint {
     pub control: u64,
     /// The first offset to keep in each shard.
     pub shards: Vec<u64>,
-}
-
-/// For metrics, logs and heartbeats.
-#[derive(Debug)]
-pub enum Observation {
-    /// A previewed record goes into its cut, because its append is late.
-    LateRecord,
-    /// The newest view, whether or not this worker is in it.
-    View(View),
-    /// The epoch that is about to begin has taken a record of the input log.
-    Taken {
-        gateway: GatewayId,
-        first_ticket: u64,
-        read_at: Duration,
-    },
-    /// An epoch began, for the first time or in a replay.
-    Began {
-        epoch: Epoch,
-        at: Duration,
-    },
-    /// One of its steps was delivered.
-    Step {
-        step: StepId,
-        at: Duration,
-    },
-    /// An epoch ran for the first time.
-    Epoch {
-        epoch: Epoch,
-        stats: EpochStats,
-        took: Duration,
-        unsaved_bytes: usize,
-        /// The events that this worker has yet to publish.
-        outbox_bytes: usize,
-        /// How many topics take no events, in the whole cluster.
-        blocked_topics: usize,
-    },
-    /// The log lines and spans of an epoch whose cut has been accepted. A replay has none.
-    Calls(Vec<CallReport>),
-    /// The log has taken so many events. The oldest of them had waited this long since its epoch.
-    Published {
-        events: usize,
-        waited: Duration,
-    },
-    /// The time from the end of an epoch until its cut was read.
-    Confirmed {
-        waited: Duration,
-    },
-    Checkpoint(Epoch),
-    /// What its partitions hold, as of each checkpoint.
-    MemoryUse {
-        live_bytes: usize,
-        /// The part of that which is in large values, in memory or not.
-        value_bytes: usize,
-        /// The large values in memory that could be dropped.
-        cached_bytes: usize,
-        /// An estimate of the memory that all the rest takes.
-        fixed_bytes: usize,
-        reply_bytes: usize,
-        old_ids: usize,
-    },
-    Load(Load),
-    Recovered(RecoveryTimes),
-    /// Large values have been dropped from memory.
-    Dropped {
-        bytes: usize,
-    },
-    /// A large value is missing or damaged in the store. That is real damage only if `view` is still
-    /// the newest, because a newer view may have deleted the object correctly.
-    ValueUnreadable {
-        view: ViewNumber,
-        detail: String,
-    },
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RecoveryTimes {
-    pub view: ViewNumber,
-    pub rollback: Duration,
-    pub load: Duration,
-    pub loaded_partitions: usize,
-    pub redone_epochs: u64,
-    /// The redo logs failed their check, so nothing was redone.
-    pub redo_refused: bool,
-    /// It includes waiting for the peer with the longest load.
-    pub replay: Duration,
-    pub replayed_epochs: u64,
 }

@@ -35,6 +35,7 @@ mod epoch;
 mod event;
 mod halt;
 mod memory_guard;
+mod observation;
 mod peer_message;
 mod reactions;
 mod recovery;
@@ -44,12 +45,13 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch, Secret};
 
 pub use crate::tuning::Settings;
-pub use effect::{Effect, Observation, RecoveryTimes, TrimPoint};
+pub use effect::{Effect, TrimPoint};
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::status::{PeerFrame, PeerSummary};
 pub use event::{Event, Now};
 pub use halt::Halt;
 pub use memory_guard::Pressure;
+pub use observation::{Observation, RecoveryTimes};
 pub use peer_message::PeerMessage;
 
 use crate::{Activity, Condition, Member, ProgressCounter, View, ViewNumber};

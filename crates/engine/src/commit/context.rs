@@ -1,5 +1,6 @@
 //! The parts of the engine that an epoch's phases borrow.
 
+use super::budget::Budget;
 use super::diagnostics::Diagnostics;
 use super::loans::Lent;
 use super::policy::Policy;
@@ -19,4 +20,12 @@ pub(crate) struct Context<'a> {
     pub(crate) directives: &'a Directives,
     pub(crate) diagnostics: &'a mut Diagnostics,
     pub(crate) stats: &'a mut EpochStats,
+}
+
+impl Context<'_> {
+    /// Time budgets that start now.
+    pub(super) fn new_budget(&self) -> Budget {
+        let is_enforced = !self.directives.is_replay();
+        Budget::new(self.runner.monitor.elapsed(), is_enforced, self.policy.epoch_wait)
+    }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::slice::from_ref;
 use std::time::Duration;
 
-use super::optimistic::VisitHeader;
+use super::visits::VisitHeader;
 use crate::model::diagnostic::{Detail, Diagnostic, Recording, SizeLimit};
 use crate::model::key::EntityKey;
 use crate::model::transaction::Order;

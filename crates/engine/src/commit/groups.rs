@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 use super::Message;
 use super::entities::{Entities, EntityId, RowId, Writers};
 use super::failures::Failures;
-use super::optimistic::VisitHeader;
+use super::visits::VisitHeader;
 use crate::commit::Context;
 use crate::model::encoding::{append, read_all};
 use crate::model::key::KeyRef;

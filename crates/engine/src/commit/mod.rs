@@ -57,6 +57,7 @@ mod policy;
 mod serial;
 mod serial_footprints;
 mod topics;
+mod visits;
 
 use attempt::SecondDryRun;
 pub(crate) use attempt::{Attempt, Status};
@@ -70,12 +71,13 @@ use entities::Entities;
 use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
 use loans::{LoanBudget, Right};
-use optimistic::{Optimistic, PackedVisit};
+use optimistic::Optimistic;
 use pass::Rules;
 pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};
 use serial::Serial;
 pub(crate) use serial_footprints::SerialFootprints;
+use visits::PackedVisit;
 
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
@@ -353,20 +355,10 @@ impl Commit {
         for attempt in self.optimistic.attempts().filter(unfinished) {
             attempt.status = Status::Elsewhere;
             cx.outbox.send(serial_worker, &Message::Unfinished(attempt.transaction.pack()));
-            for copy_request in attempt.copy_requests() {
-                cx.outbox.send(
-                    cx.state.owner(copy_request.key.hash()),
-                    &Message::Fetch(0, copy_request),
-                );
-            }
+            fetch_for_serial_worker(attempt.copy_requests(), cx);
         }
         if cx.state.me == serial_worker {
-            for copy_request in cx.directives.hints() {
-                cx.outbox.send(
-                    cx.state.owner(copy_request.key.hash()),
-                    &Message::Fetch(0, copy_request),
-                );
-            }
+            fetch_for_serial_worker(cx.directives.hints(), cx);
         }
         cx.outbox.summary.serial_busy = true;
     }
@@ -405,5 +397,12 @@ impl Commit {
         self.optimistic.receive_groups(&groups, &mut self.entities, cx.state);
         loans.lend_now(&mut self.entities, cx);
         peeks
+    }
+}
+
+/// Asks the owners of these entities for copies, on behalf of the serial lane's first sublane.
+fn fetch_for_serial_worker<'a>(requests: impl Iterator<Item = CopyRequest<'a>>, cx: &mut Context) {
+    for request in requests {
+        cx.outbox.send(cx.state.owner(request.key.hash()), &Message::Fetch(0, request));
     }
 }

@@ -12,8 +12,8 @@ use super::copies::Copies;
 use super::entities::{Entities, EntityId, Writers};
 use super::failures::Failures;
 use super::groups::{Groups, Unpacked};
-use super::optimistic::{Arena, LocalTransaction, RemoteVisit, Visit, VisitHeader, allowance};
 use super::policy::DeferReason;
+use super::visits::{Arena, LocalTransaction, RemoteVisit, Visit, VisitHeader, allowance};
 use super::{Message, Status};
 use crate::commit::Context;
 use crate::model::key::{EntityKey, KeyMap};
@@ -74,11 +74,7 @@ impl<'a, 'b> Pass<'a, 'b> {
     pub(super) fn make(rules: Rules, input: PassInput<'a>, cx: &'a mut Context<'b>) -> bool {
         let PassInput { local, remote_visits, entities, groups, arena, failures, copies } = input;
         entities.begin_pass();
-        let budget = Budget::new(
-            cx.runner.monitor.elapsed(),
-            !cx.directives.is_replay(),
-            cx.policy.epoch_wait,
-        );
+        let budget = cx.new_budget();
         let (mut unpacked, has_postponed) = (BTreeMap::new(), false);
         groups.begin_pass(entities, &mut unpack_into(&mut unpacked, arena));
         let mut pass =

@@ -18,6 +18,7 @@ use crate::model::map::Spans;
 use crate::model::transaction::{Order, PackedTransaction};
 use crate::run::{CopyRequest, RunMode};
 use crate::state::State;
+use crate::tuning::TUNING;
 
 #[derive(Default)]
 pub(super) struct Serial {
@@ -78,11 +79,7 @@ impl Serial {
     }
 
     fn round(&mut self, cx: &mut Context) {
-        let budget = &mut Budget::new(
-            cx.runner.monitor.elapsed(),
-            !cx.directives.is_replay(),
-            cx.policy.epoch_wait,
-        );
+        let budget = &mut cx.new_budget();
         let (scratch, asked) = (&mut Scratch::default(), &mut KeyMap::default());
         self.queue.sort_by_key(|attempt| attempt.transaction.order);
         let mut rest = std::mem::take(&mut self.queue).into_iter();
@@ -104,9 +101,9 @@ impl Serial {
             attempt.defer_or_shed(reason, cx);
             self.done.push(attempt);
         }
-        // Behind a long transaction, repeated dry runs would find nothing new.
         let holder = self.queue.first().map(|attempt| attempt.transaction.order);
-        let dry_runs = std::mem::replace(&mut self.holder, holder) != holder || self.rounds < 4;
+        let dry_runs = std::mem::replace(&mut self.holder, holder) != holder
+            || self.rounds < TUNING.commit.dry_run_rounds;
         for mut attempt in rest {
             let is_ready = attempt.status == Status::Ready && !attempt.is_suspect;
             if dry_runs && is_ready && budget.has_room(attempt.budget_key()) {

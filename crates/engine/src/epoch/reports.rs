@@ -48,9 +48,6 @@ pub(crate) fn assemble(
 /// The position of a transaction that has finished, and its code if it aborted.
 fn outcome(disposition: &Disposition) -> (Option<crate::Position>, Option<String>) {
     let Disposition::Finished(answer) = disposition else { return (None, None) };
-    match postcard::from_bytes(answer).expect("an engine's answer") {
-        Answer::Committed { position, .. } => (Some(position), None),
-        Answer::Aborted { position, code, .. } => (Some(position), Some(code.into())),
-        _ => unreachable!("a transaction commits or aborts"),
-    }
+    let (position, ending) = Answer::decode_finished(answer);
+    (Some(position), ending.err().map(|(code, _)| code.into()))
 }

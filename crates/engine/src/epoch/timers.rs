@@ -176,12 +176,11 @@ impl Timers {
 }
 
 fn count(timer: &Running, answer: &[u8], runner: &Runner, stats: &mut EpochStats) {
-    let (position, abort) = match postcard::from_bytes(answer).expect("an engine's answer") {
-        Answer::Committed { result: CANCELLED, .. } => return,
-        Answer::Committed { position, .. } => (position, None),
-        Answer::Aborted { position, code, message } => (position, Some((code, message))),
-        _ => unreachable!("a transaction commits or aborts"),
-    };
+    let (position, ending) = Answer::decode_finished(answer);
+    if ending == Ok(CANCELLED) {
+        return;
+    }
+    let abort = ending.err();
     let DueTimer { id, stored } = DueTimer::decode(&timer.bytes);
     stats.timers.aborted += u64::from(abort.is_some());
     stats.timers.lateness.push(Duration::from_micros(runner.stamp.time.saturating_sub(id.due())));

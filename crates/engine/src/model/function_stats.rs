@@ -48,7 +48,7 @@ impl FunctionStats {
         self.time += other.time;
     }
 
-    pub fn add_aborts(&mut self, code: &str, count: u64) {
+    pub(crate) fn add_aborts(&mut self, code: &str, count: u64) {
         if let Some((_, known)) = self.aborts.iter_mut().find(|(known, _)| known == code) {
             *known += count;
         } else if code == Self::OTHER_CODE

@@ -63,7 +63,19 @@ pub enum Answer<'a> {
 /// The code of a call that hung or killed workers.
 pub(crate) const SET_ASIDE: &str = "set_aside";
 
+/// The JSON text of a result, or an abort's code and message.
+pub(crate) type Ending<'a> = Result<&'a [u8], (&'a str, &'a str)>;
+
 impl Answer<'_> {
+    /// Decodes the answer that the engine has given to a finished transaction.
+    pub(crate) fn decode_finished(answer: &[u8]) -> (Position, Ending<'_>) {
+        match postcard::from_bytes(answer).expect("an engine's answer") {
+            Answer::Committed { position, result } => (position, Ok(result)),
+            Answer::Aborted { position, code, message } => (position, Err((code, message))),
+            _ => unreachable!("a transaction commits or aborts"),
+        }
+    }
+
     pub(crate) fn set_aside(position: Position) -> Self {
         let message =
             "this call hung or killed a worker, and did so again when run alone on another";

@@ -33,7 +33,7 @@ impl StoredEntity {
     }
 
     /// Whether a sorted map, or its timers, have more entries than it shows.
-    pub fn is_truncated(&self) -> bool {
+    pub(crate) fn is_truncated(&self) -> bool {
         self.row.maps().trees().any(|(_, tree)| tree.len() > self.max_entries)
     }
 

@@ -4,7 +4,7 @@ use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::schedule::Scheduled;
 use super::span::OpenSpan;
-use super::trace::Event;
+use super::trace::TraceEntry;
 use super::{Catalog, Runner, limits, maps};
 use crate::model::diagnostic::{Detail, Diagnostic, Level, Recording};
 use crate::model::key::EntityKey;
@@ -105,21 +105,21 @@ struct Check<'a> {
 }
 
 impl<'a> Check<'a> {
-    fn next(&mut self) -> Option<Event<'a>> {
+    fn next(&mut self) -> Option<TraceEntry<'a>> {
         if self.trace.is_empty() {
             self.verdict.get_or_insert(Verdict::Same);
         }
         self.verdict.is_none().then(|| {
-            let event;
-            (event, self.trace) = postcard::take_from_bytes(self.trace).expect("a trace");
-            event
+            let entry;
+            (entry, self.trace) = postcard::take_from_bytes(self.trace).expect("a trace");
+            entry
         })
     }
 
-    fn expect(&mut self, event: &Event) {
-        if self.next().is_some_and(|traced| traced != *event) {
-            self.verdict = Some(match *event {
-                Event::Abort { code, message } => {
+    fn expect(&mut self, entry: &TraceEntry) {
+        if self.next().is_some_and(|traced| traced != *entry) {
+            self.verdict = Some(match *entry {
+                TraceEntry::Abort { code, message } => {
                     Verdict::Aborted(Box::new(Abort { code: code.into(), message: message.into() }))
                 }
                 _ => Verdict::Different,
@@ -129,8 +129,8 @@ impl<'a> Check<'a> {
 
     fn exit(&mut self, returned: &Result<Json, Stop>) {
         self.is_out_of_stack |= matches!(returned, Err(Stop::Abort(it)) if it.is_out_of_stack());
-        match Event::exit(returned) {
-            Some(event) => self.expect(&event),
+        match TraceEntry::exit(returned) {
+            Some(entry) => self.expect(&entry),
             None if self.verdict.is_none() => self.exit(&Err(super::stray_pending())),
             None => {}
         }
@@ -157,7 +157,7 @@ impl<'a> Check<'a> {
     fn until_answer(&mut self) -> Option<Json> {
         loop {
             match self.next()? {
-                Event::Enter { function, arguments, result_used, tick } => {
+                TraceEntry::Enter { function, arguments, result_used, tick } => {
                     let invocation =
                         Invocation { function, key: self.key.name(), arguments, result_used };
                     let caller = std::mem::replace(&mut self.function, function);
@@ -172,11 +172,11 @@ impl<'a> Check<'a> {
                     self.function = caller;
                     self.exit(&returned);
                 }
-                Event::Answer(result, tick) => {
+                TraceEntry::Answer(result, tick) => {
                     self.tick = tick;
                     return Some(Json::from_slice(result));
                 }
-                event => unreachable!("{event:?} outside a function"),
+                entry => unreachable!("{entry:?} outside a function"),
             }
         }
     }
@@ -244,13 +244,13 @@ impl Scope for Check<'_> {
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
-        self.expect(&Event::Call(invocation));
+        self.expect(&TraceEntry::Call(invocation));
         self.until_answer().ok_or(Stop::Pending)
     }
 
     fn emit(&mut self, topic: &str, value: &[u8]) {
         match super::check_event(topic, value) {
-            Ok(()) => self.expect(&Event::Emit { topic, value }),
+            Ok(()) => self.expect(&TraceEntry::Emit { topic, value }),
             Err(stop) => self.exit(&Err(stop)),
         }
     }

@@ -1,27 +1,21 @@
 //! One run of a whole transaction.
 
+mod scope;
 mod timer;
 
-use super::access::{Access, Accesses, Blind};
-use super::decoded::Decoded;
+use super::access::Blind;
 use super::entity::WorkingCopy;
-use super::maps::{self, MapReads};
-use super::schedule::Scheduled;
+use super::maps::MapReads;
+use super::result::{Hint, Run, TouchedEntity};
 use super::span::OpenSpan;
-use super::trace::Event;
-use super::{Outcome, Runner, limits, too_large};
-use crate::model::diagnostic::{Detail, Diagnostic, Level, Recording};
-use crate::model::event::{Emission, Emissions};
+use super::trace::TraceEntry;
+use super::{Runner, limits, too_large};
 use crate::model::extent::CopyExtent;
-use crate::model::key::{EntityKey, KeyMap};
-use crate::model::large::Large;
-use crate::model::map::{Spans, Tree};
-use crate::model::row::{Row, Value};
+use crate::model::key::EntityKey;
+use crate::model::map::Spans;
+use crate::model::row::Row;
 use crate::model::transaction::Transaction;
-use crate::{
-    Application, Entries, FieldId, FunctionId, IntegerField, Invocation, Json, RequestHash, Scope,
-    Span, Stop, Stored,
-};
+use crate::{Application, FunctionId, Invocation, Json, RequestHash, Scope, Stop};
 
 /// Where a run finds its entities.
 type Source<'a> = dyn FnMut(&EntityKey) -> Option<Row> + 'a;
@@ -37,108 +31,6 @@ pub(crate) enum RunMode {
     Exact,
     /// Stops, so that no code ever sees a state that a serial run would not show it.
     NoGuessing,
-}
-
-/// What a run did to one entity.
-#[derive(Debug, PartialEq)]
-pub(crate) struct TouchedEntity {
-    /// As the run left it, or `None` if the source lacked it.
-    pub(crate) copy: Option<WorkingCopy>,
-    pub(crate) extent: CopyExtent,
-    /// It read a large value that the copy lacks.
-    pub(crate) lacks_value: bool,
-    pub(crate) map_reads: MapReads,
-    /// A caller used one of its results.
-    pub(crate) is_read: bool,
-    /// Some function that was called on the entity may write.
-    has_writer: Hint,
-    /// The first that was called on it.
-    pub(crate) function: FunctionId,
-    /// Kept by an optimistic run, except for its root, which is cheaper to check by running again.
-    pub(crate) trace: Vec<u8>,
-    /// Kept with the trace.
-    pub(crate) accesses: Accesses,
-}
-
-/// A value that comes from what the worker has learned. Two runs that differ only in it are equal.
-#[derive(Debug)]
-struct Hint(bool);
-
-impl PartialEq for Hint {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl TouchedEntity {
-    /// Whether it lacks the entity, or a part of it that it read.
-    pub(crate) fn is_incomplete(&self) -> bool {
-        self.copy.is_none() || self.lacks_value || self.map_reads.has_gap
-    }
-
-    /// Whether another run of its transaction would probably write it.
-    pub(crate) fn may_write(&self) -> bool {
-        self.has_writer.0 || self.written().is_some()
-    }
-
-    pub(crate) fn written(&self) -> Option<&Row> {
-        self.copy.as_ref().filter(|copy| copy.revision > 0).map(|copy| &copy.row)
-    }
-}
-
-#[derive(Debug, Default, PartialEq)]
-pub(crate) struct Run {
-    /// `None` if it needs something that its source lacks, or is optimistic and too large.
-    pub(crate) outcome: Option<Outcome>,
-    /// The root comes first.
-    pub(crate) touches: KeyMap<TouchedEntity>,
-    /// What counts towards [`limits::TRANSACTION_BYTES`].
-    pub(crate) size: usize,
-    /// The bytes that it made, or wants to have fetched. Values that it only read are left out.
-    pub(crate) output: usize,
-    pub(crate) events: Emissions,
-    pub(crate) recording: Recording,
-}
-
-impl Run {
-    pub(crate) fn aborted(&self) -> bool {
-        matches!(self.outcome, Some(Err(_)))
-    }
-
-    /// If so, another run on the same state may differ.
-    pub(super) fn is_out_of_stack(&self) -> bool {
-        matches!(&self.outcome, Some(Err(abort)) if abort.is_out_of_stack())
-    }
-
-    pub(crate) fn is_too_large(&self) -> bool {
-        self.size > limits::TRANSACTION_BYTES
-    }
-
-    /// The rows that it changed, as far as it got. None if it aborted.
-    pub(crate) fn writes(&self) -> impl Iterator<Item = (&EntityKey, &Row)> {
-        let touches = self.touches.iter().filter(|_| !self.aborted());
-        touches.filter_map(|(key, touch)| Some((key, touch.written()?)))
-    }
-}
-
-/// The buffers of finished runs, which are reused because they are still in the CPU cache.
-#[derive(Default)]
-pub(super) struct Buffers {
-    touches: KeyMap<TouchedEntity>,
-    traces: Vec<(Vec<u8>, Accesses)>,
-}
-
-impl Buffers {
-    pub(super) fn take_back(&mut self, Run { outcome, mut touches, .. }: Run) -> Option<Outcome> {
-        for touch in touches.values_mut() {
-            touch.trace.clear();
-            self.traces
-                .push((std::mem::take(&mut touch.trace), std::mem::take(&mut touch.accesses)));
-        }
-        touches.clear();
-        self.touches = touches;
-        outcome
-    }
 }
 
 pub(super) fn run(
@@ -204,17 +96,17 @@ struct Execution<'a, 'b> {
 }
 
 impl Execution<'_, '_> {
-    fn record(&mut self, entity: usize, event: &Event) {
+    fn record(&mut self, entity: usize, entry: &TraceEntry) {
         if self.mode == RunMode::Optimistic && entity > 0 && self.stop.is_none() {
-            event.record(&mut self.run.touches[entity].trace);
+            entry.record(&mut self.run.touches[entity].trace);
         }
     }
 
     /// Ends the running function. An abort that it swallowed comes back out here.
     fn exit(&mut self, returned: Result<Json, Stop>) -> Result<Json, Stop> {
-        match (Event::exit(&returned), &self.stop) {
+        match (TraceEntry::exit(&returned), &self.stop) {
             (_, Some(abort @ Stop::Abort(_))) => return Err(abort.clone()),
-            (Some(event), _) => self.record(self.current, &event),
+            (Some(entry), _) => self.record(self.current, &entry),
             (None, Some(Stop::Pending)) => {}
             (None, None) => return self.exit(Err(super::stray_pending())),
         }
@@ -290,7 +182,7 @@ impl Execution<'_, '_> {
         let callee = self.touch(key, function)?;
         self.run.touches[callee].is_read |= result_used;
         self.run.touches[callee].has_writer.0 |= self.runner.guesses.may_write(function);
-        let entry = Event::Enter { function, arguments, result_used, tick: self.tick };
+        let entry = TraceEntry::Enter { function, arguments, result_used, tick: self.tick };
         if self.run.touches[callee].copy.is_none() {
             return self.go_without(callee, invocation, &entry);
         }
@@ -339,12 +231,12 @@ impl Execution<'_, '_> {
         &mut self,
         callee: usize,
         invocation: Invocation,
-        entry: &Event,
+        entry: &TraceEntry,
     ) -> Result<Json, Stop> {
         self.run.touches[callee].map_reads.expect(self.runner.guesses.spans(invocation.function));
         if self.mode == RunMode::Optimistic && !invocation.result_used {
             self.record(callee, entry);
-            self.record(callee, &Event::Return(&[]));
+            self.record(callee, &TraceEntry::Return(&[]));
             self.run_blind(callee, invocation);
             return Ok(Json::new());
         }
@@ -401,181 +293,5 @@ impl Execution<'_, '_> {
 
     fn copy(&mut self) -> &mut WorkingCopy {
         self.run.touches[self.current].copy.as_mut().expect("a running entity")
-    }
-}
-
-impl Scope for Execution<'_, '_> {
-    fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        self.run.touches[self.current].accesses.note(Access::Read(field));
-        if let Some(length) = self.copy().row.large(field).map(Large::bytes) {
-            let bytes = self.copy().weigh(field);
-            self.grow(bytes)?;
-            let extent = &mut self.run.touches[self.current].extent;
-            *extent = CopyExtent::for_value(length).max(*extent);
-            if let Value::Elsewhere = self.copy().row.get(field) {
-                self.run.touches[self.current].lacks_value = true;
-                // Another worker's value will be copied. This worker's own only has to be waited for.
-                if let Some(Large::Elsewhere(_)) = self.copy().row.large(field) {
-                    self.run.output += bytes;
-                }
-                return Err(self.keep(Stop::Pending));
-            }
-        }
-        let copy = self.run.touches[self.current].copy.as_ref().expect("a running entity");
-        copy.read(field, &mut self.runner.decoded)
-    }
-
-    fn remember(&mut self, field: FieldId, decoded: Decoded) {
-        if let Some(copy) = &self.run.touches[self.current].copy {
-            copy.remember(field, decoded, &mut self.runner.decoded);
-        }
-    }
-
-    fn write(&mut self, field: FieldId, value: &[u8]) {
-        self.run.touches[self.current].accesses.give_up();
-        if let Err(stop) = self.copy().write(field, value) {
-            self.fail(stop);
-        }
-        let bytes = self.copy().weigh(field);
-        self.run.output += value.len();
-        self.grow(bytes).ok();
-    }
-
-    fn add(&mut self, field: IntegerField, amount: i64) -> bool {
-        let TouchedEntity { copy, accesses, .. } = &mut self.run.touches[self.current];
-        let copy = copy.as_mut().expect("a running entity");
-        let is_added = accesses.known().is_some() && field.add(&mut copy.row, amount.into());
-        if is_added {
-            copy.revision += 1;
-            accesses.note(Access::Add(field, amount));
-        }
-        is_added
-    }
-
-    fn delete(&mut self) {
-        self.run.touches[self.current].accesses.give_up();
-        self.copy().delete();
-    }
-
-    fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
-        let TouchedEntity { copy, accesses, map_reads, function, .. } =
-            &mut self.run.touches[self.current];
-        let (copy, function) = (copy.as_ref().expect("a running entity"), *function);
-        accesses.give_up();
-        let scan = match copy.scan(span) {
-            Ok(scan) => scan,
-            Err(abort) => return Err(self.fail(abort)),
-        };
-        map_reads.note(span, &scan, copy.row.maps().is_excerpt(span.field));
-        let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
-        self.map_reads += 1;
-        // The gap comes first, or an abort for size would depend on how much the excerpt has.
-        if has_gap {
-            self.guess_entries()?;
-        }
-        self.grow(maps::weigh(span, &entries))?;
-        match span.is_one_key() {
-            true if has_gap => entries = self.runner.guesses.lookup(function, span),
-            true => self.runner.guesses.note_lookup(function, span.field, &entries),
-            false => {}
-        }
-        Ok(entries)
-    }
-
-    fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
-        self.grow(limits::MAP_OPERATION_BYTES)?;
-        let TouchedEntity { copy, accesses, map_reads, .. } = &mut self.run.touches[self.current];
-        accesses.give_up();
-        self.runner.guesses.note_count(field);
-        let maps = copy.as_ref().expect("a running entity").row.maps();
-        let len = maps.len(field);
-        // One key is enough. A run that writes another asks for that itself, now that the map is counted.
-        let Some(key) = maps.blind_writes(field).next() else { return Ok(len) };
-        map_reads.note_key(field, key);
-        map_reads.has_gap = true;
-        self.guess_entries().map(|()| len)
-    }
-
-    fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
-        self.run.touches[self.current].accesses.give_up();
-        let bytes = self.copy().put_entry(field, key, value).map_err(|abort| self.fail(abort))?;
-        if self.runner.guesses.is_counted(field) {
-            self.run.touches[self.current].map_reads.note_key(field, key);
-        }
-        self.produce(bytes)
-    }
-
-    fn schedule(
-        &mut self,
-        name: Option<&str>,
-        time: u64,
-        call: Invocation<'_>,
-    ) -> Result<(), Stop> {
-        let context = (&self.runner.catalog, self.run.touches.key(self.current), self.now());
-        Scheduled::new(context, name, time, call)?.store(self)
-    }
-
-    fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
-        self.run.touches[self.current].accesses.give_up();
-        let bytes = self.copy().edit_maps(|maps| maps.replace(field, Tree::default()));
-        self.produce(bytes)
-    }
-
-    fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
-        match &self.stop {
-            Some(Stop::Pending) if self.mode != RunMode::NoGuessing => {}
-            Some(stop) => return Err(stop.clone()),
-            None => self.record(self.current, &Event::Call(invocation)),
-        }
-        self.check(&invocation).map_err(|stop| self.keep(stop))?;
-        let key = self.runner.catalog.entity(invocation.function, invocation.key.as_bytes());
-        let result = self.enter(&key, invocation).map_err(|stop| self.keep(stop))?;
-        self.tick += 1;
-        self.record(self.current, &Event::Answer(&result, self.tick));
-        Ok(result)
-    }
-
-    fn emit(&mut self, topic: &str, value: &[u8]) {
-        if let Err(stop) = super::check_event(topic, value) {
-            self.fail(stop);
-        } else if self.stop.is_none() {
-            self.record(self.current, &Event::Emit { topic, value });
-            let Run { touches, events, .. } = &mut self.run;
-            let (entity, function) = (touches.key(self.current), touches[self.current].function);
-            events.push(&Emission { entity: entity.as_ref(), function, topic, value });
-            let bytes = limits::ENTITY_BYTES + entity.bytes().len() + value.len();
-            self.produce(bytes).ok();
-        }
-    }
-
-    fn log(&mut self, level: Level, text: &str) {
-        let Run { touches, recording, .. } = &mut self.run;
-        touches[self.current].accesses.give_up();
-        // After a stop, a function runs on only if that stop happened on this worker.
-        if self.stop.is_none() {
-            let (key, line) = (touches.key(self.current), Detail::line(level, text));
-            recording.push(key.hash(), Diagnostic::new(self.tick, self.function, key.name(), line));
-        }
-    }
-
-    fn stack_factor(&self) -> usize {
-        self.runner.stack_factor
-    }
-
-    fn note_out_of_stack(&mut self) {
-        self.fail(Stop::out_of_stack());
-    }
-
-    fn revision(&self) -> u32 {
-        self.run.touches[self.current].copy.as_ref().map_or(0, |copy| copy.revision)
-    }
-
-    fn now(&self) -> u64 {
-        self.runner.stamp.time
-    }
-
-    fn random(&mut self) -> u64 {
-        let (entity, draw) = (self.run.touches.key(self.current).hash(), self.copy().draw());
-        super::random(self.runner.stamp, self.request, entity, draw)
     }
 }

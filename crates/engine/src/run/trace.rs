@@ -1,6 +1,7 @@
 //! What one transaction asked of one entity, and all that the entity said.
 //!
-//! A trace is encoded [`Event`]s in program order. It breaks off where the run first stopped.
+//! A trace is a list of encoded [`TraceEntry`] values in program order. It breaks off where the run
+//! first stopped.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ pub(crate) fn first_function(trace: &[u8]) -> FunctionId {
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Event<'a> {
+pub(super) enum TraceEntry<'a> {
     /// One of its functions begins. After a `Call`, this is re-entry.
     Enter {
         function: FunctionId,
@@ -39,7 +40,7 @@ pub(super) enum Event<'a> {
     },
 }
 
-impl<'a> Event<'a> {
+impl<'a> TraceEntry<'a> {
     /// How a function ended, unless it is still waiting.
     pub(super) fn exit(returned: &'a Result<Json, Stop>) -> Option<Self> {
         match returned {

@@ -28,7 +28,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a read begins though the step that was sent before it arrived may be the last",
-        edits: &[("cluster/src/worker/epoch/read_queue.rs", "queue.sealed > 0 ||", "true ||")],
+        edits: &[("cluster/src/worker/epoch/read_queue.rs", "queue.eligible > 0 ||", "true ||")],
     },
     Mutant {
         bug: "a read gets copies of the present state, not of the one that it is pinned to",
@@ -52,7 +52,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a reply is forgotten by the time of a checkpoint that may not be accepted",
-        edits: &[("engine/src/state/partition/mod.rs", "self.changes.time = time;", "self.changes.time = time; self.expiring.expire(time); self.replies.expire(time, self.stored_replies());")],
+        edits: &[("engine/src/state/partition/undo.rs", "self.changes.time = time;", "self.changes.time = time; self.expiring.expire(time); self.replies.expire(time, self.stored_replies());")],
     },
     Mutant {
         bug: "the store drops a segment when its first reply expires",

@@ -41,8 +41,8 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a visit is valid whatever its entity emits",
         edits: &[
-            ("engine/src/run/execution.rs", "self.record(self.current, &Event::Emit { topic, value });", ""),
-            ("engine/src/run/check.rs", "self.expect(&Event::Emit { topic, value })", "{}"),
+            ("engine/src/run/execution/scope.rs", "self.record(self.current, &TraceEntry::Emit { topic, value });", ""),
+            ("engine/src/run/check.rs", "self.expect(&TraceEntry::Emit { topic, value })", "{}"),
         ],
     },
     Mutant {
@@ -78,7 +78,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a rollback leaves the outbox as it is",
-        edits: &[("engine/src/state/partition/mod.rs", "self.event_outbox = undo.event_outbox;", "")],
+        edits: &[("engine/src/state/partition/undo.rs", "self.event_outbox = undo.event_outbox;", "")],
     },
     Mutant {
         bug: "a preloaded partition misses later changes to its outbox",

@@ -18,7 +18,7 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a value is dropped before its checkpoint is announced",
         edits: &[(
-            "engine/src/state/partition/mod.rs",
+            "engine/src/state/partition/undo.rs",
             "let stored = self.undo.pop_front()",
             "let newest = self.undo.back_mut().unwrap();
              newest.written.drain(..).for_each(|cell| cache.add(cell));

@@ -32,15 +32,15 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an excerpt counts a blind write as a new entry",
-        edits: &[("engine/src/run/execution.rs", "self.guess_entries().map(|()| len)", "Ok(len)")],
+        edits: &[("engine/src/run/execution/scope.rs", "self.guess_entries().map(|()| len)", "Ok(len)")],
     },
     Mutant {
         bug: "a run that guessed an entry finishes",
-        edits: &[("engine/src/run/execution.rs", "self.guess_entries()?;", "")],
+        edits: &[("engine/src/run/execution/scope.rs", "self.guess_entries()?;", "")],
     },
     Mutant {
         bug: "a visit that reads a range goes in a group, and so misses phantoms",
-        edits: &[("engine/src/run/execution.rs", "accesses.give_up();\n        let scan", "let scan")],
+        edits: &[("engine/src/run/execution/scope.rs", "accesses.give_up();\n        let scan", "let scan")],
     },
     Mutant {
         bug: "rows are equal if their maps have the same size",
@@ -52,11 +52,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a rollback undoes the writes of entries oldest first",
-        edits: &[("engine/src/state/partition/mod.rs", "Vec::from_iter(entries).into_iter().rev()", "Vec::from_iter(entries)")],
+        edits: &[("engine/src/state/partition/undo.rs", "Vec::from_iter(entries).into_iter().rev()", "Vec::from_iter(entries)")],
     },
     Mutant {
         bug: "a rollback of an entity's fields drops its maps",
-        edits: &[("engine/src/state/partition/mod.rs", "&row.with_maps(now.maps())", "&row")],
+        edits: &[("engine/src/state/partition/undo.rs", "&row.with_maps(now.maps())", "&row")],
     },
     Mutant {
         bug: "redone entries do not reach the next checkpoint",

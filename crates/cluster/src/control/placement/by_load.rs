@@ -40,10 +40,12 @@ pub(crate) fn deal(
     may_take
         .retain(|worker| takers == Takers::Anyone || assignments[*worker].partitions.is_empty());
 
-    let most = (TUNING.placement.max_count_ratio * holders.len() as f64 / workers as f64) as usize;
-    let most = most.max(holders.len().div_ceil(workers));
+    let max_count =
+        (TUNING.placement.max_count_ratio * holders.len() as f64 / workers as f64) as usize;
+    let max_count = max_count.max(holders.len().div_ceil(workers));
     let lightest = |assignments: &[Assignment], among: &[usize]| {
-        let with_room = among.iter().copied().filter(|w| assignments[*w].partitions.len() < most);
+        let with_room =
+            among.iter().copied().filter(|w| assignments[*w].partitions.len() < max_count);
         with_room.min_by(|a, b| assignments[*a].weight.total_cmp(&assignments[*b].weight))
     };
     let median = partitions[partitions.len() / 2].0;

@@ -38,7 +38,7 @@ pub(crate) struct CheckpointSchedule {
 enum Part {
     Saving,
     Saved,
-    Told,
+    Reported,
 }
 
 impl CheckpointSchedule {
@@ -104,9 +104,11 @@ impl CheckpointSchedule {
     }
 
     /// Whether this worker's snapshot is stored, for the epoch status.
-    pub(crate) fn tell(&mut self) -> bool {
-        let Some((_, part @ (Part::Saved | Part::Told))) = &mut self.flight else { return false };
-        *part = Part::Told;
+    pub(crate) fn report_saved(&mut self) -> bool {
+        let Some((_, part @ (Part::Saved | Part::Reported))) = &mut self.flight else {
+            return false;
+        };
+        *part = Part::Reported;
         true
     }
 

@@ -22,7 +22,7 @@ pub(crate) struct Publisher {
     confirmed: Epoch,
     /// None of them is empty.
     backlogs: BTreeMap<Topic, Backlog>,
-    /// The ends that no agenda has had yet.
+    /// The ends that no epoch status has reported yet.
     news: EventProgress,
 }
 
@@ -36,7 +36,7 @@ struct Backlog {
 }
 
 impl Publisher {
-    /// Starts with what recovery has left in the outboxes, up to the counted epoch `confirmed`.
+    /// Starts with what recovery has left in the outboxes, up to `confirmed`, whose cut counts.
     pub(crate) fn new(cx: &Context, view: ViewNumber, confirmed: Epoch) -> Self {
         let (backlogs, news) = Default::default();
         let mut publisher = Self { view, confirmed, backlogs, news };
@@ -98,7 +98,7 @@ impl Publisher {
         !self.news.ends.is_empty()
     }
 
-    /// For the next epoch's agenda: the progress, and the topics that must take no more events.
+    /// For this worker's next epoch status: the progress, and the topics that must take no more events.
     pub(crate) fn report(&mut self, cx: &Context) -> (EventProgress, BTreeSet<Topic>) {
         let (mut progress, mut blocked) = (std::mem::take(&mut self.news), BTreeSet::new());
         for (topic, backlog) in &self.backlogs {

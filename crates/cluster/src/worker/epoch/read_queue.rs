@@ -3,12 +3,12 @@
 //! A read must see every transaction that was answered before the read was sent. This worker cannot
 //! know that from its own state. The step that it is waiting for may have been an epoch's last,
 //! whose cut and replies are already out, or the worker may have been evicted long ago. So a read
-//! is *sealed* by the next step that this worker sends, and runs only after that. The epoch's cut
-//! needs this step, so the cut is appended after the read arrived. The read's reply waits for that
-//! cut, so an evicted worker never sends one.
+//! becomes eligible to run only when this worker sends its next step. The epoch's cut needs this
+//! step, so the cut is appended after the read arrived. The read's reply waits for that cut, so an
+//! evicted worker never sends one.
 //!
-//! Between epochs every read can be treated as sealed, since the next epoch cannot end without this
-//! worker. The argument does not depend on any clock.
+//! Between epochs every read is eligible, since the next epoch cannot end without this worker. The
+//! argument does not depend on any clock.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub(crate) struct ReadQueue {
     batches: VecDeque<(ReadBatch, Duration)>,
     bytes: usize,
     /// How many of them arrived before the last step was sent.
-    sealed: usize,
+    eligible: usize,
     /// When the first read since that step began.
     running_since: Option<Duration>,
     /// When the last new epoch of this view began, if one has finished.
@@ -53,9 +53,8 @@ impl ReadQueue {
         self.batches.is_empty()
     }
 
-    /// This worker is sending a step.
-    pub(crate) fn seal(&mut self) {
-        (self.sealed, self.running_since) = (self.batches.len(), None);
+    pub(crate) fn step_sent(&mut self) {
+        (self.eligible, self.running_since) = (self.batches.len(), None);
     }
 
     pub(crate) fn epoch_finished(&mut self, began: Duration) {
@@ -70,7 +69,7 @@ impl ReadQueue {
     pub(crate) fn next(cx: &mut Context, is_between_epochs: bool) -> Option<Batch> {
         let (is_draining, queue, now) = (cx.is_draining(), &mut cx.reads, cx.now.elapsed);
         let (reads, arrived) = queue.batches.front()?;
-        let may_begin = (queue.sealed > 0 || is_between_epochs)
+        let may_begin = (queue.eligible > 0 || is_between_epochs)
             && !is_draining
             && reads.view <= cx.history.view_number()
             && queue
@@ -82,7 +81,7 @@ impl ReadQueue {
 
     fn pop(&mut self) -> Batch {
         let (ReadBatch { batch, .. }, _) = self.batches.pop_front().expect("it has a front");
-        (self.bytes, self.sealed) = (self.bytes - batch.bytes(), self.sealed.saturating_sub(1));
+        (self.bytes, self.eligible) = (self.bytes - batch.bytes(), self.eligible.saturating_sub(1));
         batch
     }
 }

@@ -196,7 +196,7 @@ impl Running {
         Some(now)
     }
 
-    /// Begins one batch, if any may begin. Most run while the step that sealed them is on its way.
+    /// Begins one batch, if any may begin. Most run while the worker waits for a step to end.
     fn begin_reads(&mut self, cx: &mut Context) -> bool {
         let batch = ReadQueue::next(cx, self.membership.is_between_epochs());
         let running_for = cx.now.elapsed.saturating_sub(self.began);
@@ -215,7 +215,8 @@ impl Running {
             return Some(cx.now.elapsed);
         }
         // Cuts that come faster than the log takes them only wait for each other.
-        let gap = (self.usual_wait / 2).clamp(settings.epoch_gap, settings.epoch_gap * 4);
+        let gap = (self.usual_wait / 2)
+            .clamp(settings.epoch_gap, settings.epoch_gap * TUNING.worker.max_gap_factor);
         let soonest = self.last_start + if self.is_hurried { settings.epoch_gap } else { gap };
         let running_for = cx.now.elapsed.saturating_sub(self.began);
         let has_input =
@@ -279,7 +280,7 @@ impl Running {
             busy_permille: LoadMeter::read(cx),
             unconfirmed: self.unconfirmed.len() as u64,
             draining: cx.is_draining().into(),
-            saved: self.schedule.tell().into(),
+            saved: self.schedule.report_saved().into(),
             full: self.said_full,
             has_reply_lookups: cx.engine.has_reply_lookups(),
             events,
@@ -363,7 +364,7 @@ impl Running {
             .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
         cx.size.epoch_finished(usage, took, report.deferred, now);
         (self.deferred, self.anyone_full) = (report.deferred, status.full);
-        self.is_hurried = report.deferred * 200 > report.finished;
+        self.is_hurried = report.deferred * TUNING.worker.hurry_divisor > report.finished;
         self.screening.epoch_finished(
             cx,
             epoch,

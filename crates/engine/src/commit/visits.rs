@@ -1,0 +1,205 @@
+//! What a worker keeps of the transactions in the optimistic lanes, and of their visits.
+
+use super::Attempt;
+use super::copies::Version;
+use super::entities::{Entities, EntityId, RowId};
+use crate::commit::Context;
+use crate::model::encoding::read_all;
+use crate::model::extent::CopyExtent;
+use crate::model::key::KeyRef;
+use crate::model::map::Spans;
+use crate::model::transaction::Order;
+use crate::run::{Access, CopyRequest, Run, first_function};
+use crate::state::State;
+use crate::step::failure::Chain;
+use crate::{Abort, FunctionId, RequestHash, WorkerIndex, limits};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// What every owner must know of a transaction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct VisitHeader {
+    pub(crate) order: Order,
+    pub(super) request: RequestHash,
+    pub(super) chain: Chain,
+    /// Its run aborted, so it leaves every entity as it found it.
+    pub(super) aborted: bool,
+    /// The size of each visit must fit in this many bits. The visits together then stay within the
+    /// transaction's limit, although no worker sees all of them.
+    pub(super) allowance: u8,
+    /// Its gateway wants a span for each function.
+    pub(super) is_traced: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PackedVisit<'a> {
+    #[serde(borrow)]
+    pub(crate) key: KeyRef<'a>,
+    pub(crate) header: VisitHeader,
+    #[serde(with = "serde_bytes")]
+    pub(super) trace: &'a [u8],
+}
+
+/// All that one transaction does on one of this worker's entities.
+#[derive(Clone)]
+pub(super) struct Visit {
+    pub(super) entity: EntityId,
+    pub(super) function: FunctionId,
+    pub(super) extent: CopyExtent,
+    /// What it read of sorted maps, if its transaction ran here.
+    spans: Range<u32>,
+    pub(super) may_write: bool,
+    /// Empty for a root.
+    pub(super) trace: Range<usize>,
+    /// The visit's additions, or an empty range if it does anything else.
+    pub(super) additions: Range<u32>,
+    /// The row on which the visit was last validated, and the row that it then left.
+    pub(super) validated: Option<(RowId, RowId)>,
+}
+
+/// A visit from another worker.
+pub(super) struct RemoteVisit {
+    pub(super) header: VisitHeader,
+    pub(super) from: WorkerIndex,
+    pub(super) visit: Visit,
+    /// If set, the visit is valid only as long as it aborts in this way.
+    pub(super) abort: Option<Box<Abort>>,
+}
+
+impl RemoteVisit {
+    pub(super) fn new(
+        (from, header, trace): (WorkerIndex, VisitHeader, &[u8]),
+        entity: EntityId,
+        arena: &mut Arena,
+    ) -> Self {
+        let (function, trace) = (first_function(trace), arena.keep(trace));
+        let visit = Visit {
+            entity,
+            function,
+            extent: CopyExtent::Row,
+            spans: 0..0,
+            may_write: true,
+            trace,
+            additions: 0..0,
+            validated: None,
+        };
+        Self { header, from, visit, abort: None }
+    }
+}
+
+/// A transaction that runs here.
+pub(super) struct LocalTransaction {
+    pub(super) attempt: Attempt,
+    pub(super) header: VisitHeader,
+    /// Its latest run's visits to this worker's entities, the root first.
+    pub(super) visits: Range<usize>,
+    /// Its visits to other workers. Without any, its outcome can change without an announcement.
+    pub(super) sent: Range<usize>,
+}
+
+impl LocalTransaction {
+    /// Keeps the diagnostics of a run that has become its latest.
+    #[inline]
+    pub(super) fn keep_diagnostics(&self, run: &mut Run, cx: &mut Context) {
+        let is_own = |entity| cx.state.owner(entity) == cx.state.me;
+        cx.diagnostics.note_run(self.attempt.name(), &mut run.recording, is_own);
+    }
+}
+
+/// What is kept of a visit to another worker.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Sent<'a> {
+    #[serde(borrow)]
+    pub(super) key: KeyRef<'a>,
+    pub(super) extent: CopyExtent,
+    pub(super) spans: Spans<'a>,
+    pub(super) may_write: bool,
+    /// The copy on which it ran.
+    pub(super) copy: Option<Version>,
+    #[serde(with = "serde_bytes")]
+    pub(super) trace: &'a [u8],
+}
+
+/// What the ranges above point into.
+#[derive(Default)]
+pub(super) struct Arena {
+    pub(super) visits: Vec<Visit>,
+    pub(super) traces: Vec<u8>,
+    pub(super) additions: Vec<Access>,
+    spans: Vec<u8>,
+    pub(super) sent: Vec<u8>,
+}
+
+impl Arena {
+    pub(super) fn sent(
+        &self,
+        local: &LocalTransaction,
+    ) -> impl Iterator<Item = Sent<'_>> + use<'_> {
+        read_all(&self.sent[local.sent.clone()])
+    }
+
+    /// Adds the entities of its latest run to a transaction's footprint.
+    pub(super) fn add_footprint(&self, local: &mut LocalTransaction, entities: &Entities) {
+        for &Visit { entity, extent, ref spans, may_write, .. } in
+            &self.visits[local.visits.clone()]
+        {
+            let key = entities.key(entity).as_ref();
+            let spans = Spans(&self.spans[spans.start as usize..spans.end as usize]);
+            local.attempt.footprint.push(CopyRequest { key, extent, spans, may_write });
+        }
+        for Sent { key, extent, spans, may_write, .. } in self.sent(local) {
+            local.attempt.footprint.push(CopyRequest { key, extent, spans, may_write });
+        }
+    }
+
+    /// Records a run's visits to this worker's entities, each as valid on the current row.
+    pub(super) fn file(
+        &mut self,
+        run: &mut Run,
+        entities: &mut Entities,
+        state: &State,
+    ) -> Range<usize> {
+        let first = self.visits.len();
+        for (key, touch) in run.touches.iter_mut().filter(|(key, _)| state.owns(key)) {
+            let entity = entities.open(key.as_ref(), state);
+            let (before, may_write) = (entities[entity].current, touch.may_write());
+            let after = match touch.written().is_some_and(|row| row != entities.row(before)) {
+                true => entities.add(touch.copy.take().expect("it was written").row),
+                false => before,
+            };
+            entities[entity].visits += 1;
+            entities[entity].is_root |= touch.trace.is_empty();
+            let (function, extent, trace) = (touch.function, touch.extent, self.keep(&touch.trace));
+            let first = self.additions.len() as u32;
+            let adds = |all: &&[Access]| all.iter().all(|access| matches!(access, Access::Add(..)));
+            self.additions.extend(touch.accesses.known().filter(adds).unwrap_or_default());
+            let (additions, validated) =
+                (first..self.additions.len() as u32, Some((before, after)));
+            let first = self.spans.len() as u32;
+            self.spans.extend_from_slice(touch.map_reads.spans().0);
+            let spans = first..self.spans.len() as u32;
+            self.visits.push(Visit {
+                entity,
+                function,
+                extent,
+                spans,
+                may_write,
+                trace,
+                additions,
+                validated,
+            });
+        }
+        first..self.visits.len()
+    }
+
+    fn keep(&mut self, trace: &[u8]) -> Range<usize> {
+        self.traces.extend_from_slice(trace);
+        self.traces.len() - trace.len()..self.traces.len()
+    }
+}
+
+/// The [`VisitHeader::allowance`] that a run can give.
+pub(super) fn allowance(run: &Run) -> u8 {
+    let each = (limits::TRANSACTION_BYTES - run.size) / run.touches.len();
+    (each + 1).ilog2() as u8
+}
