@@ -60,7 +60,9 @@ impl Segment {
         let path = Segment::path(folder, base);
         let file = Arc::new(File::options().read(true).write(true).open(&path)?);
         let mut rest = Bytes::from(fs::read(&path)?);
-        let header = frame::decode(&mut rest).ok_or_else(|| damage(&path, "its header is bad"))?;
+        // The log's other files are frames too, but none is empty.
+        let header = frame::decode(&mut rest).filter(|it| it.bytes.is_empty() && it.offset >= base);
+        let header = header.ok_or_else(|| damage(&path, "its header is bad"))?;
         let mut segment = Segment { file, base, positions: vec![frame::HEADER_BYTES as u64] };
         while let Some(record) = frame::decode(&mut rest).filter(|r| r.offset == segment.end()) {
             segment.push(record.bytes.len());

@@ -85,6 +85,13 @@ async fn damage_to_any_acknowledged_byte_stops_the_server() {
 }
 
 #[tokio::test]
+async fn another_of_the_logs_files_is_not_taken_for_an_empty_segment() {
+    let dir = log_with((0..3).map(numbered)).await;
+    fs::copy(dir.path().join("identity"), &segments(&dir)[0]).unwrap();
+    assert!(start_error(&dir).await.contains("its header is bad"));
+}
+
+#[tokio::test]
 async fn a_missing_segment_stops_the_server_unless_it_was_trimmed() {
     let dir = log_with(vec![Bytes::from(vec![1; 8 << 20]); 9]).await;
     assert_eq!(segments(&dir).len(), 3);
