@@ -7,21 +7,26 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 
-const RUST: [(&str, &str); 6] = [
+/// A cluster's data and its credentials must end up neither in a repository nor in an image.
+const IGNORED: &str = "/data\n/credentials\n/keys\n/target\n/.venv\n**/__pycache__\n";
+
+const RUST: [(&str, &str); 7] = [
     ("Cargo.toml", include_str!("../templates/rust/manifest.toml")),
     ("src/lib.rs", include_str!("../templates/rust/lib.rs")),
     ("src/main.rs", include_str!("../templates/rust/main.rs")),
     ("tests/wallets.rs", include_str!("../templates/rust/wallets.rs")),
     ("README.md", include_str!("../templates/rust/README.md")),
-    (".gitignore", "/target\n/data\n"),
+    (".gitignore", IGNORED),
+    (".dockerignore", IGNORED),
 ];
 
-const PYTHON: [(&str, &str); 5] = [
+const PYTHON: [(&str, &str); 6] = [
     ("app.py", include_str!("../templates/python/app.py")),
     ("test_app.py", include_str!("../templates/python/test_app.py")),
     ("README.md", include_str!("../templates/python/README.md")),
     ("requirements.txt", "epochwright~=@VERSION@\npytest\n"),
-    (".gitignore", "/data\n/.venv\n__pycache__/\n"),
+    (".gitignore", IGNORED),
+    (".dockerignore", IGNORED),
 ];
 
 /// Names that Cargo or Rust would refuse for a crate, or that the template itself uses.
