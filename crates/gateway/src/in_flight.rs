@@ -28,8 +28,9 @@ use crate::backpressure::Backpressure;
 use crate::latency::{CallTimer, SubmissionTimes};
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
+use crate::reply_writer::SharedLine;
 use crate::shards::{RecordLocation, RecordStatus, Shards};
-use crate::submission::{SharedLine, Submission};
+use crate::submission::Submission;
 use crate::throttle::Rates;
 use crate::tuning::TUNING;
 

@@ -46,6 +46,7 @@ mod openapi;
 mod outcome;
 mod previews;
 mod reads;
+mod reply_writer;
 mod shards;
 mod submission;
 mod threads;

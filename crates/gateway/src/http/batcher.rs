@@ -17,7 +17,8 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::backpressure::Backpressure;
 use crate::outcome::Refusal;
-use crate::submission::{Calls, Chunk, Chunks, ReplyWriter, Submission};
+use crate::reply_writer::{Chunk, Chunks, ReplyWriter};
+use crate::submission::{Calls, Submission};
 use crate::tuning::TUNING;
 
 const USUAL_BYTES: usize = TUNING.http.usual_calls * 64;

@@ -99,8 +99,9 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
     }
 }
 
-/// Serves one connection, and closes it once no request has begun and no stream has moved for a long time. This one rule
-/// covers idle connections, headers that never finish, and clients that never read.
+/// Serves one connection, and closes it once no request has begun and no stream has moved for a
+/// long time. This one rule covers idle connections, headers that never finish, and clients that
+/// never read.
 async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handler>) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };

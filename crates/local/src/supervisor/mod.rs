@@ -1,12 +1,13 @@
 //! Keeps a set of nodes running.
 
+mod node;
+
 use std::path::PathBuf;
-use std::process::Child;
-use std::time::Instant;
 
 use nix::sys::signal::Signal;
 use tracing::{info, warn};
 
+use self::node::{Lifecycle, Node, State};
 use crate::manifest::{Process, Role};
 use crate::tuning::TUNING;
 use crate::{Program, folder, processes};
@@ -17,38 +18,6 @@ pub(crate) struct Supervisor {
     nodes: Vec<Node>,
     /// During an upgrade, the new workers. Each has the name and the log file of an old one.
     successors: Vec<Node>,
-}
-
-struct Node {
-    process: Process,
-    state: State,
-    early_deaths: u32,
-    /// Whether the node could not be started, or its last process exited by itself.
-    gave_up: bool,
-    lifecycle: Lifecycle,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Lifecycle {
-    Serving,
-    /// The worker was told to stop, and is handing its partitions over.
-    Leaving,
-    /// The worker has stopped. The next new worker reuses its name and ports.
-    Gone,
-    /// The worker died and was replaced. It serves again if someone restarts it.
-    Replaced,
-}
-
-enum State {
-    Child {
-        child: Child,
-        since: Instant,
-    },
-    /// Running, but started by someone else.
-    Adopted,
-    Dead {
-        until: Instant,
-    },
 }
 
 impl Supervisor {
@@ -206,131 +175,6 @@ impl Drop for Supervisor {
         for node in &mut self.nodes {
             if let State::Child { child, .. } = &mut node.state {
                 let _ = child.kill().and_then(|()| child.wait());
-            }
-        }
-    }
-}
-
-impl Node {
-    fn start(mut process: Process) -> anyhow::Result<Self> {
-        let child = process.spawn()?;
-        process.pid = child.id();
-        let state = State::Child { child, since: Instant::now() };
-        Ok(Self { process, state, early_deaths: 0, gave_up: false, lifecycle: Lifecycle::Serving })
-    }
-
-    /// Whether it could not be started, or exited by itself. Being killed is not a failure.
-    fn has_failed(&self) -> bool {
-        self.gave_up || self.early_deaths >= TUNING.supervisor.max_early_deaths
-    }
-
-    fn is_serving_worker(&self) -> bool {
-        self.process.role == Role::Worker && self.lifecycle == Lifecycle::Serving
-    }
-
-    fn is_dead(&self) -> bool {
-        matches!(self.state, State::Dead { .. })
-    }
-
-    /// Checks more than the pid, which may have been reused.
-    fn is_running(&mut self) -> bool {
-        match &mut self.state {
-            State::Child { child, .. } => matches!(child.try_wait(), Ok(None)),
-            State::Adopted => processes::writes_to(self.process.pid, &self.process.log_file),
-            State::Dead { .. } => false,
-        }
-    }
-
-    fn kill(&mut self) {
-        self.signal(Signal::SIGKILL);
-        match std::mem::replace(&mut self.state, State::Dead { until: Instant::now() }) {
-            State::Child { mut child, .. } => drop(child.wait()),
-            State::Adopted => processes::await_exit(self.process.pid),
-            State::Dead { .. } => {}
-        }
-    }
-
-    fn signal(&mut self, signal: Signal) {
-        if self.is_running() {
-            processes::signal(self.process.pid, signal);
-        }
-    }
-
-    /// Polls the node at once, ignoring its restart delay.
-    fn poll_now(&mut self, restart: bool) {
-        if let State::Dead { until } = &mut self.state {
-            *until = Instant::now();
-        }
-        self.poll(restart, &[]);
-    }
-
-    /// `others` are processes that may write to its log file, but are not this node.
-    fn poll(&mut self, restart: bool, others: &[u32]) {
-        match self.lifecycle {
-            Lifecycle::Serving | Lifecycle::Replaced => self.watch(restart, others),
-            Lifecycle::Leaving => {
-                if !self.is_running() {
-                    info!("{} has left", self.process.name);
-                    (self.lifecycle, self.early_deaths) = (Lifecycle::Gone, 0);
-                    self.state = State::Dead { until: Instant::now() };
-                }
-            }
-            Lifecycle::Gone => {}
-        }
-    }
-
-    fn watch(&mut self, restart: bool, others: &[u32]) {
-        let Process { name, log_file, .. } = &self.process;
-        match &mut self.state {
-            State::Child { child, since } => {
-                if let Ok(Some(status)) = child.try_wait() {
-                    warn!("{name} died ({status}); its log is {}", log_file.display());
-                    let early = since.elapsed() < TUNING.supervisor.steady_after;
-                    self.gave_up = status.code().is_some();
-                    self.mark_dead(early);
-                }
-            }
-            State::Adopted => {
-                if !processes::writes_to(self.process.pid, log_file) {
-                    warn!("{name} died; its log is {}", log_file.display());
-                    self.mark_dead(false);
-                }
-            }
-            State::Dead { until } if Instant::now() < *until => {}
-            State::Dead { until } => match processes::node_process_except(log_file, others) {
-                Some(pid) => {
-                    info!("{name} is back, as process {pid}");
-                    self.process.pid = pid;
-                    (self.state, self.lifecycle) = (State::Adopted, Lifecycle::Serving);
-                }
-                None if restart => self.restart(),
-                None => *until = Instant::now() + TUNING.supervisor.search_interval,
-            },
-        }
-    }
-
-    fn mark_dead(&mut self, early: bool) {
-        self.early_deaths = if early { self.early_deaths + 1 } else { 0 };
-        let delay = TUNING
-            .supervisor
-            .first_restart_delay
-            .saturating_mul(2u32.saturating_pow(self.early_deaths));
-        self.state =
-            State::Dead { until: Instant::now() + delay.min(TUNING.supervisor.max_restart_delay) };
-    }
-
-    fn restart(&mut self) {
-        let spawned = self.process.spawn();
-        self.gave_up = spawned.is_err();
-        match spawned {
-            Ok(child) => {
-                info!("restarted {}, as process {}", self.process.name, child.id());
-                self.process.pid = child.id();
-                self.state = State::Child { child, since: Instant::now() };
-            }
-            Err(error) => {
-                warn!("{error:#}");
-                self.mark_dead(true);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Which nodes a cluster has, where they listen, and their command lines.
 
 mod replicated;
+mod worker_factory;
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -11,12 +12,13 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 
+pub(crate) use self::worker_factory::WorkerFactory;
 use crate::folder::{self, DataLayout};
 use crate::launcher::{Build, Launcher};
 use crate::manifest::{Process, Role};
 use crate::ports::Ports;
 use crate::program::Program;
-use crate::readiness::{Check, StatusClient};
+use crate::readiness::Check;
 use crate::security::Security;
 use crate::up::{DEFAULT_PARTITIONS, UpArgs};
 
@@ -30,17 +32,6 @@ pub(crate) struct Topology<'a> {
     /// These checks pass once every replica of the log and the store is up too.
     pub replica_checks: Vec<Check>,
     pub worker_factory: WorkerFactory<'a>,
-}
-
-/// Creates the command lines of further workers.
-pub(crate) struct WorkerFactory<'a> {
-    builder: TopologyBuilder<'a>,
-    storage: Storage,
-    coordinators: String,
-    planned: u16,
-    /// By worker, the two values of `--listen`, `--metrics-listen` and `--data-dir` between which
-    /// upgrades alternate.
-    places: BTreeMap<String, [[String; 3]; 2]>,
 }
 
 /// Where one node runs, if not on the loopback address.
@@ -129,48 +120,6 @@ impl<'a> Topology<'a> {
             places: BTreeMap::new(),
         };
         Ok(Self { layout, processes, gateways, ca, checks, replica_checks, worker_factory })
-    }
-}
-
-impl WorkerFactory<'_> {
-    pub(crate) fn program(&mut self) -> &mut Program {
-        &mut self.builder.program
-    }
-
-    pub(crate) fn status_client(&self) -> &StatusClient {
-        &self.builder.security.status_client
-    }
-
-    pub(crate) fn next_worker(&mut self) -> anyhow::Result<Process> {
-        self.builder.worker(self.planned, &self.storage, &self.coordinators)?;
-        self.planned += 1;
-        Ok(self.builder.processes.pop().expect("the worker was just added"))
-    }
-
-    /// The same worker with another program, and with ports and a folder that let both run at once.
-    pub(crate) fn successor(
-        &mut self,
-        worker: &Process,
-        next: &Program,
-    ) -> anyhow::Result<Process> {
-        const OPTIONS: [&str; 3] = ["--listen", "--metrics-listen", "--data-dir"];
-        let name = &worker.name;
-        let own = OPTIONS.map(|option| worker.option(option).unwrap_or_default().to_owned());
-        if !self.places.contains_key(name) {
-            let mut address = || self.builder.free_address(name, 1).map(|it| it.to_string());
-            let second = [address()?, address()?, format!("{}.b", own[2])];
-            self.places.insert(name.clone(), [own.clone(), second]);
-        }
-        let other = self.places[name].iter().find(|it| **it != own).expect("the two differ");
-
-        let mut command = next.words();
-        command.extend_from_slice(&worker.command[self.builder.program.words().len()..]);
-        for (option, value) in OPTIONS.iter().zip(other) {
-            let place = command.iter().position(|word| word == option);
-            command[place.expect("every worker has it") + 1].clone_from(value);
-        }
-        let metrics = Some(format!("{}/metrics", self.builder.security.url(&other[1])));
-        Ok(Process { command, metrics, data_dir: Some(other[2].clone().into()), ..worker.clone() })
     }
 }
 

@@ -22,7 +22,8 @@ use rand::{Rng, SeedableRng};
 use super::InFlight;
 use crate::backpressure::Backpressure;
 use crate::metrics::Metrics;
-use crate::submission::{Calls, Chunk, ReplyWriter, Submission};
+use crate::reply_writer::{Chunk, ReplyWriter};
+use crate::submission::{Calls, Submission};
 use crate::tuning::TUNING;
 
 const SHARDS: u16 = 8;

@@ -10,7 +10,7 @@ use epochwright_engine::Cost;
 use futures::stream::FusedStream;
 
 use super::*;
-use crate::submission::Chunks;
+use crate::reply_writer::Chunks;
 use crate::tuning::TUNING;
 
 /// The work of shedding a call.
