@@ -1,5 +1,7 @@
 //! What `emit` promises, seen through the test kit.
 
+use std::time::Duration;
+
 use epochwright::testing::{Kit, Value, json};
 use epochwright::{Result, abort, application, entity, functions};
 
@@ -29,6 +31,10 @@ impl Account {
     pub fn shout(&mut self, topic: &str, bytes: usize, times: u32) {
         self.balance += 1;
         (0..times).for_each(|_| self.emit(topic, "x".repeat(bytes)));
+    }
+
+    pub fn shout_later(&self, topic: &str) {
+        self.after(Duration::from_secs(1)).shout(topic, 1, 1);
     }
 
     pub fn relay(&self, to: &str, topic: &str) -> Result<()> {
@@ -114,4 +120,14 @@ fn a_topic_for_each_call_is_refused() {
     for n in 0..=256 {
         kit.entity::<Account>("ada").shout(&n.to_string(), 1, 1).unwrap();
     }
+}
+
+#[test]
+#[should_panic(expected = "more than 256 topics")]
+fn a_topic_for_each_timer_is_refused() {
+    let kit = Kit::with_workers(application!(Account), 1);
+    for n in 0..=256 {
+        kit.entity::<Account>("ada").shout_later(&n.to_string()).unwrap();
+    }
+    kit.advance(Duration::from_secs(1));
 }

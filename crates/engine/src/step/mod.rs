@@ -185,6 +185,8 @@ pub struct TimerStats {
     /// For each that committed or aborted, how long it had been due at the epoch's time.
     pub lateness: Vec<Duration>,
     pub aborted: u64,
+    /// Those that stay due, because they emit to a topic that takes no events now.
+    pub topic_blocked: u64,
     /// Those that have yet to run, and how long the oldest has been due.
     pub pending: u64,
     pub overdue: Duration,

@@ -174,6 +174,9 @@ impl Cluster {
                 }
             }
         }
+        if reports.iter().any(|report| report.stats.timers.topic_blocked > 0) {
+            too_many_topics("a timer would be late");
+        }
         self.publish(&reports);
         self.digest = self.digest.rotate_left(1) ^ reports[0].digest;
         let EpochReport { finished, deferred, .. } = reports[0];
@@ -232,12 +235,14 @@ fn finished(answer: Answer<'_>, epoch: u64) -> Finished {
             let refusal = Refusal { code: "not_read_only".into(), message };
             Finished { position: Position::after(epoch), outcome: Err(refusal) }
         }
-        Answer::TopicBlocked => panic!(
-            "the application emits to more than {} topics, so on a cluster this call would get `retry`",
-            epochwright_engine::limits::TOPICS
-        ),
+        Answer::TopicBlocked => too_many_topics("this call would get `retry`"),
         other => unreachable!("with fresh IDs and no clock to be late by, no call gets {other:?}"),
     }
+}
+
+fn too_many_topics(consequence: &str) -> ! {
+    let limit = epochwright_engine::limits::TOPICS;
+    panic!("the application emits to more than {limit} topics, so on a cluster {consequence}")
 }
 
 /// Has every call run twice, and keeps the first function whose runs differed.
