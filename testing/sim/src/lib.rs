@@ -39,6 +39,7 @@ mod worker;
 mod world;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -76,9 +77,35 @@ pub struct Run {
     pub failure: Option<String>,
 }
 
+/// A kind of run, such as [`run`] or [`timers()`].
+pub type Kind = fn(u64, bool) -> Run;
+
 /// Runs one seed. `trace` prints what happens.
 pub fn run(seed: u64, trace: bool) -> Run {
     simulate(seed, trace, |_| {}, scenario::play)
+}
+
+/// Runs one seed of a sequence that takes every kind of run and of application in turn.
+pub fn mixed(seed: u64, trace: bool) -> Run {
+    const KINDS: [(&str, Kind, u64); 13] = [
+        ("", run, 0),
+        ("", run, COUNTING_SEEDS),
+        ("", run, MAP_SEEDS),
+        (" --additions", additions, 0),
+        (" --additions", additions, COUNTING_SEEDS),
+        (" --additions", additions, MAP_SEEDS),
+        (" --events", events, 0),
+        (" --events", events, MAP_SEEDS),
+        (" --timers", timers, 0),
+        (" --deletions", deletions, 0),
+        (" --restores", restores, 0),
+        (" --handovers", handovers, 0),
+        (" --poison", poison, 0),
+    ];
+    let (flag, kind, first) = KINDS[(seed % KINDS.len() as u64) as usize];
+    let seed = first + seed / KINDS.len() as u64;
+    let run = kind(seed, trace);
+    Run { failure: run.failure.map(|failure| format!("{failure} (trace {seed}{flag})")), ..run }
 }
 
 fn simulate<F: Future<Output = ()> + 'static>(
@@ -115,13 +142,32 @@ pub struct Survey {
     pub failures: BTreeMap<u64, String>,
 }
 
+impl Survey {
+    /// How many seeds have run.
+    pub fn seeds(&self) -> u64 {
+        self.counts.get("seeds").copied().unwrap_or(0)
+    }
+}
+
 /// Runs seeds on every core, until they run out or `max_failures` have failed. It prints each failure at once.
 pub fn survey(seeds: Range<u64>, max_failures: usize) -> Survey {
     survey_of(run, seeds, max_failures)
 }
 
 /// The same for another kind of run.
-pub fn survey_of(run: fn(u64, bool) -> Run, seeds: Range<u64>, max_failures: usize) -> Survey {
+pub fn survey_of(run: Kind, seeds: Range<u64>, max_failures: usize) -> Survey {
+    let cores = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    survey_with(run, seeds, max_failures, cores, |_| {})
+}
+
+/// The same on so many threads. `report` sees the survey after each seed.
+pub fn survey_with(
+    run: Kind,
+    seeds: Range<u64>,
+    max_failures: usize,
+    threads: NonZeroUsize,
+    report: impl Fn(&Survey) + Sync,
+) -> Survey {
     let (seeds, survey) = (Mutex::new(seeds), Mutex::new(Survey::default()));
     let enough = AtomicBool::new(false);
     let next = || seeds.lock().next().filter(|_| !enough.load(Ordering::Relaxed));
@@ -137,10 +183,11 @@ pub fn survey_of(run: fn(u64, bool) -> Run, seeds: Range<u64>, max_failures: usi
                 survey.failures.insert(seed, failure);
             }
             enough.store(survey.failures.len() >= max_failures, Ordering::Relaxed);
+            report(&survey);
         }
     };
     thread::scope(|scope| {
-        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+        for _ in 0..threads.get() {
             let builder = thread::Builder::new().stack_size(Engine::STACK_BYTES);
             builder.spawn_scoped(scope, work).expect("a thread can be started");
         }

@@ -2,8 +2,13 @@
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
+use std::thread::available_parallelism;
 
 use clap::Parser;
+use epochwright_sim::{Survey, survey_with};
+
+/// A long run prints its count after every so many seeds.
+const PROGRESS_SEEDS: u64 = 10_000;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,8 +23,11 @@ enum Command {
         #[arg(long, default_value_t = 2000)]
         seeds: u64,
         /// Stop once this many have failed
-        #[arg(long, default_value_t = 10)]
-        max_failures: usize,
+        #[arg(long)]
+        max_failures: Option<usize>,
+        /// Use only this many cores
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
         #[command(flatten)]
         kind: Kind,
     },
@@ -39,33 +47,38 @@ enum Command {
 }
 
 #[derive(clap::Args)]
+#[group(multiple = false)]
 struct Kind {
+    /// Take the plain run and all of the following in turn, with every kind of application
+    #[arg(long)]
+    mixed: bool,
     /// Add a request that kills workers outside application code
     #[arg(long)]
     poison: bool,
     /// Add reads, IDs that expire, and clocks that jump
-    #[arg(long, conflicts_with = "poison")]
+    #[arg(long)]
     additions: bool,
     /// Add events, and topics that fail
-    #[arg(long, conflicts_with_all = ["poison", "additions"])]
+    #[arg(long)]
     events: bool,
     /// Delete entities, pin checkpoints and purge the store
-    #[arg(long, conflicts_with_all = ["poison", "additions", "events"])]
+    #[arg(long)]
     deletions: bool,
     /// Add timers, events and clocks that jump
-    #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions"])]
+    #[arg(long)]
     timers: bool,
     /// Take backups, lose the whole cluster, and go on from one of them
-    #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions", "timers"])]
+    #[arg(long)]
     restores: bool,
     /// Hand the cluster over to workers of other versions
-    #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions", "timers", "restores"])]
+    #[arg(long)]
     handovers: bool,
 }
 
 impl Kind {
-    fn run(&self) -> fn(u64, bool) -> epochwright_sim::Run {
+    fn run(&self) -> epochwright_sim::Kind {
         match self {
+            Self { mixed: true, .. } => epochwright_sim::mixed,
             Self { poison: true, .. } => epochwright_sim::poison,
             Self { additions: true, .. } => epochwright_sim::additions,
             Self { events: true, .. } => epochwright_sim::events,
@@ -79,21 +92,44 @@ impl Kind {
 }
 
 fn main() -> ExitCode {
-    let failures = match Command::parse() {
-        Command::Run { first, seeds, max_failures, kind } => {
-            let survey = epochwright_sim::survey_of(kind.run(), first..first + seeds, max_failures);
+    match Command::parse() {
+        Command::Run { first, seeds, max_failures, threads, kind } => {
+            let threads = threads.or(available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
+            let (seeds, max_failures) = (first..first + seeds, max_failures.unwrap_or(usize::MAX));
+            let survey = survey_with(kind.run(), seeds, max_failures, threads, report_progress);
             survey.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
-            Vec::from_iter(survey.failures)
+            let status = verdict(survey.failures.clone());
+            println!("{}", tally(&survey));
+            status
         }
         Command::Trace { seed, kind } => {
-            Vec::from_iter(kind.run()(seed, true).failure.map(|failure| (seed, failure)))
+            verdict(kind.run()(seed, true).failure.map(|failure| (seed, failure)))
         }
         Command::Census { workers, each } => {
             let census = epochwright_sim::census(workers, workers.div_ceil(each.get()));
             let failure = census.map(|census| println!("{census:.1?}")).err();
-            Vec::from_iter(failure.map(|failure| (0, failure)))
+            verdict(failure.map(|failure| (0, failure)))
         }
-    };
-    failures.iter().for_each(|(seed, failure)| println!("seed {seed} failed: {failure}"));
-    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    }
+}
+
+fn report_progress(survey: &Survey) {
+    if survey.seeds().is_multiple_of(PROGRESS_SEEDS) {
+        eprintln!("so far {}", tally(survey));
+    }
+}
+
+fn tally(survey: &Survey) -> String {
+    let failed = survey.failures.len() as u64;
+    format!("{} seeds passed, and {failed} failed", survey.seeds() - failed)
+}
+
+/// Lists the failures.
+fn verdict(failures: impl IntoIterator<Item = (u64, String)>) -> ExitCode {
+    let mut status = ExitCode::SUCCESS;
+    for (seed, failure) in failures {
+        println!("seed {seed} failed: {failure}");
+        status = ExitCode::FAILURE;
+    }
+    status
 }
