@@ -23,7 +23,7 @@ use epochwright_cluster::{Checkpoint, Purpose};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Request};
 use epochwright_gateway::cursor_offsets;
 use epochwright_log::Stream;
-use epochwright_snapshot::{Error, Snapshots};
+use epochwright_snapshot::{Error, ReplacedObjects, Snapshots};
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
 
@@ -77,14 +77,13 @@ async fn purge_store(
             }
         };
     }
-    let mut replaced = watch.read(async |it| snapshots.unused_objects(it).await).await?;
-    while !replaced.is_empty() {
+    let mut replaced = ReplacedObjects::default();
+    while let left @ 1.. =
+        replaced.count_left(&watch.read(async |it| snapshots.unused_objects(it).await).await?)
+    {
         watch.report(format_args!(
-            "{} old objects are still to be deleted, which waits for any running export or backup",
-            replaced.len()
+            "{left} old objects are still to be deleted, which waits for any running export or backup"
         ));
-        let unused: BTreeSet<_> = watch.read(async |it| snapshots.unused_objects(it).await).await?;
-        replaced.retain(|name| unused.contains(name));
     }
     eprintln!("Store: done.");
     Ok(())

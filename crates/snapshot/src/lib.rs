@@ -77,6 +77,7 @@ pub use error::Error;
 pub use load::Sink;
 pub use memory::MemoryStore;
 pub use progress::LoadProgress;
+pub use purge::ReplacedObjects;
 pub use select::CheckpointReader;
 pub use sharing::{SharedRead, SharedReaders};
 pub use spawner::{InlineSpawner, Spawner};

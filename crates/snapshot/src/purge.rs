@@ -32,6 +32,19 @@ impl Writer {
     }
 }
 
+/// The last stage of a purge, which waits for clean-up.
+#[derive(Default)]
+pub struct ReplacedObjects(Option<BTreeSet<String>>);
+
+impl ReplacedObjects {
+    /// Takes the [unused objects](Snapshots::unused_objects) of one clean checkpoint after another,
+    /// and returns how many of the first one's are among them. An object that was gone counts again
+    /// if a delayed write has brought it back.
+    pub fn count_left(&mut self, unused: &BTreeSet<String>) -> usize {
+        self.0.get_or_insert_with(|| unused.clone()).intersection(unused).count()
+    }
+}
+
 impl Snapshots {
     /// The bytes of `checkpoint` that a purge through `epoch` has yet to rewrite. Once this is 0, it
     /// is 0 for every later checkpoint too.
@@ -76,5 +89,17 @@ impl Snapshots {
         Ok(names
             .filter(|name| ObjectName::of_listed(name).is_some() && !used.contains(name))
             .collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_purge_waits_for_an_object_that_has_come_back_but_not_for_a_new_one() {
+        let mut replaced = ReplacedObjects::default();
+        let listings = ["ab", "b", "ac", "cd"].map(|it| it.chars().map(String::from).collect());
+        assert_eq!(listings.map(|unused| replaced.count_left(&unused)), [2, 1, 1, 0]);
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use epochwright_cluster::{Checkpoint, ControlRecord, Lease, Purpose, TUNING};
 use epochwright_engine::testing::RandomApplication;
 use epochwright_engine::{Epoch, Malformed, PartitionId, Secret};
-use epochwright_snapshot::{Error, ObjectStore, Sink, StoredEntry, decode_object};
+use epochwright_snapshot::{Error, ObjectStore, ReplacedObjects, Sink, StoredEntry, decode_object};
 use futures::future::join3;
 
 use crate::log::Stream;
@@ -136,10 +136,9 @@ impl<'a> Command<'a> {
         let unused = |checkpoint: &_| {
             at_once(snapshots.unused_objects(checkpoint)).expect("it is the newest")
         };
-        let mut replaced = unused(&checkpoint);
-        while !replaced.is_empty() {
+        let mut replaced = ReplacedObjects::default();
+        while replaced.count_left(&unused(&checkpoint)) > 0 {
             checkpoint = self.checkpoint_from(checkpoint.epoch + 1, &purpose).await;
-            replaced = &replaced & &unused(&checkpoint);
         }
         world.count("purges");
         audit(world, through, live, &(&known & &stored_names(world)));
