@@ -7,7 +7,7 @@
 //! A lease that pins a checkpoint is safe if it is appended while that checkpoint is the newest.
 //! Whoever deletes that checkpoint's objects has read a later announcement, and so has read the lease
 //! too. The control log is not trimmed past the newest record of a standing pin, so that also holds
-//! for a worker that starts later.
+//! for a worker that starts later. Such a worker learns of recent releases from the checkpoints' cuts.
 
 use epochwright_engine::Epoch;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,13 @@ struct Standing {
     since: Option<u64>,
 }
 
+/// A command that has recently ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Release {
+    id: u64,
+    since: u64,
+}
+
 impl Leases {
     pub(crate) fn read(&mut self, offset: u64, lease: Lease) {
         let released = Lease { id: lease.id, purpose: Purpose::Released };
@@ -59,10 +66,21 @@ impl Leases {
         }
     }
 
-    /// Takes the time of an accepted cut.
-    pub(crate) fn expire(&mut self, time: u64) {
+    /// Takes an accepted cut's time, and the releases that it repeats.
+    pub(crate) fn take_cut(&mut self, time: u64, releases: &[Release]) {
+        for &Release { id, since } in releases {
+            self.0.retain(|it| it.lease.id != id);
+            let lease = Lease { id, purpose: Purpose::Released };
+            self.0.push(Standing { lease, offset: None, since: Some(since) });
+        }
         let ttl = TUNING.views.lease_ttl.as_micros() as u64;
         self.0.retain_mut(|it| time.saturating_sub(*it.since.get_or_insert(time)) < ttl);
+    }
+
+    /// The releases for a checkpoint's cut of this time, behind which their records may be trimmed.
+    pub(crate) fn releases(&self, time: u64) -> Vec<Release> {
+        let released = self.0.iter().filter(|it| it.lease.purpose == Purpose::Released);
+        released.map(|it| Release { id: it.lease.id, since: it.since.unwrap_or(time) }).collect()
     }
 
     pub(crate) fn want_checkpoints(&self) -> bool {
@@ -93,5 +111,22 @@ impl Leases {
 
     fn purposes(&self) -> impl Iterator<Item = &Purpose> {
         self.0.iter().map(|it| &it.lease.purpose)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_never_read_a_release_ignores_a_late_lease_all_the_same() {
+        let (mut old, mut new) = (Leases::default(), Leases::default());
+        old.read(0, Lease { id: 7, purpose: Purpose::Released });
+        new.take_cut(1, &old.releases(1));
+        new.read(2, Lease { id: 7, purpose: Purpose::Checkpoints });
+        assert!(!new.want_checkpoints());
+
+        new.take_cut(1 + TUNING.views.lease_ttl.as_micros() as u64, &new.releases(2));
+        assert_eq!(new.releases(3), []);
     }
 }

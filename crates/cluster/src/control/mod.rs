@@ -108,6 +108,7 @@ pub struct CheckpointMetadata {
     schema: Box<SchemaHistory>,
     topic_ends: TopicEnds,
     restored_epoch: Epoch,
+    pub(crate) releases: Vec<lease::Release>,
 }
 
 impl CheckpointMetadata {
@@ -119,6 +120,10 @@ impl CheckpointMetadata {
     /// Takes the ends that the cuts up to this one have reported, even those that do not count yet.
     pub(crate) fn with_topic_ends(self, topic_ends: TopicEnds) -> Self {
         Self { topic_ends, ..self }
+    }
+
+    pub(crate) fn with_releases(self, releases: Vec<lease::Release>) -> Self {
+        Self { releases, ..self }
     }
 }
 

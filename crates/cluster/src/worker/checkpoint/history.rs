@@ -59,7 +59,7 @@ impl History {
             ControlRecord::Cut(cut)
                 if self.last_cut().is_some_and(|last| last.stamp == cut.stamp) =>
             {
-                self.leases.expire(cut.stamp.time);
+                self.leases.take_cut(cut.stamp.time, &cut.metadata.releases);
             }
             _ => {}
         }

@@ -98,7 +98,8 @@ impl CutWriter {
         let mut metadata = || {
             self.topic_ends.forget_old(self.time);
             let metadata = cx.history.log().metadata(epoch).taken_by(cx.engine.application());
-            metadata.with_topic_ends(self.topic_ends.clone())
+            let releases = cx.history.leases.releases(self.time);
+            metadata.with_topic_ends(self.topic_ends.clone()).with_releases(releases)
         };
         let cut = Cut {
             view: self.view,
