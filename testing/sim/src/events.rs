@@ -39,15 +39,15 @@ pub(crate) struct Topics {
 }
 
 impl Topics {
-    /// Keeps only the events that the cut of `epoch` reported as published. A cluster that is restored
-    /// to that epoch must publish all the others again.
+    /// Keeps only the events that the cuts up to `epoch` reported as published. A cluster that is
+    /// restored to that epoch must publish all the others again.
     pub(crate) fn forget_after(&mut self, epoch: Epoch) {
         self.reports.split_off(&(epoch + 1));
-        for (name, ends) in NAMES.iter().zip(&self.reports[&epoch].2) {
-            for (partition, records) in
-                self.records.get_mut(*name).into_iter().flatten().enumerate()
-            {
-                records.truncate(ends.get(partition).map_or(0, |end| *end as usize));
+        for (topic, partitions) in &mut self.records {
+            for (partition, records) in partitions.iter_mut().enumerate() {
+                let reports = self.reports.values();
+                let ends = reports.filter_map(|(_, it, _)| it.ends.get(topic)?.get(partition));
+                records.truncate(ends.max().map_or(0, |end| *end as usize));
             }
         }
     }
