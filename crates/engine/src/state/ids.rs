@@ -86,7 +86,8 @@ impl Ids {
 
     pub(super) fn extend(&mut self, lists: &[&[IdHash]]) {
         let hashes = || lists.iter().copied().flatten().copied();
-        if !self.headers.is_empty() || hashes().next().is_none() {
+        // Sorting takes time for each bucket, so it pays only if most of them get an ID.
+        if !self.headers.is_empty() || hashes().count() < self.planned_buckets {
             return hashes().for_each(|hash| self.insert(hash));
         }
         self.open();
