@@ -167,7 +167,7 @@ impl Engine {
         let (sublanes, mut lent) = (std::mem::take(&mut self.sublanes), Lent::default());
         let directives = Directives::new(&mut epoch_input, sublanes, state.placement.workers);
         policy.begin_epoch();
-        policy.epoch_wait = epoch_input.wait;
+        (policy.epoch_wait, policy.is_early) = (epoch_input.wait, epoch_input.is_early);
         let (mut outbox, mut stats) =
             (OutboxBuilder::new(state.placement.workers), EpochStats::default());
         outbox.summary.stamp = epoch_input.stamp;
@@ -225,8 +225,9 @@ impl Engine {
     }
 
     fn reads(&mut self) -> (&mut Reads, reads::Context<'_>) {
-        let Self { reads, state, runner, store_is_late, .. } = self;
-        (reads, reads::Context { state, runner, store_is_late: *store_is_late })
+        let (store_is_late, is_early) = (self.store_is_late, self.policy.is_early);
+        let Self { reads, state, runner, .. } = self;
+        (reads, reads::Context { state, runner, store_is_late, is_early })
     }
 
     /// Begins a batch of reads, on the state that the last epoch left. At least one epoch must have
@@ -264,13 +265,16 @@ impl Engine {
         wanted.flat_map(|(key, extent)| self.state.absent(key, extent))
     }
 
-    /// The large values that must arrive before this step is taken. Only a replay has any, since
-    /// a new epoch defers the transactions that lack one.
+    /// The large values to fetch before this step is taken. A replay cannot do without them. A new
+    /// epoch seldom has any, and defers the transactions that still lack one.
     pub fn lacks(&self, inbox: &Inbox) -> Vec<Absent> {
         match &self.running {
-            Some((Phase::Committing(_), running)) if running.directives.is_replay() => {
-                let fetches = commit::large_fetches(&inbox.message_batches);
-                fetches.flat_map(|(key, extent)| self.state.absent(&key, extent)).collect()
+            Some((Phase::Committing(_), running)) if inbox.summary.serial_busy => {
+                let is_replay = running.directives.is_replay();
+                let batches =
+                    Vec::from_iter(inbox.message_batches.iter().map(reads::without_reads));
+                let awaited = commit::awaited_values(&batches, is_replay);
+                awaited.flat_map(|(key, extent)| self.state.absent(&key, extent)).collect()
             }
             _ => Vec::new(),
         }

@@ -24,7 +24,8 @@ pub(crate) struct Tuning {
     pub(crate) events: Events,
     pub(crate) diagnostics: Diagnostics,
     /// A transaction is shed after it has waited this many epochs for the store, which is a second
-    /// or more. A read gets as many waits of any kind.
+    /// or more, since [early](crate::EpochInput::is_early) ones do not count. A read gets as many
+    /// waits of any kind.
     pub(crate) max_store_waits: u16,
 }
 
@@ -37,6 +38,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         popular_readers: 2,
         max_stalls: 2,
         max_stalls_in_sublane: 4,
+        max_stalls_on_store: 8,
         extra_round_epoch: 4,
         extra_rounds: 1,
         dry_run_rounds: 4,
@@ -174,6 +176,9 @@ pub(crate) struct Commit {
     /// After this many stalls the serial lane is not divided, because a round cannot fetch an
     /// entity that another sublane writes.
     pub(crate) max_stalls_in_sublane: u32,
+    /// After this many stalls its rounds wait for large values from the store. Every other call
+    /// then waits too, so it is the last resort.
+    pub(crate) max_stalls_on_store: u32,
     /// A transaction gets extra rounds in this epoch of its life even without stalls, so that few
     /// transactions need more epochs.
     pub(crate) extra_round_epoch: u32,

@@ -17,6 +17,8 @@ mod additions;
 mod census;
 mod checker;
 mod clients;
+#[cfg(test)]
+mod cold_values;
 mod coordinator;
 mod deletions;
 #[cfg(test)]

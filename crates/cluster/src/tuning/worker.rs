@@ -48,6 +48,9 @@ pub(crate) struct Worker {
     /// A request gives up its place in the window after this long, so that others do not wait
     /// behind it.
     pub(crate) slow_fetch: Duration,
+    /// The engine counts a call's wait for the store in epochs, but at most one in this time.
+    /// Otherwise quick epochs would shed calls before a healthy store can answer.
+    pub(crate) min_store_wait: Duration,
     /// A value that is missing or damaged is asked for again after this long. Each try is logged,
     /// and only an operator can repair it, so there is no hurry.
     pub(crate) unreadable_value_pause: Duration,
@@ -98,6 +101,7 @@ pub(super) const WORKER: Worker = Worker {
     max_read_clock_age: Duration::from_secs(1),
     max_fetches: 128,
     slow_fetch: Duration::from_millis(50),
+    min_store_wait: Duration::from_millis(2),
     unreadable_value_pause: Duration::from_secs(2),
     max_slow_fetch_bytes: limits::FIELD_BYTES,
     min_value_divisor: 8,

@@ -80,7 +80,7 @@ pub(super) struct Scratch {
 /// What kept a run from finishing.
 #[derive(Default)]
 pub(super) struct MissingInput {
-    reach: u32,
+    pub(super) reach: u32,
     is_too_large: bool,
     is_blocked: bool,
     /// It had to guess a result.
@@ -92,13 +92,16 @@ pub(super) struct MissingInput {
 }
 
 impl MissingInput {
-    /// Why the transaction is deferred. `is_final` tells whether an entity's owner has already sent
-    /// all that it has.
-    pub(super) fn reason(&self, is_final: impl Fn(&EntityKey, CopyExtent) -> bool) -> DeferReason {
+    /// Why the transaction is deferred. `is_awaited` tells whether an entity's owner has already
+    /// turned to the store for these values. Otherwise they are a new need, like any other copy.
+    pub(super) fn reason(
+        &self,
+        is_awaited: impl Fn(&EntityKey, CopyExtent) -> bool,
+    ) -> DeferReason {
         match self {
             Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
-            Self { values, .. } if values.first().is_some_and(|(key, it)| is_final(key, *it)) => {
+            Self { values, .. } if values.first().is_some_and(|(key, it)| is_awaited(key, *it)) => {
                 DeferReason::AwaitsStore
             }
             Self { reach, .. } => DeferReason::Lacks { reach: *reach },

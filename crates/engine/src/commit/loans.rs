@@ -64,7 +64,10 @@ impl Loans {
             let (lane, to) = match borrower {
                 Borrower::Serial(sublane) => (Lane::Serial, cx.directives.worker_of(sublane)),
                 // A worker reads its own entities without copies.
-                Borrower::Retry(worker) if worker == cx.state.me => continue,
+                Borrower::Retry(worker) if worker == cx.state.me => {
+                    cx.lent.own = asked;
+                    continue;
+                }
                 Borrower::Retry(worker) => (Lane::Retry, worker),
             };
             let mut room = LoanBudget::new(cx.state);
@@ -154,7 +157,11 @@ pub(crate) enum Right {
 /// Invariant: an entity that one worker may write is lent to no other. This alone keeps the
 /// sublanes independent, even if the footprints were wrong.
 #[derive(Default)]
-pub(crate) struct Lent(KeyMap<Loan>);
+pub(crate) struct Lent {
+    loans: KeyMap<Loan>,
+    /// What this worker's own retries asked of it.
+    own: KeyMap<Asked>,
+}
 
 struct Loan {
     holder: Holder,
@@ -178,8 +185,8 @@ impl Lent {
         sublanes: &Sublanes,
     ) -> Option<Right> {
         let first = || Loan { holder: Holder::Reader(to), is_write_expected: false };
-        let at = self.0.find_or_push(key, first);
-        let (loan, wants_to_write) = (&mut self.0[at], may_write || !sublanes.is_divided());
+        let at = self.loans.find_or_push(key, first);
+        let (loan, wants_to_write) = (&mut self.loans[at], may_write || !sublanes.is_divided());
         loan.is_write_expected |= may_write;
         loan.holder = match loan.holder {
             Holder::Writer(writer) if writer != to => return None,
@@ -193,6 +200,11 @@ impl Lent {
     /// Whether a transaction is outside the serial lane, which expects to write its root meanwhile.
     pub(super) fn has_root_of(&self, transaction: &Transaction) -> bool {
         transaction.order.lane() != Lane::Serial
-            && self.0.get(&transaction.root).is_some_and(|loan| loan.is_write_expected)
+            && self.loans.get(&transaction.root).is_some_and(|loan| loan.is_write_expected)
+    }
+
+    /// Whether this worker's own retries asked for these large values in the last epoch.
+    pub(super) fn has_own_values(&self, key: &EntityKey, extent: CopyExtent) -> bool {
+        self.own.get(key).is_some_and(|asked| asked.extent >= extent)
     }
 }

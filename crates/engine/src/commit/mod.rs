@@ -109,16 +109,22 @@ pub(crate) enum Message<'a> {
     /// A message batch for [`closing`](crate::epoch::closing). It takes effect only if every worker
     /// sends one.
     Offer(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// To an entity's owner, beside a `Fetch`: get these large values from the store first.
+    Await(KeyRef<'a>, CopyExtent),
 }
 
-/// The entities whose large values these message batches request.
-pub(crate) fn large_fetches(
+/// The entities whose large values should be in memory before these message batches are answered.
+pub(crate) fn awaited_values(
     message_batches: &[Bytes],
+    is_replay: bool,
 ) -> impl Iterator<Item = (EntityKey, CopyExtent)> {
-    messages(message_batches).filter_map(|(_, message)| match message {
-        Message::Fetch(_, CopyRequest { key, extent: extent @ CopyExtent::LargeFields(_), .. }) => {
+    messages(message_batches).filter_map(move |(_, message)| match message {
+        Message::Fetch(_, CopyRequest { key, extent, .. })
+            if is_replay && extent > CopyExtent::Row =>
+        {
             Some((key.to_key(), extent))
         }
+        Message::Await(key, extent) => Some((key.to_key(), extent)),
         _ => None,
     })
 }
@@ -390,7 +396,7 @@ impl Commit {
                 Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
                 Message::Return(key, row) => self.entities.replace(key, &row, cx.state),
                 Message::Unfinished(packed) => self.serial.enqueue(&packed, cx),
-                Message::Offer(_) => {}
+                Message::Offer(_) | Message::Await(..) => {}
             }
         }
         self.optimistic.receive(&visits, &mut self.entities, cx.state);

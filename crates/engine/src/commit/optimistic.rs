@@ -133,7 +133,9 @@ impl Optimistic {
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
                 Ok(run) => return Some(run),
                 Err(missing) => missing.reason(|key, extent| {
-                    cx.state.owns(key) || self.copies.has(key.as_ref(), extent)
+                    let is_new = attempt.transaction.order.lane() == Lane::New;
+                    (cx.state.owns(key) && (is_new || cx.lent.has_own_values(key, extent)))
+                        || self.copies.has(key.as_ref(), extent)
                 }),
             },
         };

@@ -14,7 +14,7 @@ use super::Status;
 use super::loans::Lent;
 use super::topics::TopicGate;
 use crate::model::key::EntityKey;
-use crate::model::transaction::{Lane, Order, Transaction};
+use crate::model::transaction::{DeferralHistory, Lane, Order, Transaction};
 use crate::step::failure::Cause;
 use crate::tuning::TUNING;
 use crate::{Epoch, FunctionId, RequestHash};
@@ -28,7 +28,7 @@ pub(super) enum DeferReason {
     },
     /// It needed no other worker in its first run, but does on the state that it now finds.
     Spreads,
-    /// It lacks a large value that is still in the store.
+    /// It has asked for a large value, which is still in the store.
     AwaitsStore,
     /// It may be over the limit, which only an exact run can tell.
     TooLarge,
@@ -42,6 +42,8 @@ pub(super) enum DeferReason {
 pub(crate) struct Policy {
     /// See [`EpochInput::wait`](crate::EpochInput::wait).
     pub(crate) epoch_wait: Duration,
+    /// See [`EpochInput::is_early`](crate::EpochInput::is_early).
+    pub(crate) is_early: bool,
     epoch: Epoch,
     /// The last epoch in which a first pass did not settle everything.
     last_failure: Option<Epoch>,
@@ -79,6 +81,19 @@ impl Policy {
     /// Says, in each epoch, whether the store has stopped answering. Nothing waits for it then.
     pub(crate) fn note_store(&mut self, is_late: bool) {
         self.room_to_wait = if is_late { 0 } else { TUNING.commit.max_waiting_for_store };
+    }
+
+    pub(super) fn may_wait_for_store(&self) -> bool {
+        self.room_to_wait > 0
+    }
+
+    /// Whether the epoch waits while the large values that this transaction lacks are fetched.
+    /// `reach` is the number of entities that it has, which grows if it gets on without that.
+    pub(super) fn blocks_on_store(&self, transaction: &Transaction, reach: u32) -> bool {
+        let DeferralHistory { stalls, reach: furthest, .. } = transaction.history;
+        self.may_wait_for_store()
+            && stalls >= TUNING.commit.max_stalls_on_store
+            && reach <= furthest
     }
 
     /// Makes strict the functions that have failed late, on any worker.
@@ -156,7 +171,8 @@ impl Policy {
                 // Each kind of wait uses up its own part of one allowance.
                 let awaits_store = matches!(reason, DeferReason::AwaitsStore);
                 let per_budget_wait = TUNING.max_store_waits / TUNING.commit.max_budget_waits;
-                history.waits += if awaits_store { 1 } else { per_budget_wait };
+                history.waits +=
+                    if awaits_store { u16::from(!self.is_early) } else { per_budget_wait };
                 self.room_to_wait -= u32::from(awaits_store);
                 false
             }

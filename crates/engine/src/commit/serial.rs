@@ -5,6 +5,10 @@
 //! A transaction that lacks a copy is deferred again, and later ones overtake it. Only a
 //! transaction that has stalled repeatedly, or that a replay must finish, blocks the lane while its
 //! copies are fetched. That is a *round*, and adds two steps to the epoch.
+//!
+//! A round does not wait for a large value that is only in the store. But a transaction that reads
+//! another such value in every epoch, like a random one, would then never finish. So after many
+//! stalls its rounds do wait, and with them the whole epoch.
 
 use super::attempt::{MissingInput, Scratch, dry_run_again};
 use super::budget::Budget;
@@ -33,6 +37,8 @@ pub(super) struct Serial {
     holder: Option<Order>,
     /// Whether it has requested any large value a second time.
     has_asked_again: bool,
+    /// The entities whose large values a round has requested, and whether it waited for the store.
+    requested_values: KeyMap<bool>,
 }
 
 impl Serial {
@@ -88,12 +94,19 @@ impl Serial {
                 self.done.push(attempt);
                 continue;
             };
-            let reason = missing.reason(|key, extent| self.copies.has(key.as_ref(), extent));
+            let reason = missing.reason(|key, extent| {
+                let is_new = self.requested_values.get(key) == Some(&false);
+                self.copies.has(key.as_ref(), extent) && !(is_new && cx.policy.may_wait_for_store())
+            });
+            let blocks = blocks_on_store(&attempt, &missing, cx);
+            let is_in_store =
+                |(key, extent): &(EntityKey, _)| self.copies.has(key.as_ref(), *extent);
             let has_earned =
                 !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
+                    && (blocks || !missing.values.first().is_some_and(is_in_store))
                     && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
             if attempt.must_finish || has_earned {
-                self.fetch(&attempt, &missing.values, asked, cx);
+                self.fetch(&attempt, if blocks { &missing.values } else { &[] }, asked, cx);
                 missing.entries.inspect(|key| self.fetch_blind_writes(&attempt, key, cx));
                 self.queue.push(attempt);
                 break;
@@ -111,8 +124,8 @@ impl Serial {
                 attempt.footprint = Default::default();
                 let mut missing = MissingInput::default();
                 attempt.dry_run(RunMode::Exact, view, scratch, &mut missing, budget, cx);
-                missing.values.retain(|_| attempt.must_finish);
-                self.fetch(&attempt, &missing.values, asked, cx);
+                let blocks = blocks_on_store(&attempt, &missing, cx);
+                self.fetch(&attempt, if blocks { &missing.values } else { &[] }, asked, cx);
             }
             self.queue.push(attempt);
         }
@@ -164,8 +177,8 @@ impl Serial {
         }
     }
 
-    /// Requests the part of a footprint that the lane lacks. A value that was in the store is
-    /// requested `again`, since in a replay its owner then waits for it. So are the values that the
+    /// Requests the part of a footprint that the lane lacks. The values in `again` are requested
+    /// even if they were before, and their owners wait for the store. So are the values that the
     /// plan's hints name, or a long transaction would wait for the store once for each of them.
     fn fetch(
         &mut self,
@@ -174,6 +187,15 @@ impl Serial {
         asked: &mut KeyMap<(CopyExtent, bool)>,
         cx: &mut Context,
     ) {
+        for CopyRequest { key, extent, .. } in attempt.copy_requests() {
+            if extent > CopyExtent::Row && !self.copies.has(key, extent) {
+                self.requested_values.set(&key.to_key(), false);
+            }
+        }
+        for (key, extent) in again.iter().filter(|_| !attempt.must_finish) {
+            self.requested_values.set(key, true);
+            cx.outbox.send(cx.state.owner(key.hash()), &Message::Await(key.as_ref(), *extent));
+        }
         let sublane = cx.directives.sublanes.of(attempt.transaction.order);
         let copy_requests = attempt
             .copy_requests()
@@ -200,4 +222,8 @@ impl Serial {
             }
         }
     }
+}
+
+fn blocks_on_store(attempt: &Attempt, missing: &MissingInput, cx: &Context) -> bool {
+    attempt.must_finish || cx.policy.blocks_on_store(&attempt.transaction, missing.reach)
 }

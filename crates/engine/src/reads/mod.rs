@@ -114,6 +114,8 @@ pub(crate) struct Context<'a> {
     pub(crate) state: &'a mut State,
     pub(crate) runner: &'a mut Runner,
     pub(crate) store_is_late: bool,
+    /// See [`EpochInput::is_early`](crate::EpochInput::is_early).
+    pub(crate) is_early: bool,
 }
 
 impl Reads {
@@ -251,7 +253,7 @@ impl Reads {
             run.writes().next().is_some() || !run.events.is_empty(),
         );
         self.reports.note_run(&read.transaction, &mut run, (took, position), cx);
-        let step = read.learn(&run, cx.store_is_late);
+        let step = read.learn(&run, cx);
         match (step, cx.runner.discard(run)) {
             (Step::Fetch, _) => self.keep(read),
             (Step::Restart, _) => self.postpone(read.restarted()),
@@ -423,4 +425,11 @@ impl Reads {
         let answers = std::mem::replace(&mut self.answers, Answers::new(Reservation::default()));
         (answers.finish(), std::mem::take(&mut self.answered))
     }
+}
+
+/// The part of a message batch that belongs to the epoch.
+pub(crate) fn without_reads(message_batch: &Bytes) -> Bytes {
+    let mut rest = message_batch.clone();
+    messages::extract(&mut rest);
+    rest
 }

@@ -1,5 +1,6 @@
 //! One read, and the copies that it has gathered.
 
+use super::Context;
 use super::messages::{Message, ReadId};
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
@@ -102,7 +103,7 @@ impl Read {
     }
 
     /// Notes what a run lacked.
-    pub(super) fn learn(&mut self, run: &Run, store_is_late: bool) -> Step {
+    pub(super) fn learn(&mut self, run: &Run, cx: &Context) -> Step {
         if run.outcome.is_some() {
             return Step::Finish;
         } else if self.is_lost {
@@ -119,7 +120,8 @@ impl Read {
             spans.is_empty() && self.copies.get(key).is_some_and(|it| it.1 >= *extent)
         };
         let awaits_store = self.wants.iter().all(was_sent);
-        if self.wants.is_empty() || awaits_store && (store_is_late || self.waits_too_long()) {
+        let gives_up = awaits_store && (cx.store_is_late || !cx.is_early && self.waits_too_long());
+        if self.wants.is_empty() || gives_up {
             return Step::Shed;
         }
         Step::Fetch

@@ -45,6 +45,8 @@ pub struct EpochInput {
     pub cool_down: CoolDown,
     /// How long recent epochs waited for the network and the log. It only scales time budgets.
     pub wait: Duration,
+    /// Epochs follow each other so quickly that this one does not count as a wait for the store.
+    pub is_early: bool,
 }
 
 /// What every worker must know after a step.

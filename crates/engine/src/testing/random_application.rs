@@ -189,6 +189,19 @@ impl RandomApplication {
         Self { has_hot_entities: true, ..Self::new(seed) }
     }
 
+    /// One in which `function2` writes a large value, `function0` reads it, and `function4` calls
+    /// that on a key that is another in every epoch.
+    pub fn with_random_reads(keys: u64) -> Self {
+        let mut application = Self { keys, is_bulky: true, ..Self::new(0) };
+        let (function, own_key, result_used, swallows_errors) = (FunctionId(0), false, true, false);
+        application.bodies[2] = vec![Statement::Add(FieldId(0))];
+        application.bodies[4] = vec![
+            Statement::Draw,
+            Statement::Call { function, own_key, result_used, swallows_errors },
+        ];
+        application
+    }
+
     /// Has about half of its functions emit events too, at any point.
     pub fn emitting(mut self, seed: u64) -> Self {
         let rng = &mut SeededRng(seed);
@@ -220,7 +233,7 @@ impl RandomApplication {
         if field.0.is_multiple_of(2) { -1 << (self.bits - 1) } else { 0 }
     }
 
-    fn call(&self, function: u64, key: u64, argument: u64) -> OwnedCall {
+    pub fn call(&self, function: u64, key: u64, argument: u64) -> OwnedCall {
         let Function { entity, name, .. } = self.functions[function as usize].clone();
         OwnedCall { entity, key: key.to_string(), function: name, arguments: arguments(argument) }
     }

@@ -32,6 +32,8 @@ pub(crate) struct Fetches {
     unreadable: BTreeMap<Arc<[u8]>, Duration>,
     /// When the store last answered, or was asked after a time with nothing to answer.
     last_heard: Duration,
+    /// From when the next epoch counts as a wait for the store.
+    next_wait: Duration,
 }
 
 impl Fetches {
@@ -59,7 +61,27 @@ impl Fetches {
 
     /// Whether requests are out, and none has been answered for a long time.
     pub(crate) fn is_store_late(&self, cx: &Context) -> bool {
-        !self.asked.is_empty() && cx.now.elapsed > self.last_heard + cx.settings.fetch_timeout
+        self.late_at(cx).is_some_and(|late_at| late_at <= cx.now.elapsed)
+    }
+
+    fn late_at(&self, cx: &Context) -> Wake {
+        (!self.asked.is_empty()).then(|| self.last_heard + cx.settings.fetch_timeout)
+    }
+
+    /// Whether a step that can do without this value should wait for it.
+    pub(crate) fn is_worth_waiting_for(&self, cx: &Context, wanted: &Absent) -> bool {
+        !self.is_store_late(cx)
+            && cx.pressure < Pressure::Full
+            && !self.unreadable.contains_key(&wanted.key)
+    }
+
+    /// Returns whether the epoch that begins now counts as a wait for the store.
+    pub(crate) fn count_wait(&mut self, now: Duration) -> bool {
+        let counts = now >= self.next_wait;
+        if counts {
+            self.next_wait = now + TUNING.worker.min_store_wait;
+        }
+        counts
     }
 
     /// Ends a request, and returns what it was for.
@@ -82,7 +104,14 @@ impl Fetches {
         }
     }
 
+    /// Also wakes the worker when the store becomes late, since a step may be waiting.
     pub(crate) fn advance(&mut self, cx: &mut Context) -> Wake {
+        let next_request = self.request(cx);
+        let late_at = self.late_at(cx).filter(|late_at| *late_at > cx.now.elapsed);
+        next_request.into_iter().chain(late_at).min()
+    }
+
+    fn request(&mut self, cx: &mut Context) -> Wake {
         self.queue.front()?;
         let now = cx.now.elapsed;
         let mut bytes = self.bytes_in_window(now);

@@ -25,8 +25,10 @@ pub(crate) struct Membership {
     /// The next peer on the way to worker 0, unless this is worker 0.
     pub(crate) toward_first: Option<WorkerIndex>,
     exchange: Exchange<PeerSummary>,
-    /// A delivered step of a replay, which waits for the store.
+    /// A delivered step that waits for the store.
     held: Option<Inbox>,
+    /// Whether the epoch is a replay, whose steps wait for as long as it takes.
+    is_replay: bool,
     /// The last epoch that finished.
     epoch: Epoch,
     /// The step of the next epoch that is being exchanged, or 0 between epochs.
@@ -62,6 +64,7 @@ impl Membership {
             toward_first,
             exchange,
             held,
+            is_replay: false,
             epoch,
             step: 0,
             status,
@@ -125,6 +128,7 @@ impl Membership {
     pub(crate) fn begin(&mut self, cx: &mut Context, epoch_input: EpochInput, status: EpochStatus) {
         assert!(self.is_between_epochs() && epoch_input.epoch == self.epoch + 1);
         cx.engine.set_store_is_late(self.fetches.is_store_late(cx));
+        self.is_replay = epoch_input.replay.is_some();
         let mut outbox = cx.engine.begin(epoch_input);
         if let Some(backup) = backup(&self.view, self.me) {
             let entry = cx.redo_logs.entry_for_backup((self.view.number, self.me), self.epoch);
@@ -149,7 +153,8 @@ impl Membership {
             return StepOutcome::Stepped;
         }
         let Some(inbox) = self.next_inbox(cx) else { return StepOutcome::Waiting };
-        let lacking = cx.engine.lacks(&inbox);
+        let mut lacking = cx.engine.lacks(&inbox);
+        lacking.retain(|wanted| self.is_replay || self.fetches.is_worth_waiting_for(cx, wanted));
         if !lacking.is_empty() {
             self.fetches.want(lacking);
             self.held = Some(inbox);

@@ -300,6 +300,7 @@ impl Running {
             decisions,
             cool_down,
             wait: cx.size.wait(),
+            is_early: !self.membership.fetches.count_wait(now),
             ..EpochInput::default()
         };
         self.membership.begin(cx, epoch_input, status);
