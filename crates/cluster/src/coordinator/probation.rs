@@ -4,6 +4,9 @@
 //! as the members. After a failure it must do so continuously for a time that backs off. A failure
 //! is an eviction, or dropping out of a planned view, which restarts every preload. Once a spare
 //! has passed, its speed is no longer checked, since its own preload may slow it.
+//!
+//! Every spare fails for a moment after a new view, and that does not restart its time. Otherwise
+//! each worker that rejoined would make the others wait all over again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,17 +27,22 @@ struct Record {
     last_seen: Duration,
 }
 
-/// By incarnation.
 #[derive(Debug, Default)]
-pub(super) struct Probation(BTreeMap<u64, Record>);
+pub(super) struct Probation {
+    /// By incarnation.
+    records: BTreeMap<u64, Record>,
+    /// Until then a spare may not have read the newest view, or have reached its members.
+    settles_at: Duration,
+}
 
 impl Probation {
     /// If `is_live` is false, the view was read while catching up, so its time is unknown.
     pub(super) fn view_changed(&mut self, now: Duration, view: &View, is_live: bool) {
+        self.settles_at = now + TUNING.detection.reconnect;
         for member in &view.members {
-            self.0.entry(member.incarnation).or_default().member_since.get_or_insert(now);
+            self.records.entry(member.incarnation).or_default().member_since.get_or_insert(now);
         }
-        for (worker, record) in &mut self.0 {
+        for (worker, record) in &mut self.records {
             record.has_passed = false;
             let has_left = view.members.iter().all(|member| member.incarnation != *worker);
             if let Some(since) = record.member_since.take_if(|_| has_left) {
@@ -47,7 +55,7 @@ impl Probation {
     }
 
     pub(super) fn was_evicted(&self, member: &Member) -> bool {
-        self.0.get(&member.incarnation).is_some_and(|record| record.was_evicted)
+        self.records.get(&member.incarnation).is_some_and(|record| record.was_evicted)
     }
 
     /// Returns the spares that may join now.
@@ -59,7 +67,7 @@ impl Probation {
         let (mut healthy, mut ready) = (Vec::new(), Vec::new());
         let baseline = std::cell::LazyCell::new(|| Baseline::of(health));
         for spare in &health.spares {
-            let record = self.0.entry(spare.member.incarnation).or_default();
+            let record = self.records.entry(spare.member.incarnation).or_default();
             record.last_seen = now;
             if reaches_all(spare, health) && (record.has_passed || baseline.keeps_up(spare)) {
                 healthy.push(spare.member.incarnation);
@@ -69,10 +77,11 @@ impl Probation {
                 ready.extend(record.has_passed.then_some(&spare.member));
             }
         }
-        self.0.retain(|worker, record| {
+        self.records.retain(|worker, record| {
             if !healthy.contains(worker) {
-                record.failures += usize::from(std::mem::take(&mut record.has_passed));
-                record.healthy_since = None;
+                let has_dropped_out = std::mem::take(&mut record.has_passed);
+                record.failures += usize::from(has_dropped_out);
+                record.healthy_since.take_if(|_| has_dropped_out || now >= self.settles_at);
             }
             record.member_since.is_some() || now - record.last_seen < TUNING.detection.memory
         });

@@ -166,6 +166,23 @@ fn a_store_that_fails_many_workers_for_a_while_evicts_nobody() {
 }
 
 #[test]
+fn a_new_view_does_not_restart_the_probation_of_a_spare() {
+    let mut rig = Rig::running(5);
+    for _ in 0..4 {
+        while rig.members().len() < 5 {
+            rig.run(100);
+        }
+        rig.frozen = vec![Worker(3)];
+        assert_eq!(rig.run(2000), 1);
+        rig.frozen.clear();
+    }
+    assert_eq!(rig.run(6000), 0);
+    rig.kill(4);
+    rig.run(3000);
+    assert_eq!(rig.members(), [0, 1, 2, 3]);
+}
+
+#[test]
 fn a_stall_is_blamed_on_the_member_that_no_coordinator_hears() {
     let mut rig = Rig::running(3);
     rig.separate(&[Worker(1)], &[Coordinator(0), Coordinator(1), Log]);
