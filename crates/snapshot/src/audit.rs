@@ -18,18 +18,61 @@ pub fn decode_object(name: &str, bytes: &[u8]) -> Result<Vec<StoredEntry>, Error
     while let Ok((body, rest)) = Framing::new(object).open(&bytes[end..], end as u64) {
         let (blocks, next) = (&bytes[start..end], bytes.len() - rest.len());
         end = next;
-        // A segment ends with its index, which has the length of each of its blocks.
-        let index = postcard::from_bytes::<Vec<(&[u8], &[u8], u64)>>(body).unwrap_or_default();
+        // A segment ends with its index, which has the first key and the length of each of its blocks.
+        let Ok((index, [])) = postcard::take_from_bytes::<Vec<(&[u8], &[u8], u64)>>(body) else {
+            continue;
+        };
         let indexed = index.iter().map(|(.., length)| *length).fold(0, u64::saturating_add);
         if indexed > 0 && indexed == blocks.len() as u64 {
-            let blocks =
-                Blocks::open(Extent { object, offset: start as u64, bytes: indexed }, blocks)?;
-            let mut reader = blocks.entries();
-            while let Some((key, value)) = reader.next()? {
-                entries.push((key.to_vec(), value.map(<[u8]>::to_vec)));
+            let segment = decode(Extent { object, offset: start as u64, bytes: indexed }, blocks)?;
+            // A compressed block can look like an index by chance, but not with the right key.
+            if segment.first().is_some_and(|(key, _)| key == index[0].0) {
+                entries.extend(segment);
+                start = end;
             }
-            start = end;
         }
     }
     Ok(entries)
+}
+
+fn decode(extent: Extent, blocks: &[u8]) -> Result<Vec<StoredEntry>, Error> {
+    let blocks = Blocks::open(extent, blocks)?;
+    let (mut reader, mut entries) = (blocks.entries(), Vec::new());
+    while let Some((key, value)) = reader.next()? {
+        entries.push((key.to_vec(), value.map(<[u8]>::to_vec)));
+    }
+    Ok(entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_engine::testing::SeededRng;
+    use epochwright_engine::{Secret, kind};
+
+    use super::*;
+    use crate::Tuning;
+    use crate::name::Origin;
+    use crate::segment::SegmentWriter;
+
+    #[test]
+    fn a_compressed_block_is_never_taken_for_an_index() {
+        let object = ObjectName { view: 1, worker: 0, origin: Origin::Checkpoint { epoch: 1 } };
+        for seed in 0..500 {
+            let rng = &mut SeededRng(seed);
+            let mut writer = SegmentWriter::new(object, Secret::PUBLIC, &Tuning::TINY, 0, 0);
+            let mut written = Vec::new();
+            for segment in 0..8 {
+                for entry in 0..3 {
+                    let mut value = Vec::from_iter((0..rng.below(90)).map(|_| rng.below(99) as u8));
+                    value.extend([0; 60]);
+                    let key = vec![kind::ENTITY, segment, entry];
+                    writer.push((&key, Some(&value)));
+                    written.push((key, Some(value)));
+                }
+                writer.end_segment(());
+            }
+            let decoded = decode_object(&object.to_string(), &writer.finish().0).unwrap();
+            assert!(decoded == written, "seed {seed}: {} of {}", decoded.len(), written.len());
+        }
+    }
 }
