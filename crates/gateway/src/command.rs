@@ -11,7 +11,6 @@ use epochwright_log::LogAddress;
 use epochwright_snapshot::StoreAddress;
 use futures::FutureExt;
 use nix::fcntl::{FcntlArg, fcntl};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::close;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::oneshot;
@@ -53,10 +52,6 @@ impl Args {
     pub fn run(self, application: Arc<dyn Application>) -> anyhow::Result<()> {
         let tokens = self.tokens.read(self.security.credentials().as_ref())?;
         let links = self.security.links()?;
-        let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, max_files, max_files) {
-            tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
-        }
         // Grow the file table now. It grows by doubling, and each doubling briefly blocks every
         // `accept`.
         let last_file = FcntlArg::F_DUPFD(http::max_connections() as i32);

@@ -4,11 +4,10 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use clap::builder::RangedI64ValueParser;
 use clap::value_parser;
 use epochwright_link::{SecurityArgs, TokenArgs};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tracing::{info, warn};
 
 use crate::autoscaler::{Autoscaler, WorkerRange};
@@ -103,7 +102,6 @@ pub fn run(
 
     let requests = Requests::open(dir)?;
     let interrupt = Interrupt::catch()?;
-    raise_open_file_limit()?;
     let (count, started) = (topology.processes.len(), Instant::now());
     info!("starting {count} processes; their logs are in {}", folder::logs(dir).display());
     if restored.is_some()
@@ -216,10 +214,4 @@ fn keep_running(
             worker_manager.poll(supervisor, interrupt);
         }
     }
-}
-
-/// Nodes inherit the limit, and a gateway needs a file descriptor for each client.
-fn raise_open_file_limit() -> anyhow::Result<()> {
-    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most, most).context("cannot raise the limit on open files")
 }

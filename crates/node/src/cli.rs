@@ -9,6 +9,7 @@ use std::sync::Arc;
 use clap::{Parser, Subcommand};
 use epochwright_engine::Application;
 use epochwright_local::launcher::{self, Build};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::Subcommands;
 use crate::tuning::TUNING;
@@ -108,6 +109,7 @@ fn run<S: Subcommands>(
     arguments: Arguments<S>,
     application: Arc<dyn Application>,
 ) -> anyhow::Result<()> {
+    raise_open_file_limit();
     let command = arguments.command;
     match &command {
         Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),
@@ -159,5 +161,14 @@ fn run<S: Subcommands>(
             println!("{}", application.version());
             Ok(())
         }
+    }
+}
+
+/// The usual soft limit is 1,024. A gateway needs a file for each client, a worker for each peer, and
+/// the embedded log for each reader of events.
+fn raise_open_file_limit() {
+    let raise = |(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard);
+    if let Err(error) = getrlimit(Resource::RLIMIT_NOFILE).and_then(raise) {
+        tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
     }
 }

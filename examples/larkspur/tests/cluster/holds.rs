@@ -1,11 +1,15 @@
 //! Holds on a real cluster, with every timer and event checked against a serial model.
 
+use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use epochwright_local::http_client;
 use larkspur_bench::{Options, Phase, Workload};
+use serde_json::json;
 
+use crate::client::{Client, eventually};
 use crate::start;
 
 #[test]
@@ -33,4 +37,44 @@ fn timers_run_once_through_a_lost_worker_and_a_restart_on_other_workers() {
     assert!(report.passed(), "{report}");
     let holds = report.check.unwrap().holds.unwrap();
     assert!(holds.confirmed > 100 && holds.lapsed > 100 && holds.failed_timers > 0, "{holds:?}");
+}
+
+/// Each reader has a connection to the embedded log, and shells usually allow only 1,024 open files.
+#[test]
+fn readers_of_events_cannot_use_up_the_open_files_of_a_log_that_was_started_by_hand() {
+    let (_dir, cluster) = start(&["--workers", "1", "--partitions", "8", "--no-restart"]);
+    let (manifest, client) = (cluster.manifest(), Client::of(&cluster, 0));
+    let emit = |key: &str| {
+        let commit =
+            |path: &str, arguments: &str| client.commit(&format!("{key} {path}"), path, arguments);
+        commit("wallet/ada/deposit", r#"{"amount": 5}"#);
+        commit(&format!("seat/{key}/list"), r#"{"price": 5, "promoter": "p"}"#);
+        let hold = json!({"fan": "ada", "seat": key, "seconds": 600});
+        commit(&format!("hold/{key}/place"), &hold.to_string());
+        commit(&format!("hold/{key}/confirm"), "");
+    };
+
+    cluster.kill("log-0").unwrap();
+    let mut log = manifest.process("log-0").unwrap().clone();
+    log.command.splice(..0, ["sh", "-c", r#"ulimit -Sn 100; exec "$@""#, "sh"].map(String::from));
+    let mut log = log.spawn().unwrap();
+    emit("first");
+
+    let (http, url) = (
+        http_client(Duration::from_secs(120)),
+        format!("{}/v1/events/tickets", manifest.gateways[0]),
+    );
+    let has =
+        |stream: &mut BufReader<_>, key| stream.lines().any(|line| line.unwrap().contains(key));
+    let open = |_| {
+        let response =
+            eventually("a stream", || http.get(&url).send().ok()?.error_for_status().ok());
+        let mut stream = BufReader::new(response);
+        assert!(has(&mut stream, "first"));
+        stream
+    };
+    let mut streams = Vec::from_iter((0..150).map(open));
+    emit("second");
+    assert!(streams.iter_mut().all(|stream| has(stream, "second")));
+    log.kill().and_then(|()| log.wait()).unwrap();
 }
