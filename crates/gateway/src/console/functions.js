@@ -9,7 +9,7 @@ const COLUMNS = [
   ["Function", "name", String],
   ["Calls", "calls", count],
   ["Aborted", "aborted_share", percent],
-  ["Busy workers", "cpu_share", (share) => share.toFixed(2)],
+  ["CPU, of one core", "cpu_share", (share) => `${(share * 100).toFixed(1)}%`],
   ["CPU a call", "cpu_seconds_per_call", short],
   ["Runs a call", "runs_per_call", (runs) => runs.toFixed(1)],
   ["Deferred", "deferred_share", percent],
@@ -26,7 +26,7 @@ function rows(summary) {
   return [
     element("tr", {}, ...cells),
     ...(aborts.length ? [note("detail note", `Aborts: ${aborts.join(", ")}`)] : []),
-    ...summary.hints.map((hint) => note("note hint", hint)),
+    ...summary.hints.map((hint) => note("note hint", `Hint: ${hint}`)),
   ];
 }
 
