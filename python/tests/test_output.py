@@ -38,6 +38,7 @@ class Chatty(Entity):
     def look(self) -> int:
         logging.info("%d", "not a number")
         print("x" * 100_000)
+        logging.info("one\\ntwo")
         return self.count
 """
 
@@ -58,7 +59,7 @@ def test_each_line_appears_once(tmp_path: Path) -> None:
         replies = send(*({"id": f"r{n}", "key": f"k{n}", **relay} for n in range(30)))
         [read] = send({"key": "hot", "function": "look", "read": True})
         assert read["result"] == 20
-        wait_until(lambda: cluster.logs().count(" function: ") >= 92)
+        wait_until(lambda: cluster.logs().count(" function: ") >= 94)
 
         for nth, reply in enumerate(sorted(replies, key=lambda reply: tuple(reply["position"]))):
             assert logged(f'request="{reply["id"]}"') == [
@@ -66,7 +67,8 @@ def test_each_line_appears_once(tmp_path: Path) -> None:
                 f"INFO function: found {min(nth, 20)}",
                 "WARN function: no line break" if nth < 20 else "ERROR function: shop: it is full",
             ]
-        bad_format, long = logged('origin="read"')
+        bad_format, long, *broken = logged('origin="read"')
         assert "cannot format the record at chatty.py" in bad_format
         assert long.count("x") == 8192
+        assert broken == ["INFO function: one", "INFO function: two"]
         assert cluster.logs().count("passing") == 30

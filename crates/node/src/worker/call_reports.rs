@@ -145,11 +145,18 @@ impl Writer {
                 };
             }
             match detail {
-                Detail::Line(Level::Error, text) => write_line!(FUNCTION_TARGET, ERROR, "{text}"),
-                Detail::Line(Level::Warn, text) => write_line!(FUNCTION_TARGET, WARN, "{text}"),
-                Detail::Line(Level::Info, text) => write_line!(FUNCTION_TARGET, INFO, "{text}"),
-                Detail::Line(Level::Debug, text) => write_line!(FUNCTION_TARGET, DEBUG, "{text}"),
-                Detail::Line(Level::Trace, text) => write_line!(FUNCTION_TARGET, TRACE, "{text}"),
+                Detail::Line(level, text) => {
+                    // Each gets the request ID, so that a search finds it and none can pose as the runtime's.
+                    for line in text.trim_end().split('\n') {
+                        match level {
+                            Level::Error => write_line!(FUNCTION_TARGET, ERROR, "{line}"),
+                            Level::Warn => write_line!(FUNCTION_TARGET, WARN, "{line}"),
+                            Level::Info => write_line!(FUNCTION_TARGET, INFO, "{line}"),
+                            Level::Debug => write_line!(FUNCTION_TARGET, DEBUG, "{line}"),
+                            Level::Trace => write_line!(FUNCTION_TARGET, TRACE, "{line}"),
+                        }
+                    }
+                }
                 Detail::Slow(took) => {
                     if let Some(unreported) = self.is_due(*id, Warning::Slow) {
                         let took = Duration::from_millis(took.as_millis() as u64);
