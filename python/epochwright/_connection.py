@@ -31,11 +31,13 @@ class Connection:
         ca: str | os.PathLike[str] | None,
         timeout: float,
         id_lifetime: float | timedelta | None,
+        traceparent: Callable[[], str | None] | None,
     ) -> None:
         urls = gateways.split(",") if isinstance(gateways, str) else list(gateways)
         if isinstance(id_lifetime, int | float):
             id_lifetime = timedelta(seconds=id_lifetime)
         self.native = _native.Connection(urls, token, ca, timedelta(seconds=timeout), id_lifetime)
+        self.traceparent = traceparent or (lambda: None)
         self._process = os.getpid()
         self._tickets = itertools.count()
         self._open: _Open = {}

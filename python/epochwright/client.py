@@ -83,7 +83,8 @@ def _send(connection: Connection, call: Call, id: str | None, as_read: bool = Fa
 
     target = (call.entity, call.key, call.function)
     is_read = as_read or (call.read_only and id is None)
-    return connection.ask(read, connection.native.call, target, call.arguments, id, is_read)
+    parent = connection.traceparent()
+    return connection.ask(read, connection.native.call, target, call.arguments, id, is_read, parent)
 
 
 class Client:
@@ -93,6 +94,7 @@ class Client:
     The request IDs that it makes expire after `id_lifetime` seconds, and the cluster then forgets
     them. Without that, the cluster keeps every reply for ever.
     For https it trusts the certificates in the file `ca`, or else the system's.
+    For each call it asks `traceparent` for the W3C header of the caller's current span.
     """
 
     def __init__(
@@ -103,8 +105,9 @@ class Client:
         ca: str | PathLike[str] | None = None,
         timeout: float = 30,
         id_lifetime: float | timedelta | None = None,
+        traceparent: Callable[[], str | None] | None = None,
     ) -> None:
-        self._connection = Connection(gateways, token, ca, timeout, id_lifetime)
+        self._connection = Connection(gateways, token, ca, timeout, id_lifetime, traceparent)
 
     @overload
     def entity(self, entity: type[E], key: str, *, id: str | None = None) -> E: ...
@@ -179,8 +182,9 @@ class AsyncClient:
         ca: str | PathLike[str] | None = None,
         timeout: float = 30,
         id_lifetime: float | timedelta | None = None,
+        traceparent: Callable[[], str | None] | None = None,
     ) -> None:
-        self._connection = Connection(gateways, token, ca, timeout, id_lifetime)
+        self._connection = Connection(gateways, token, ca, timeout, id_lifetime, traceparent)
         # Waiting here keeps the connection from ever blocking the event loop.
         self._room = asyncio.Semaphore(MAX_IN_FLIGHT)
 

@@ -45,8 +45,11 @@ impl Connection {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let client = {
             let _inside = runtime.enter();
-            Client::with_options(gateways, Options { token, ca, timeout, id_lifetime })
-                .map_err(misuse)?
+            Client::with_options(
+                gateways,
+                Options { token, ca, timeout, id_lifetime, ..Options::default() },
+            )
+            .map_err(misuse)?
         };
         let (sender, answers) = mpsc::unbounded_channel();
         Ok(Self {
@@ -65,11 +68,13 @@ impl Connection {
         arguments: &[u8],
         id: Option<String>,
         is_read: bool,
+        traceparent: Option<String>,
     ) -> PyResult<()> {
         let (entity, key, function) = target;
         let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
         let call = self.client.prepare(&entity, &key, &function, &arguments).map_err(misuse)?;
         let call = if is_read { call.into_read() } else { call };
+        let call = traceparent.into_iter().fold(call, Call::with_traceparent);
         let (client, call) = (self.client.clone(), id.into_iter().fold(call, Call::with_id));
         self.ask(ticket, async move { client.send(call).await })
     }

@@ -2,12 +2,15 @@
 
 import asyncio
 import signal
+import threading
 from collections.abc import Iterator
+from contextvars import ContextVar
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
 
-from cluster import LARKSPUR, Cluster, run, up
+from cluster import LARKSPUR, Cluster, run, up, wait_until
 from epochwright import Aborted, AsyncClient, Client, OutcomeUnknown, Rejected, Unavailable
 from larkspur import Balance, Wallet
 
@@ -84,6 +87,37 @@ def test_the_async_client(cluster: Cluster) -> None:
             assert (reply := await client.request("async")) and reply.outcome == "aborted"
 
     asyncio.run(scenario())
+
+
+def test_a_call_joins_its_callers_trace(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    exported = bytearray()
+
+    class Receiver(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            exported.extend(self.rfile.read(int(self.headers["content-length"])))
+            self.send_response(200)
+            self.end_headers()
+
+    span: ContextVar[str | None] = ContextVar("span", default=None)
+    traces = [b"the first trace.", b"the second trace"]
+
+    async def deposit(gateways: list[str]) -> None:
+        async def one(trace: bytes) -> None:
+            span.set(f"00-{trace.hex()}-00f067aa0ba902b7-01")
+            await client.entity(Wallet, "traced").deposit(1)
+
+        async with AsyncClient(gateways, traceparent=span.get) as client:
+            await asyncio.gather(*map(one, traces))
+
+    with HTTPServer(("127.0.0.1", 0), Receiver) as receiver:
+        threading.Thread(target=receiver.serve_forever, daemon=True).start()
+        port = receiver.server_port
+        monkeypatch.setenv("OTEL_EXPORTER_OTLP_ENDPOINT", f"http://127.0.0.1:{port}")
+        monkeypatch.setenv("OTEL_BSP_SCHEDULE_DELAY", "50")
+        with up(LARKSPUR, tmp_path) as cluster:
+            asyncio.run(deposit(cluster.gateways))
+            wait_until(lambda: all(trace in exported for trace in traces))
+        receiver.shutdown()
 
 
 def test_giving_up_names_the_request() -> None:

@@ -18,6 +18,7 @@ export interface Line {
   function: string;
   args: object;
   read?: true;
+  traceparent?: string;
 }
 
 const MAX_ID_BYTES = 128;

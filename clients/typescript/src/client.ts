@@ -1,4 +1,4 @@
-import { Batcher } from "./batcher.js";
+import { Batcher, type Line } from "./batcher.js";
 import { Aborted, OutcomeUnknown, Rejected, Unavailable } from "./errors.js";
 import { type Event, type EventOptions, readEvents } from "./events.js";
 import { backoff, Gateways, sleep } from "./gateways.js";
@@ -27,6 +27,8 @@ export interface ClientOptions<Functions = Untyped> {
   idLifetimeMs?: number;
   /** Replaces the global `fetch`, for example to trust a private certificate authority. */
   fetch?: typeof fetch;
+  /** Returns the W3C `traceparent` of the caller's current span, if any. It runs for each call. */
+  traceparent?: () => string | undefined;
 }
 
 export interface CallOptions {
@@ -54,6 +56,7 @@ export class Client<Functions = Untyped> {
   readonly #timeout: number;
   readonly #idLifetime: number | undefined;
   readonly #idPrefix: string;
+  readonly #traceparent: ClientOptions["traceparent"];
   #idCount = 0;
 
   constructor(options: ClientOptions<Functions>) {
@@ -62,6 +65,7 @@ export class Client<Functions = Untyped> {
     this.#readOnly = new Set(options.application?.readOnly);
     this.#timeout = options.timeoutMs ?? 30_000;
     this.#idLifetime = options.idLifetimeMs;
+    this.#traceparent = options.traceparent;
     // A token that is confined to a prefix of request IDs names that prefix.
     this.#idPrefix = (options.token?.trim().match(/^ids~(.*?)~/)?.[1] ?? "") + randomHex(12);
   }
@@ -112,7 +116,9 @@ export class Client<Functions = Untyped> {
     args: object = {},
     { id = this.newId(), timeoutMs, signal, read }: CallOptions & { read?: boolean } = {},
   ): Promise<FinalReply<Result>> {
-    const line = { id, entity, key, function: name, args, ...(read ? { read } : {}) };
+    const line: Line = { id, entity, key, function: name, args, ...(read ? { read } : {}) };
+    const traceparent = this.#traceparent?.();
+    if (traceparent) line.traceparent = traceparent;
     const reply = await this.#batcher.send(line, timerDelay(timeoutMs ?? this.#timeout), signal);
     return reply as FinalReply<Result>;
   }

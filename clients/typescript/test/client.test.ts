@@ -57,6 +57,20 @@ test("on a healthy cluster", (t) =>
       await assert.rejects(write, { name: "Rejected", code: "not_read_only" });
     });
 
+    await t.test("each call of a batch has its own caller's traceparent", async () => {
+      const parents = [`00-${"ab".repeat(16)}-${"cd".repeat(8)}-01`, undefined];
+      const sent: string[] = [];
+      const spy: typeof fetch = (url, init) => {
+        if (init?.body) sent.push(...String(init.body).trim().split("\n"));
+        return fetch(url, init);
+      };
+      let calls = 0;
+      const traced = new Client({ gateways, fetch: spy, traceparent: () => parents[calls++] });
+      await Promise.all(parents.map((_, n) => traced.call("wallet", String(n), "get")));
+      const byKey = new Map(sent.map((line) => JSON.parse(line)).map((line) => [line.key, line]));
+      assert.deepEqual([byKey.get("0").traceparent, byKey.get("1").traceparent], parents);
+    });
+
     await t.test("a later call has a higher position", async () => {
       const first = await client.send("wallet", "ada", "get", {}, { read: true });
       const second = await client.send("wallet", "ada", "get");

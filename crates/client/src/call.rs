@@ -12,6 +12,7 @@ pub struct Call {
     id: String,
     /// A JSON object with everything but the ID.
     rest: Vec<u8>,
+    pub(crate) traceparent: Option<String>,
     pub(crate) is_read: bool,
     pub(crate) yields_to_overload: bool,
 }
@@ -36,7 +37,13 @@ impl Call {
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
         // Raw JSON may have line breaks between its tokens.
         rest.retain(|&byte| byte != b'\n');
-        Ok(Self { id: random_id(), rest, yields_to_overload: false, is_read: false })
+        Ok(Self {
+            id: random_id(),
+            rest,
+            traceparent: None,
+            yields_to_overload: false,
+            is_read: false,
+        })
     }
 
     /// Sets the request ID. Calls with the same ID take effect once, whoever sends them and
@@ -44,6 +51,12 @@ impl Call {
     #[must_use]
     pub fn with_id(self, id: impl Into<String>) -> Self {
         Self { id: id.into(), ..self }
+    }
+
+    /// Makes the call part of a trace, given the W3C `traceparent` of the caller's span.
+    #[must_use]
+    pub fn with_traceparent(self, traceparent: impl Into<String>) -> Self {
+        Self { traceparent: Some(traceparent.into()), ..self }
     }
 
     /// Turns off retries on overload: if the cluster answers `overloaded`, that is this call's
@@ -77,7 +90,7 @@ impl Call {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        self.id.len() + self.rest.len()
+        self.id.len() + self.rest.len() + self.traceparent.as_ref().map_or(0, String::len)
     }
 
     /// Writes the ID first, so that the gateway can name it even if the rest of the line is
@@ -85,6 +98,10 @@ impl Call {
     pub(crate) fn write_line(&self, body: &mut Vec<u8>) {
         body.extend_from_slice(b"{\"id\":");
         serde_json::to_writer(&mut *body, &self.id).expect("a vector takes any write");
+        if let Some(traceparent) = &self.traceparent {
+            body.extend_from_slice(b",\"traceparent\":");
+            serde_json::to_writer(&mut *body, traceparent).expect("a vector takes any write");
+        }
         body.extend_from_slice(if self.is_read { b",\"read\":true," } else { b"," });
         body.extend_from_slice(&self.rest[1..]);
         body.push(b'\n');

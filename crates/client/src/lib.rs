@@ -56,11 +56,20 @@ pub struct Options {
     /// If set, the request IDs that the client generates expire after this long, and the cluster
     /// then forgets them. Otherwise the cluster keeps every reply forever.
     pub id_lifetime: Option<Duration>,
+    /// Returns the W3C `traceparent` of the caller's current span, if it has one. It runs in the
+    /// caller's task, for each call that has none of its own.
+    pub traceparent: fn() -> Option<String>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { token: None, ca: None, timeout: Duration::from_secs(30), id_lifetime: None }
+        Self {
+            token: None,
+            ca: None,
+            timeout: Duration::from_secs(30),
+            id_lifetime: None,
+            traceparent: || None,
+        }
     }
 }
 
@@ -72,6 +81,7 @@ pub struct Client {
     timeout: Duration,
     id_lifetime: Option<Duration>,
     id_prefix: Arc<str>,
+    traceparent: fn() -> Option<String>,
 }
 
 impl Client {
@@ -84,7 +94,7 @@ impl Client {
     /// Like [`new`](Self::new), with a token, a certificate to trust or other time limits.
     pub fn with_options(
         gateways: impl IntoIterator<Item: AsRef<str>>,
-        Options { token, ca, timeout, id_lifetime }: Options,
+        Options { token, ca, timeout, id_lifetime, traceparent }: Options,
     ) -> Result<Self, Error> {
         let confined =
             token.as_deref().and_then(|it| it.trim().strip_prefix("ids~")?.split_once('~'));
@@ -92,7 +102,7 @@ impl Client {
         let gateways = Arc::new(Gateways::new(gateways, token, ca.as_deref())?);
         let (queue, queued) = mpsc::channel(TUNING.queued_calls);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
-        Ok(Self { gateways, queue, timeout, id_lifetime, id_prefix })
+        Ok(Self { gateways, queue, timeout, id_lifetime, id_prefix, traceparent })
     }
 
     /// What this client's request IDs must start with. It is empty unless the token is confined to a
@@ -139,7 +149,8 @@ impl Client {
     /// Like [`call`](Self::call), but sends a prepared call and returns the whole reply.
     ///
     /// Dropping the future stops the retries, but the call may still take effect.
-    pub async fn send(&self, call: Call) -> Result<Reply, Error> {
+    pub async fn send(&self, mut call: Call) -> Result<Reply, Error> {
+        call.traceparent = call.traceparent.or_else(self.traceparent);
         let (id, is_read) = (call.id().to_owned(), call.is_read);
         let (answer, answered) = oneshot::channel();
         let reply = async {

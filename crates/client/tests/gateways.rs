@@ -97,6 +97,25 @@ async fn a_call_may_ask_not_to_be_sent_again_to_an_overloaded_cluster() {
 }
 
 #[tokio::test]
+async fn each_call_of_a_batch_has_its_own_callers_traceparent() {
+    tokio::task_local!(static SPAN: String);
+    let (url, batches) = gateway(echo_all).await;
+    let traceparent = || SPAN.try_with(String::clone).ok();
+    let client =
+        Client::with_options([url], Options { traceparent, ..Options::default() }).unwrap();
+    let own = Call::new("counter", "a", "echo", &json!({"n": 2})).unwrap().with_traceparent("own");
+    let _ = tokio::join!(
+        call(&client, 0),
+        SPAN.scope("current".into(), call(&client, 1)),
+        SPAN.scope("unused".into(), client.send(own)),
+    );
+    let lines = batches.lock().concat();
+    let sent =
+        |n| lines.iter().find(|line| line["args"]["n"] == n).unwrap()["traceparent"].as_str();
+    assert_eq!([0, 1, 2].map(sent), [None, Some("current"), Some("own")]);
+}
+
+#[tokio::test]
 async fn dead_and_frozen_gateways_are_skipped() {
     let (live, _) = gateway(echo_all).await;
     let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
