@@ -82,7 +82,7 @@ async fn purge_store(
         replaced.count_left(&watch.read(async |it| snapshots.unused_objects(it).await).await?)
     {
         watch.report(format_args!(
-            "{left} old objects are still to be deleted, which waits for any running export or backup"
+            "{left} old objects are still to be deleted, which a running export or backup delays"
         ));
     }
     eprintln!("Store: done.");
