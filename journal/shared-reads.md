@@ -76,10 +76,15 @@ before, and the redo covers the rest. From the view until all workers ran took 9
 [The final figures](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails) miss the 400 ms in eight trials of nine. Without any load, the
 worst would be about 0.45 s. So standbys are the next thing to build, and on noisy hosts they would only just do.
 
+## In the simulator
+
+With `--shared-reads` its loads ask other workers first. Those readers die, freeze and lose messages like any worker, and one answer in thirty is damaged, cut short or from the wrong place.
+A failed shared load is simply made again from the store, which would hide a mistake in the sharing. So a run also fails if a load finds damage although no reader lied to it.
+The first 600 seeds made 13,517 shared reads. Another 679 were refused or not answered, 130 loads noticed a lie, and every seed passed. The connections and the cache are the simulator's own, so only the node's tests cover the real ones.
+
 ## Not done
 
 - An evicted worker still drops its partitions, so a wrong eviction costs as much as a real one. To keep them it would have to fetch
   every checkpoint's changes from each new owner, which is as many requests as a new load.
 - A preload shares nothing, since each of its partitions comes from another worker. It took 1 to over 16 s while calls went on, and any
   new view starts it again.
-- The simulator does not share reads. Tests of the snapshot crate refuse and damage them, and every test on real processes uses them.

@@ -60,6 +60,7 @@ pub use crate::poison::poison;
 pub use crate::restores::restores;
 pub use crate::timers::timers;
 pub use crate::upgrade::handovers;
+pub use crate::worker::shared_reads;
 use crate::world::World;
 
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.

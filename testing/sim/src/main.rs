@@ -73,6 +73,9 @@ struct Kind {
     /// Hand the cluster over to workers of other versions
     #[arg(long)]
     handovers: bool,
+    /// Let loads share their reads of the store, with readers that fail or lie
+    #[arg(long)]
+    shared_reads: bool,
 }
 
 impl Kind {
@@ -86,6 +89,7 @@ impl Kind {
             Self { timers: true, .. } => epochwright_sim::timers,
             Self { restores: true, .. } => epochwright_sim::restores,
             Self { handovers: true, .. } => epochwright_sim::handovers,
+            Self { shared_reads: true, .. } => epochwright_sim::shared_reads,
             _ => epochwright_sim::run,
         }
     }

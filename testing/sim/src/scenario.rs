@@ -53,6 +53,8 @@ pub(crate) struct RunConfig {
     pub(crate) has_cheap_calls: bool,
     /// See [`additions`](mod@crate::additions).
     pub(crate) has_additions: bool,
+    /// Whether loads ask other workers for the store's bytes first.
+    pub(crate) shares_reads: bool,
 }
 
 fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
@@ -110,6 +112,7 @@ impl RunConfig {
             },
             has_cheap_calls: rng.below(2) == 0,
             has_additions: false,
+            shares_reads: false,
         }
     }
 

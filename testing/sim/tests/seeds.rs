@@ -232,6 +232,27 @@ fn two_hundred_more_seeds_hand_over_to_other_versions() {
     }
 }
 
+fn share_reads(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::shared_reads, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_share_their_reads_of_the_store() {
+    share_reads(0..12);
+}
+
+#[test]
+#[ignore = "slow: three hundred clusters"]
+fn three_hundred_more_seeds_share_their_reads_of_the_store() {
+    let counts = share_reads(12..312);
+    for rarity in ["", ": lies noticed", ": not answered", ": refused"] {
+        let rarity = format!("shared reads{rarity}");
+        assert!(counts.get(&*rarity) >= Some(&20), "too few {rarity}: {counts:#?}");
+    }
+}
+
 fn go_on_from_a_backup(seeds: Range<u64>) -> Counts {
     let survey = survey_of(epochwright_sim::restores, seeds, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);

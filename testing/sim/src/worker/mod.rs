@@ -4,6 +4,7 @@ mod driver;
 mod health;
 mod links;
 mod monitor;
+mod shared_reads;
 mod snapshots;
 
 use std::cell::{Cell, RefCell};
@@ -23,6 +24,8 @@ use parking_lot::Mutex;
 use self::driver::Driver;
 pub(crate) use self::monitor::BadCalls;
 use self::monitor::Observed;
+use self::shared_reads::SpanCache;
+pub use self::shared_reads::shared_reads;
 use crate::additions::TRUE_CLOCK;
 use crate::census::Traffic;
 use crate::log::Stream;
@@ -54,6 +57,7 @@ pub(crate) struct Process {
     pub(crate) tasks: RefCell<Vec<&'static str>>,
     pub(crate) traffic: RefCell<Traffic>,
     observed: Arc<Mutex<Observed>>,
+    spans: SpanCache,
 }
 
 impl Process {
@@ -153,6 +157,7 @@ impl World {
             beat: Cell::default(),
             pressure: Cell::default(),
             observed: Arc::default(),
+            spans: SpanCache::default(),
             tasks: RefCell::default(),
             traffic: RefCell::default(),
         });

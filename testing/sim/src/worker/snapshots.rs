@@ -9,7 +9,7 @@ use epochwright_snapshot::{Check, Error, LoadProgress, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
-use super::Host;
+use super::{Host, shared_reads};
 use crate::log::Stream;
 use crate::scheduler::Scope;
 
@@ -55,11 +55,18 @@ impl StoreTasks {
     ) {
         for share in wanted.chunks(1 + host.world.below(wanted.len())) {
             let (snapshots, from, share) = (self.snapshots.clone(), from.clone(), share.to_vec());
-            let check = check.clone();
+            let (check, wanted, scope) = (check.clone(), wanted.clone(), Rc::clone(&self.loads));
             host.spawn(&self.loads, async move |host| {
                 let checkpoint = from.epoch;
                 host.world.count("loads");
                 let progress = LoadProgress::new(&host.process.liveness.borrow().progress());
+                if host.world.config.shares_reads && check.is_none() {
+                    let parts = (&scope, &snapshots, &progress);
+                    let shared = shared_reads::load(&host, parts, &from, (&wanted, &share));
+                    if let Some(partitions) = shared.await {
+                        return host.tell(Event::Loaded { checkpoint, partitions });
+                    }
+                }
                 let load = async || {
                     check_and_load(&progress.attempt(&snapshots), &from, &share, check.as_ref())
                         .await

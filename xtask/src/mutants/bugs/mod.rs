@@ -13,6 +13,7 @@ mod maps;
 mod protocol;
 mod recovery;
 mod restores;
+mod shared_reads;
 mod store;
 mod timers;
 
@@ -23,6 +24,7 @@ pub(super) const AREAS: &[Area] = &[
     checkpoints::AREA,
     recovery::AREA,
     large_values::AREA,
+    shared_reads::AREA,
     maps::AREA,
     additions::AREA,
     timers::AREA,

@@ -1,0 +1,25 @@
+//! Bugs in the reads of the store that a lost worker's successors share.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area = Area {
+    name: "shared_reads",
+    finder: Finder::Seeds { flags: "--shared-reads", first: 0 },
+    mutants: MUTANTS,
+};
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a wanted part is counted from the start of its object, not of its span",
+        edits: &[("snapshot/src/sharing.rs", "start - span.start..end - span.start", "*start..*end")],
+    },
+    Mutant {
+        bug: "a part is asked of a span that holds only its start",
+        edits: &[("snapshot/src/sharing.rs", "*end <= it.end", "*start < it.end")],
+    },
+    Mutant {
+        bug: "a block from another worker is taken without a look at its checksum",
+        edits: &[("snapshot/src/block.rs", "*checksum == self.checksum(body, offset)", "true")],
+    },
+];
