@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -19,7 +19,13 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(1800);
 pub(super) struct SourceCopy {
     sources: PathBuf,
     /// The finder's programs, built with no bug planted.
-    sound_programs: Vec<PathBuf>,
+    sound_programs: Vec<Program>,
+}
+
+struct Program {
+    path: PathBuf,
+    /// Its package's folder, in which tests expect to run.
+    folder: PathBuf,
 }
 
 impl SourceCopy {
@@ -32,9 +38,9 @@ impl SourceCopy {
             copy_tree(Path::new(part), &copy.sources.join(part))?;
         }
         for (number, program) in copy.build(finder)?.into_iter().enumerate() {
-            let kept = folder.join(format!("sound-{number}"));
-            fs::copy(program, &kept)?;
-            copy.sound_programs.push(kept);
+            let path = folder.join(format!("sound-{number}"));
+            fs::copy(program.path, &path)?;
+            copy.sound_programs.push(Program { path, ..program });
         }
         Ok(copy)
     }
@@ -58,13 +64,13 @@ impl SourceCopy {
             Finder::Tests(_) => String::new(),
         };
         for (program, sound) in programs?.iter().zip(&self.sound_programs) {
-            let Some(failure) = self.first_failure(program, &search)? else { continue };
+            let Some(failure) = program.first_failure(&search)? else { continue };
             let which = failure.split(' ').nth(1).expect("a seed or a test's name");
             let again = match finder {
                 Finder::Seeds { flags, .. } => format!("run {flags} --first {which} --seeds 1"),
                 Finder::Tests(_) => format!("--exact {which}"),
             };
-            if let Some(failure) = self.first_failure(sound, &again)? {
+            if let Some(failure) = sound.first_failure(&again)? {
                 bail!("this happens with no bug planted: {failure}");
             }
             return Ok(failure);
@@ -72,8 +78,8 @@ impl SourceCopy {
         bail!("nothing failed")
     }
 
-    /// Returns the finder's programs, in a fixed order.
-    fn build(&self, finder: Finder) -> anyhow::Result<Vec<PathBuf>> {
+    /// Returns the finder's programs. Unit tests come last, since a transcript fails on harmless changes too.
+    fn build(&self, finder: Finder) -> anyhow::Result<Vec<Program>> {
         let mut cargo = Command::new("cargo");
         cargo.args(finder.build().split(' ')).current_dir(&self.sources);
         cargo.args(["--quiet", "--locked", "--message-format=json-render-diagnostics"]);
@@ -83,22 +89,28 @@ impl SourceCopy {
         let errors = String::from_utf8_lossy(&built.stderr);
         ensure!(built.status.success(), "it does not build:\n{errors}");
 
-        let (wants_tests, mut programs) = (matches!(finder, Finder::Tests(_)), Vec::new());
+        let (wants_tests, mut programs) = (matches!(finder, Finder::Tests(_)), BTreeMap::new());
         for line in String::from_utf8(built.stdout)?.lines() {
             let message: Value = serde_json::from_str(line)?;
-            let program = message["executable"].as_str().map(PathBuf::from);
-            programs.extend(program.filter(|_| message["profile"]["test"] == wants_tests));
+            if let Some(path) = message["executable"].as_str().map(PathBuf::from)
+                && let Some(manifest) = message["manifest_path"].as_str().map(Path::new)
+                && message["profile"]["test"] == wants_tests
+            {
+                let order = (message["target"]["kind"][0] == "lib", path.clone());
+                programs.insert(order, Program { path, folder: manifest.with_file_name("") });
+            }
         }
-        programs.sort();
-        Ok(programs)
+        Ok(programs.into_values().collect())
     }
+}
 
-    /// Runs a program until it reports a seed or a test that has failed, and returns that line.
-    fn first_failure(&self, program: &Path, arguments: &str) -> anyhow::Result<Option<String>> {
-        let (output, input) = std::io::pipe()?;
-        let mut child = Command::new(program)
+impl Program {
+    /// Runs until it reports a seed or a test that has failed, and returns that line.
+    fn first_failure(&self, arguments: &str) -> anyhow::Result<Option<String>> {
+        let (line, (output, input)) = (format!("{} {arguments}", self.path.display()), io::pipe()?);
+        let mut child = Command::new(&self.path)
             .args(arguments.split_whitespace())
-            .current_dir(&self.sources)
+            .current_dir(&self.folder)
             .env("RUST_BACKTRACE", "0")
             .stdout(input.try_clone()?)
             .stderr(input)
@@ -112,12 +124,12 @@ impl SourceCopy {
         let first = first.recv_timeout(SEARCH_TIMEOUT);
         if first == Err(RecvTimeoutError::Disconnected) {
             let status = child.wait()?;
-            ensure!(status.success(), "`{} {arguments}` ended with {status}", program.display());
+            ensure!(status.success(), "`{line}` ended with {status}");
             return Ok(None);
         }
         child.kill()?;
         child.wait()?;
-        first.map(Some).with_context(|| format!("`{} {arguments}` did not end", program.display()))
+        first.map(Some).with_context(|| format!("`{line}` did not end"))
     }
 }
 
@@ -139,7 +151,7 @@ pub(super) fn edit(
 }
 
 /// Each copy gets a new modification time, which is how cargo knows to build it again.
-fn copy_tree(from: &Path, to: &Path) -> std::io::Result<()> {
+fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
     if from.is_file() {
         fs::create_dir_all(to.parent().expect("it is inside the copy"))?;
         return fs::write(to, fs::read(from)?);

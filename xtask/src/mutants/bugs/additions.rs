@@ -20,7 +20,7 @@ const MUTANTS: &[Mutant] = &[
                 "let outcome = Unconfirmed::new(",
                 "let mut report = report;
                  if status.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
-                     cx.effects.push_back(Effect::Reply(super::Replies(std::mem::take(&mut report.replies), epoch)));
+                     cx.effects.push_back(Effect::Reply(super::confirm::Replies(std::mem::take(&mut report.replies), epoch)));
                  }
                  let outcome = Unconfirmed::new(",
             ),

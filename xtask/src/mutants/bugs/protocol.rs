@@ -15,7 +15,7 @@ const MUTANTS: &[Mutant] = &[
             (
                 "cluster/src/worker/epoch/running.rs",
                 "let outcome = Unconfirmed::new(",
-                "cx.effects.push_back(Effect::Reply(super::Replies(report.replies.clone(), epoch)));
+                "cx.effects.push_back(Effect::Reply(super::confirm::Replies(report.replies.clone(), epoch)));
                  let outcome = Unconfirmed::new(",
             ),
         ],
