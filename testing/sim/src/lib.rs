@@ -90,7 +90,7 @@ pub fn run(seed: u64, trace: bool) -> Run {
 
 /// Runs one seed of a sequence that takes every kind of run and of application in turn.
 pub fn mixed(seed: u64, trace: bool) -> Run {
-    const KINDS: [(&str, Kind, u64); 13] = [
+    const KINDS: [(&str, Kind, u64); 14] = [
         ("", run, 0),
         ("", run, COUNTING_SEEDS),
         ("", run, MAP_SEEDS),
@@ -104,6 +104,7 @@ pub fn mixed(seed: u64, trace: bool) -> Run {
         (" --restores", restores, 0),
         (" --handovers", handovers, 0),
         (" --poison", poison, 0),
+        (" --shared-reads", shared_reads, 0),
     ];
     let (flag, kind, first) = KINDS[(seed % KINDS.len() as u64) as usize];
     let seed = first + seed / KINDS.len() as u64;

@@ -1,6 +1,6 @@
 //! A copy of the sources, in which one bug at a time is planted, built and looked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -20,6 +20,8 @@ pub(super) struct SourceCopy {
     sources: PathBuf,
     /// The finder's programs, built with no bug planted.
     sound_programs: Vec<Program>,
+    /// The arguments with which one of those has passed.
+    passed: BTreeSet<String>,
 }
 
 struct Program {
@@ -31,7 +33,8 @@ struct Program {
 impl SourceCopy {
     /// Copies the checkout into `folder`, and builds what `finder` runs.
     pub(super) fn new(folder: &Path, finder: Finder) -> anyhow::Result<Self> {
-        let mut copy = Self { sources: folder.join("sources"), sound_programs: Vec::new() };
+        let (sound_programs, passed) = Default::default();
+        let mut copy = Self { sources: folder.join("sources"), sound_programs, passed };
         fs::remove_dir_all(&copy.sources).ok();
         for part in ["Cargo.toml", "Cargo.lock", "crates", "examples", "python", "testing", "xtask"]
         {
@@ -47,7 +50,7 @@ impl SourceCopy {
 
     /// Returns a failure that occurs with this bug, and not without it.
     pub(super) fn find(
-        &self,
+        &mut self,
         mutant: &Mutant,
         finder: Finder,
         seeds: u64,
@@ -70,9 +73,12 @@ impl SourceCopy {
                 Finder::Seeds { flags, .. } => format!("run {flags} --first {which} --seeds 1"),
                 Finder::Tests(_) => format!("--exact {which}"),
             };
-            if let Some(failure) = sound.first_failure(&again)? {
+            if !self.passed.contains(&again)
+                && let Some(failure) = sound.first_failure(&again)?
+            {
                 bail!("this happens with no bug planted: {failure}");
             }
+            self.passed.insert(again);
             return Ok(failure);
         }
         bail!("nothing failed")

@@ -128,7 +128,8 @@ impl Mutants {
         finder: Finder,
         queue: &Mutex<Vec<Planted>>,
     ) -> anyhow::Result<Vec<String>> {
-        let copy = SourceCopy::new(&crate::target_dir()?.join("mutants").join(name), finder)?;
+        let folder = crate::target_dir()?.join("mutants").join(name);
+        let mut copy = SourceCopy::new(&folder, finder)?;
         let (next, mut missed) = (|| queue.lock().expect("no copy panics").pop(), Vec::new());
         while let Some((area, mutant)) = next() {
             let (started, title) = (Instant::now(), format!("{}: {}", area.name, mutant.bug));

@@ -15,6 +15,7 @@ mod recovery;
 mod restores;
 mod shared_reads;
 mod store;
+mod timer_queues;
 mod timers;
 
 use super::{Area, Finder, Mutant};
@@ -34,6 +35,7 @@ pub(super) const AREAS: &[Area] = &[
     handovers::AREA,
     commit::AREA,
     log_lines::AREA,
+    timer_queues::AREA,
     detection::AREA,
     store::AREA,
 ];

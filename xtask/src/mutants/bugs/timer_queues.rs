@@ -1,0 +1,22 @@
+//! Bugs that make timers late. They need more timers than an epoch starts, so the engine's own tests
+//! must find them.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area = Area {
+    name: "timer_queues",
+    finder: Finder::Tests("--package epochwright-engine --test timers"),
+    mutants: MUTANTS,
+};
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "every epoch starts the oldest timers, though they are shed again and again",
+        edits: &[("engine/src/epoch/timer_quota.rs", "if shed > 0 {", "if false {")],
+    },
+    Mutant {
+        bug: "a sweep never returns to the timers that it has passed",
+        edits: &[("engine/src/epoch/timer_quota.rs", "drop(self.sweeps.remove(&queue))", "{}")],
+    },
+];
