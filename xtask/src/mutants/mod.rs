@@ -20,6 +20,8 @@ use self::copy::SourceCopy;
 
 /// A copy mostly waits for one thread of the compiler, but its searches can use any number.
 const CORES_PER_COPY: usize = 4;
+/// A copy's first build costs about as much as this many bugs, so fewer do not earn another copy.
+const BUGS_PER_COPY: usize = 7;
 
 struct Area {
     name: &'static str,
@@ -59,7 +61,7 @@ pub(crate) struct Mutants {
     /// Plant only one part of the bugs, such as 2/6 for the second sixth
     #[arg(long, value_name = "K/N", default_value = "1/1", value_parser = parse_shard)]
     shard: (usize, usize),
-    /// How many copies of the simulator work at once. Each takes 1 GB [default: a quarter of the cores]
+    /// The most copies that build the same programs. Each takes 1 GB [default: a quarter of the cores]
     #[arg(long)]
     copies: Option<NonZeroUsize>,
     /// How many seeds may pass before a bug counts as not found
@@ -95,11 +97,11 @@ impl Mutants {
             let mut running = Vec::new();
             for (planted, queue) in &queues {
                 let (area, this) = (planted[0].0, &self);
-                let (name, count) = match area.finder {
-                    Finder::Seeds { .. } => ("simulator", copies),
-                    Finder::Tests(_) => (area.name, copies.div_ceil(CORES_PER_COPY)),
+                let name = match area.finder {
+                    Finder::Seeds { .. } => "simulator",
+                    Finder::Tests(_) => area.name,
                 };
-                for number in 0..count.min(planted.len()) {
+                for number in 0..copies.min(planted.len().div_ceil(BUGS_PER_COPY)) {
                     let name = format!("{name}-{number}");
                     running.push(threads.spawn(move || this.work(&name, area.finder, queue)));
                 }
