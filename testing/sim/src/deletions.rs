@@ -26,8 +26,9 @@ use crate::{Run, scenario};
 
 /// Runs one seed. `trace` prints what happens.
 pub fn deletions(seed: u64, trace: bool) -> Run {
-    let reshape = |world: &mut World| {
-        world.application = Arc::new(RandomApplication::with_deletions(seed));
+    let reshape = |world: &mut World| match seed {
+        crate::MAP_SEEDS.. => crate::timers::add_timers(world, seed),
+        _ => world.application = Arc::new(RandomApplication::with_deletions(seed)),
     };
     let play = async |world: Rc<World>| {
         let pins = async {

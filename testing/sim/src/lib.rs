@@ -65,7 +65,8 @@ use crate::world::World;
 
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
 pub const COUNTING_SEEDS: u64 = 1 << 32;
-/// From this seed on, applications use sorted maps.
+/// From this seed on, applications use sorted maps. Those that have timers or are purged then have
+/// every feature at once.
 pub const MAP_SEEDS: u64 = 1 << 34;
 
 /// How often each notable event happened, so that tests can notice runs that exercise nothing.

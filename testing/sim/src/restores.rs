@@ -37,10 +37,7 @@ pub fn restores(seed: u64, trace: bool) -> Run {
     let reshape = |world: &mut World| match seed % 4 {
         0 => {}
         1 => world.application = Arc::new(RandomApplication::with_maps(seed)),
-        _ => {
-            world.application = Arc::new(RandomApplication::with_timers(seed, timers::DELAY_UNIT));
-            events::add_events(world, seed);
-        }
+        _ => timers::add_timers(world, seed),
     };
     let play = async |world: Rc<World>| {
         let store = Arc::<MemoryStore>::default();

@@ -32,14 +32,20 @@ pub(crate) struct Timers {
 
 /// Runs one seed with [events](mod@events) and clocks that jump, of an application that sets timers.
 pub fn timers(seed: u64, trace: bool) -> Run {
-    let reshape = |world: &mut World| {
-        world.application = Arc::new(RandomApplication::with_timers(seed, DELAY_UNIT));
-        events::add_events(world, seed);
-    };
+    let reshape = |world: &mut World| add_timers(world, seed);
     let play = async |world: Rc<World>| {
         join(events::play(Rc::clone(&world)), additions::nudge_clocks(&world)).await;
     };
     crate::simulate(seed, trace, reshape, play)
+}
+
+/// Replaces the application with one that sets timers and emits events.
+pub(crate) fn add_timers(world: &mut World, seed: u64) {
+    world.application = Arc::new(match seed {
+        crate::MAP_SEEDS.. => RandomApplication::with_everything(seed, DELAY_UNIT),
+        _ => RandomApplication::with_timers(seed, DELAY_UNIT),
+    });
+    events::add_events(world, seed);
 }
 
 impl World {

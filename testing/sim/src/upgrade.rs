@@ -41,11 +41,7 @@ pub fn handovers(seed: u64, trace: bool) -> Run {
         match seed % 3 {
             0 => {}
             1 => world.application = Arc::new(RandomApplication::with_maps(seed)),
-            _ => {
-                world.application =
-                    Arc::new(RandomApplication::with_timers(seed, timers::DELAY_UNIT));
-                events::add_events(world, seed);
-            }
+            _ => timers::add_timers(world, seed),
         }
     };
     let play = async |world: Rc<World>| {

@@ -173,6 +173,12 @@ fn three_hundred_more_seeds_keep_the_promises_of_timers() {
 }
 
 #[test]
+fn applications_with_every_feature_at_once_keep_every_promise() {
+    keep_the_promises_of_timers(MAP_SEEDS..MAP_SEEDS + 8);
+    purge_what_was_deleted(MAP_SEEDS + 8..MAP_SEEDS + 16);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     for seed in 0..8 {
         assert_eq!(run(seed, false), run(seed, false));

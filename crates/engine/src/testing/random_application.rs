@@ -130,31 +130,35 @@ impl RandomApplication {
 
     /// One in which half the statements use sorted maps.
     pub fn with_maps(seed: u64) -> Self {
-        let mut application = Self::of_statements(seed, |rng| match rng.below(20) {
+        Self::of_statements(seed, |rng| match rng.below(20) {
             0..10 => Statement::Map(MapStatement::draw(rng)),
             10 => deletion(rng).unwrap_or_else(|| statement(rng)),
             _ => statement(rng),
-        });
-        for audit in &mut application.bodies[..TYPES as usize] {
+        })
+        .auditing_maps()
+    }
+
+    fn auditing_maps(mut self) -> Self {
+        for audit in &mut self.bodies[..TYPES as usize] {
             audit.extend(MapStatement::audit().map(Statement::Map));
         }
         // With more keys the maps would stay so small that they are always copied whole.
-        Self { keys: application.keys.min(12), ..application }
+        Self { keys: self.keys.min(12), ..self }
     }
 
     /// One that often sets, replaces and cancels timers, and sometimes deletes an entity that has some.
     pub fn with_timers(seed: u64, delay_unit: u64) -> Self {
-        let application = Self::of_statements(seed, |rng| match rng.below(16) {
-            0..5 => Statement::Schedule {
-                function: FunctionId((TYPES + rng.below(FUNCTIONS - TYPES)) as u16),
-                own_key: rng.below(2) == 0,
-                is_named: rng.below(3) > 0,
-            },
-            5 => Statement::Cancel,
-            6 => Statement::Delete(1 + rng.below(4)),
-            _ => statement(rng),
+        Self { delay_unit, ..Self::of_statements(seed, timer_statement) }
+    }
+
+    /// One with timers, sorted maps, counters and deletions, so that they meet in one entity.
+    pub fn with_everything(seed: u64, delay_unit: u64) -> Self {
+        let application = Self::of_statements(seed, |rng| match rng.below(8) {
+            0..4 => timer_statement(rng),
+            4..7 => Statement::Map(MapStatement::draw(rng)),
+            _ => counting_statement(rng),
         });
-        Self { delay_unit, ..application }
+        Self { delay_unit, ..application.auditing_maps() }
     }
 
     pub fn has_timers(&self) -> bool {
@@ -236,6 +240,19 @@ impl RandomApplication {
     pub fn call(&self, function: u64, key: u64, argument: u64) -> OwnedCall {
         let Function { entity, name, .. } = self.functions[function as usize].clone();
         OwnedCall { entity, key: key.to_string(), function: name, arguments: arguments(argument) }
+    }
+}
+
+fn timer_statement(rng: &mut SeededRng) -> Statement {
+    match rng.below(16) {
+        0..5 => Statement::Schedule {
+            function: FunctionId((TYPES + rng.below(FUNCTIONS - TYPES)) as u16),
+            own_key: rng.below(2) == 0,
+            is_named: rng.below(3) > 0,
+        },
+        5 => Statement::Cancel,
+        6 => Statement::Delete(1 + rng.below(4)),
+        _ => statement(rng),
     }
 }
 
