@@ -20,15 +20,16 @@ pub mod overload;
 mod tuning;
 pub mod worker;
 
+pub use control::ControlLog;
 pub use control::drain::Drain;
 pub use control::events::EventProgress;
 pub use control::intent::Intent;
 pub use control::lease::{Lease, Purpose};
 pub use control::placement::next_view;
+pub use control::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, InputRecord};
 pub use control::restore::RestorePoint;
 pub use control::upgrade::{Upgrade, UpgradeRefusal};
 pub use control::view::{Member, View, ViewNumber};
-pub use control::{Checkpoint, CheckpointMetadata, ControlLog, ControlRecord, Cut, InputRecord};
 pub use epochwright_engine::version_hash;
 pub use exchange::{Frame, Hop, MessageBatch, Routes, StepId};
 pub use health::heartbeat::{Activity, Condition, Heartbeat, Load, ProbeReport, SelfCheck};
