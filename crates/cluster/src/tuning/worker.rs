@@ -40,8 +40,9 @@ pub(crate) struct Worker {
     pub(crate) read_time_per_step: Duration,
     /// A read is dropped after this long in the queue, since its gateway has given up on it.
     pub(crate) max_read_wait: Duration,
-    /// A read sees the time of the last epoch. If that epoch began more than this long before the
-    /// read arrived, the read waits for the next.
+    /// A read sees the time of the last epoch. If that epoch may have begun more than this long
+    /// before the read arrived, the read waits for the next. It is over twice the gap between idle
+    /// epochs, so that reads of an idle cluster do not wait.
     pub(crate) max_read_clock_age: Duration,
     /// The most requests for large values in flight, which bounds the load on the store.
     pub(crate) max_fetches: usize,

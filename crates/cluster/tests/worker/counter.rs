@@ -10,13 +10,14 @@ pub(crate) struct Counter {
     version: String,
     /// Workers that differ in this are an application that is not deterministic.
     stride: u8,
-    functions: [Function; 1],
+    functions: [Function; 2],
 }
 
 impl Counter {
     pub(crate) fn new(version: String, stride: u8) -> Self {
-        let add = Function { entity: "counter".into(), name: "add".into(), internal: false };
-        Self { version, stride, functions: [add] }
+        let function =
+            |name: &str| Function { entity: "counter".into(), name: name.into(), internal: false };
+        Self { version, stride, functions: ["add", "time"].map(function) }
     }
 }
 
@@ -33,7 +34,10 @@ impl Application for Counter {
         Ok(())
     }
 
-    fn invoke(&self, _: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+    fn invoke(&self, call: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+        if self.functions[usize::from(call.function.0)].name == "time" {
+            return Ok(scope.now().to_string().as_bytes().into());
+        }
         let count = match scope.read(COUNT)? {
             Some(Stored::Small(&[count])) => count + self.stride,
             _ => self.stride,

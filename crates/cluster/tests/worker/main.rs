@@ -14,6 +14,7 @@
 //! | `call ID.. [shard=]` | append one record of calls |
 //! | `preview ID..`, `preview-again` | preview a record of shard 0, without appending it |
 //! | `land N` | append the Nth record that was previewed |
+//! | `read-time W` | send a worker a read of the cluster's time, which is in ms here |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, `saves`, `loads`, or `W`'s control reads |
@@ -73,6 +74,7 @@ impl Runner for World {
             ("preview", ids) => self.preview(ids),
             ("preview-again", []) => self.send_preview_again(),
             ("land", [number]) => self.land(number.parse()?),
+            ("read-time", [name]) => self.read_time(name),
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
             ("kill", names) => names.iter().for_each(|name| self.kill(name)),
@@ -117,6 +119,7 @@ scenarios! {
     relayed_records
     trimmed_slow_reader
     previews
+    time_of_a_read
     dead_worker
     evicted_first_worker
     failure_during_recovery

@@ -205,7 +205,7 @@ impl Membership {
 
     fn begin_step(&mut self, cx: &mut Context, outbox: Outbox, status: EpochStatus) {
         self.step += 1;
-        cx.reads.step_sent();
+        cx.reads.step_sent(cx.now.elapsed);
         let summary = PeerSummary { engine: outbox.summary, status };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
         self.exchange.begin_step(self.step_id(), outbox.message_batches, summary, send);

@@ -28,7 +28,10 @@ pub(crate) struct ReadQueue {
     eligible: usize,
     /// When the first read since that step began.
     running_since: Option<Duration>,
-    /// When the last new epoch of this view began, if one has finished.
+    last_step_at: Duration,
+    /// No worker began the running epoch before this, so the epoch's time is no older.
+    earliest_start: Duration,
+    /// The same for the last new epoch of this view, if one has finished.
     state_time: Option<Duration>,
 }
 
@@ -53,12 +56,19 @@ impl ReadQueue {
         self.batches.is_empty()
     }
 
-    pub(crate) fn step_sent(&mut self) {
+    pub(crate) fn step_sent(&mut self, now: Duration) {
+        self.last_step_at = now;
         (self.eligible, self.running_since) = (self.batches.len(), None);
     }
 
-    pub(crate) fn epoch_finished(&mut self, began: Duration) {
-        self.state_time = Some(began);
+    /// Other workers may have begun it long ago, but not before this one's last step in the
+    /// previous epoch.
+    pub(crate) fn epoch_begins(&mut self) {
+        self.earliest_start = self.last_step_at;
+    }
+
+    pub(crate) fn epoch_finished(&mut self) {
+        self.state_time = Some(self.earliest_start);
     }
 
     pub(crate) fn leave_view(&mut self) {

@@ -270,6 +270,7 @@ impl Running {
             Default::default()
         };
         self.last_start = now;
+        cx.reads.epoch_begins();
         self.said_full = self.is_full(cx);
         let (events, blocked_topics) = self.publisher.report(cx);
         let status = EpochStatus {
@@ -320,7 +321,7 @@ impl Running {
         {
             self.schedule.note_changes();
         }
-        cx.reads.epoch_finished(self.last_start);
+        cx.reads.epoch_finished();
         cx.is_handing_over = status.hands_over;
         self.quiesced = status.draining == view.placement.workers && self.schedule.is_settled();
         if let Some(cut_writer) = &mut self.cut_writer {

@@ -10,11 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, Now, Settings, Worker};
 use epochwright_cluster::{
-    ControlLog, ControlRecord, Drain, Intent, Member, Preview, ViewNumber, next_view, version_hash,
+    ControlLog, ControlRecord, Drain, Intent, Member, Preview, ReadBatch, ViewNumber, next_view,
+    version_hash,
 };
 use epochwright_engine::{
-    Action, Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId,
-    Request, Secret, Unmonitored, WorkerIndex,
+    Action, Application, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
+    PartitionId, Request, Secret, Unmonitored, WorkerIndex,
 };
 
 /// It decides who answers which call, so another would change the transcripts.
@@ -143,10 +144,19 @@ impl World {
         self.shards[0].records.push(self.previewed[number - 1].record.clone());
     }
 
+    pub(crate) fn read_time(&mut self, name: &str) {
+        let batch = Batch::verify(self.calls_to("time", &["time"])).unwrap();
+        self.tell(name, Event::Reads(ReadBatch { view: self.decided.view_number(), batch }));
+    }
+
     fn record(&mut self, ids: &[&str]) -> Bytes {
+        self.calls_to("add", ids)
+    }
+
+    fn calls_to(&mut self, function: &str, ids: &[&str]) -> Bytes {
         let mut batch = BatchWriter::new(GatewayId(0));
         for id in ids {
-            let call = Call { entity: "counter", key: "c", function: "add", arguments: b"{}" };
+            let call = Call { entity: "counter", key: "c", function, arguments: b"{}" };
             batch.push(&Request { ticket: self.ids.len() as u64, id, action: Action::Run(call) });
             self.ids.push(id.to_string());
         }
