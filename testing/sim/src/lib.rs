@@ -91,7 +91,7 @@ pub fn run(seed: u64, trace: bool) -> Run {
 
 /// Runs one seed of a sequence that takes every kind of run and of application in turn.
 pub fn mixed(seed: u64, trace: bool) -> Run {
-    const KINDS: [(&str, Kind, u64); 14] = [
+    const KINDS: [(&str, Kind, u64); 15] = [
         ("", run, 0),
         ("", run, COUNTING_SEEDS),
         ("", run, MAP_SEEDS),
@@ -102,6 +102,7 @@ pub fn mixed(seed: u64, trace: bool) -> Run {
         (" --events", events, MAP_SEEDS),
         (" --timers", timers, 0),
         (" --deletions", deletions, 0),
+        (" --deletions", deletions, MAP_SEEDS),
         (" --restores", restores, 0),
         (" --handovers", handovers, 0),
         (" --poison", poison, 0),
