@@ -2,6 +2,32 @@
 
 Many changes were written side by side since commit cb628a7. We then read them as someone who must carry them on.
 
+## The engine, the cluster, the snapshots and the Rust API
+
+We read these crates with an eye on the places where two features meet. Each bug below has a test that failed before its fix.
+
+| bug | how it showed | fix |
+|---|---|---|
+| A call waited for a cold reply lookup, and meanwhile all its partition's old IDs expired. A second copy of the call then skipped the check for calls that are waiting. | The call ran twice. It needs two IDs with the same short hash, so the simulator had not met it. | A call keeps waiting for its lookup. |
+| A read's time was judged by when its own worker began the epoch. Other workers may have begun it, and so fixed its time, seconds earlier. | An independent check saw `now()` up to 5.8 s old in reads, after the log had been away. | It is judged by this worker's last step in the epoch before, which no worker can begin without. |
+| A lost worker's successors did not share their reads of IDs that expire. | A small load made 73 requests to the store where 7 do. | Both kinds of reply are shared. |
+| The test kit did not expect a call to be shed. | It panicked. | It sends the call again, as a client does. |
+| The test kit ran timers until none was due, even if their topic was over the limit. | `advance` never returned. | It fails, as it does for such a call. |
+| The audit of a purge found an object's segments by guessing which blocks are indexes. A compressed block can look like one. | It skipped entries in silence. That caused a false alarm in the simulator, and could have hidden data that a purge had left. | An index must also have its segment's first key. |
+
+Reading also showed that a timer that is shed for any reason starves its function's queue, as one with a blocked topic did, and that a purge does not reach dropped or converted fields. The first is fixed, and the guide now states the second.
+
+**Every feature at once.** No simulated application had timers and sorted maps together, and none with timers was purged. Those from `MAP_SEEDS` on now do.
+That found the audit's bug and nothing else. After the fix, 1,000 such seeds each of `--timers`, `--deletions`, `--restores` and `--handovers` passed.
+
+**Tidying.** Six files that held two ideas were split, and the engine's modules again import only from the layers below. We did not measure speed afterwards, since the changes move code and name constants.
+
+**Left alone.**
+
+- The quarantine finds a call that kills workers outside application code by screening new input. Timers are not input, so it would not find such a timer.
+- `Span`, `Running`, `Refusal` and `Outbox` each name more than one type.
+- The engine's decoded fields and the snapshots' reply lookups each have a small cache of two generations of their own.
+
 ## The gateway, the nodes, the log, the clients and the tools
 
 We read the source of these crates, the TypeScript client, the native half of the Python package, the chaos tests and the deployment files.
