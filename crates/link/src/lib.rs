@@ -19,6 +19,7 @@
 mod args;
 mod credentials;
 mod greeting;
+mod handshakes;
 mod issue;
 mod links;
 mod listen;

@@ -16,12 +16,16 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{NODE_NAME, provider, roots};
+use crate::handshakes::Handshakes;
 use crate::tuning::TUNING;
 use crate::{Credentials, Link, Reloaded, greeting};
 
 /// Dials other nodes and accepts their connections. The default is plain TCP.
 #[derive(Clone, Default)]
-pub struct Links(Option<Arc<MutualTls>>);
+pub struct Links {
+    tls: Option<Arc<MutualTls>>,
+    handshakes: Arc<Handshakes>,
+}
 
 struct MutualTls {
     connector: Reloaded<TlsConnector>,
@@ -38,7 +42,8 @@ impl Links {
         let (dialling, accepting) = (credentials.clone(), credentials.clone());
         let connector = Reloaded::watch(files.clone(), move || Ok(node_tls(&dialling)?.0))?;
         let acceptor = Reloaded::watch(files, move || Ok(node_tls(&accepting)?.1))?;
-        Ok(Self(Some(Arc::new(MutualTls { connector, acceptor: Acceptor(Some(acceptor)) }))))
+        let tls = MutualTls { connector, acceptor: Acceptor(Some(acceptor)) };
+        Ok(Self { tls: Some(Arc::new(tls)), ..Self::default() })
     }
 
     /// Connects to a node, and waits for its greeting. The caller must apply a timeout.
@@ -46,7 +51,7 @@ impl Links {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let link = async {
-            let Some(mutual) = &self.0 else { return greet(Link::plain(socket)).await };
+            let Some(mutual) = &self.tls else { return greet(Link::plain(socket)).await };
             let stream = Box::pin(mutual.connector.get().connect(node_name(), socket)).await?;
             greet(Link::tls(stream.into())).await
         };
@@ -56,13 +61,13 @@ impl Links {
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
         let from = socket.peer_addr()?.to_string();
         let link = async {
-            let link = match &self.0 {
+            let link = match &self.tls {
                 Some(mutual) => require_node(mutual.acceptor.accept(socket).await?)?,
                 None => Acceptor::default().accept(socket).await?,
             };
             greet(link).await
         };
-        link.await.inspect_err(|error| warn_of_refusal(&from, error))
+        self.handshakes.run(link).await.inspect_err(|error| warn_of_refusal(&from, error))
     }
 }
 

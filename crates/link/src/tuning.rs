@@ -5,6 +5,9 @@ use std::time::Duration;
 pub(crate) struct Tuning {
     /// Bounds how long an unauthenticated peer can hold a connection.
     pub(crate) handshake_timeout: Duration,
+    /// The most unfinished handshakes at one port. It is half of the lowest usual limit on open
+    /// files, and several for each worker of a large cluster.
+    pub(crate) max_handshakes: usize,
     /// The least time between warnings about refused connections. Nodes redial many times a
     /// second, and outsiders as often as they like.
     pub(crate) warning_interval: Duration,
@@ -20,6 +23,7 @@ pub(crate) struct Tuning {
 
 pub(crate) const TUNING: Tuning = Tuning {
     handshake_timeout: Duration::from_secs(10),
+    max_handshakes: 512,
     warning_interval: Duration::from_secs(10),
     bind_timeout: Duration::from_secs(15),
     bind_retry_pause: Duration::from_millis(10),

@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use epochwright_link::{Credentials, Insecure, IssueArgs, Link, Links, PROTOCOL, trusting};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -201,4 +202,26 @@ async fn a_running_node_takes_up_new_certificates_and_survives_broken_ones() {
         }
     };
     tokio::time::timeout(std::time::Duration::from_secs(30), accepts_both_ways).await.unwrap();
+}
+
+/// The clock is paused, so no handshake ends by its timeout.
+#[tokio::test(start_paused = true)]
+async fn silent_strangers_hold_a_bounded_number_of_files_and_keep_no_node_out() {
+    let (_dir, credentials) = issue();
+    let node = mutual(&credentials);
+    // Each connection has both its ends in this process.
+    let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, max_files, max_files).unwrap();
+    // A blocking task keeps the paused clock from advancing.
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (mut strangers, mut accepting) = (Vec::new(), Vec::new());
+    for _ in 0..600 {
+        strangers.push(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let (node, socket) = (node.clone(), listener.accept().await.unwrap().0);
+        accepting.push(tokio::spawn(async move { node.accept(socket).await }));
+    }
+    assert!(matches!(meet(&node, &node).await, (Ok(_), Ok(_))));
+    assert!(accepting.iter().filter(|task| !task.is_finished()).count() <= 512);
 }
