@@ -64,6 +64,9 @@ pub(crate) struct Worker {
     /// A cluster that has run more epochs than this since its checkpoint is active even without
     /// writes. An idle one runs fewer.
     pub(crate) max_idle_epochs: u32,
+    /// The longest time between checkpoints while a command waits for them, whatever gap the
+    /// operator has set. It is the usual gap.
+    pub(crate) max_lease_gap: Duration,
     /// A worker that is short of memory cuts its redo logs to this fraction of their limit, since a
     /// replay needs no memory.
     pub(crate) low_memory_redo_divisor: usize,
@@ -107,6 +110,7 @@ pub(super) const WORKER: Worker = Worker {
     max_slow_fetch_bytes: limits::FIELD_BYTES,
     min_value_divisor: 8,
     max_idle_epochs: 200,
+    max_lease_gap: Duration::from_millis(500),
     low_memory_redo_divisor: 8,
     spill_divisor: 10,
     spill_bytes: 512 << 10,

@@ -216,3 +216,11 @@ fn a_slow_export_has_exactly_the_transactions_up_to_its_position() {
     assert!(answered <= position && later > 0 && wallets.len() == WALLETS);
     assert!((0..WALLETS).all(|n| wallets[&format!("w{n}")]["fields"]["balance"] == balances[n]));
 }
+
+#[test]
+fn it_does_not_wait_out_a_long_gap_between_checkpoints() {
+    let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "1h")]);
+    let cluster = epochwright_infra::Cluster::start_with(LARKSPUR, dir.path(), &[], &gap).unwrap();
+    Client::of(&cluster, 0).commit("a", "wallet/ada/deposit", r#"{"amount": 5}"#);
+    assert_eq!(export(&mut command(dir.path(), "--entity wallet"))["ada"]["fields"]["balance"], 5);
+}

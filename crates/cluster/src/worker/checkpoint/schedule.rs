@@ -51,6 +51,8 @@ impl CheckpointSchedule {
         let gap = if is_active { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
         let gap = if self.is_wanted_for_change || self.is_wanted_for_memory {
             gap.min(settings.handover_gap)
+        } else if self.is_wanted_by_lease {
+            gap.min(TUNING.worker.max_lease_gap)
         } else {
             gap
         };
