@@ -86,17 +86,22 @@ impl Reader {
                 *source = self.reopen(0).await?;
                 continue;
             };
-            let Some(Ok(records)) = records.next().await else {
-                sleep(TUNING.events.retry_pause).await;
-                *source = self.reopen(source.failures + 1).await?;
-                continue;
+            let records = match records.next().await {
+                Some(Ok(records)) => records,
+                failure => {
+                    let error = failure.and_then(Result::err);
+                    let cause = error.map_or("its reader ended".into(), |it| it.to_string());
+                    sleep(TUNING.events.retry_pause).await;
+                    *source = self.replace(source.failures, &cause).await?;
+                    continue;
+                }
             };
             let lines = self.write(records);
             if !lines.is_empty() || self.until.is_none() {
                 source.failures = 0;
             }
             if Instant::now() >= source.check_at && self.is_stuck(source).await? {
-                *source = self.reopen(source.failures + 1).await?;
+                *source = self.replace(source.failures, "its reader is stuck").await?;
             }
             if !lines.is_empty() {
                 return Ok(Some(lines));
@@ -152,10 +157,17 @@ impl Reader {
         Ok(is_stuck)
     }
 
-    async fn reopen(&mut self, failures: u32) -> io::Result<Source> {
-        if failures > TUNING.events.max_failures {
+    /// Replaces a source that has failed. The response cannot say why it breaks off, so the log does.
+    async fn replace(&mut self, earlier_failures: u32, cause: &str) -> io::Result<Source> {
+        if earlier_failures >= TUNING.events.max_failures {
+            let (topic, offsets) = (&self.topic, &self.cursor.next);
+            tracing::warn!(topic, ?offsets, cause, "cannot read a topic's next events");
             return Err(io::Error::other("the log does not give the topic's events"));
         }
+        self.reopen(earlier_failures + 1).await
+    }
+
+    async fn reopen(&mut self, failures: u32) -> io::Result<Source> {
         let bounds = self.topics.bounds(&self.topic).await.map_err(io::Error::other)?;
         self.cursor.check(&bounds).map_err(|gone| io::Error::other(gone.message))?;
         Ok(self.open(&bounds, failures))

@@ -1,7 +1,9 @@
 //! Holds on a real cluster, with every timer and event checked against a serial model.
 
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -39,26 +41,28 @@ fn timers_run_once_through_a_lost_worker_and_a_restart_on_other_workers() {
     assert!(holds.confirmed > 100 && holds.lapsed > 100 && holds.failed_timers > 0, "{holds:?}");
 }
 
+/// Emits an event with this key to the topic `tickets`.
+fn emit(client: &Client, key: &str) {
+    let commit =
+        |path: &str, arguments: &str| client.commit(&format!("{key} {path}"), path, arguments);
+    commit("wallet/ada/deposit", r#"{"amount": 5}"#);
+    commit(&format!("seat/{key}/list"), r#"{"price": 5, "promoter": "p"}"#);
+    let hold = json!({"fan": "ada", "seat": key, "seconds": 600});
+    commit(&format!("hold/{key}/place"), &hold.to_string());
+    commit(&format!("hold/{key}/confirm"), "");
+}
+
 /// Each reader has a connection to the embedded log, and shells usually allow only 1,024 open files.
 #[test]
 fn readers_of_events_cannot_use_up_the_open_files_of_a_log_that_was_started_by_hand() {
     let (_dir, cluster) = start(&["--workers", "1", "--partitions", "8", "--no-restart"]);
     let (manifest, client) = (cluster.manifest(), Client::of(&cluster, 0));
-    let emit = |key: &str| {
-        let commit =
-            |path: &str, arguments: &str| client.commit(&format!("{key} {path}"), path, arguments);
-        commit("wallet/ada/deposit", r#"{"amount": 5}"#);
-        commit(&format!("seat/{key}/list"), r#"{"price": 5, "promoter": "p"}"#);
-        let hold = json!({"fan": "ada", "seat": key, "seconds": 600});
-        commit(&format!("hold/{key}/place"), &hold.to_string());
-        commit(&format!("hold/{key}/confirm"), "");
-    };
 
     cluster.kill("log-0").unwrap();
     let mut log = manifest.process("log-0").unwrap().clone();
     log.command.splice(..0, ["sh", "-c", r#"ulimit -Sn 100; exec "$@""#, "sh"].map(String::from));
     let mut log = log.spawn().unwrap();
-    emit("first");
+    emit(&client, "first");
 
     let (http, url) = (
         http_client(Duration::from_secs(120)),
@@ -74,7 +78,24 @@ fn readers_of_events_cannot_use_up_the_open_files_of_a_log_that_was_started_by_h
         stream
     };
     let mut streams = Vec::from_iter((0..150).map(open));
-    emit("second");
+    emit(&client, "second");
     assert!(streams.iter_mut().all(|stream| has(stream, "second")));
     log.kill().and_then(|()| log.wait()).unwrap();
+}
+
+#[test]
+fn a_gateway_logs_why_a_stream_of_events_breaks_off() {
+    let (dir, cluster) = start(&["--workers", "1", "--partitions", "8"]);
+    let client = Client::of(&cluster, 0);
+    emit(&client, "first");
+    client.get("/v1/events/tickets?follow=false");
+    let segment = dir.path().join(format!("log-0/topics/tickets/{:020}.segment", 0));
+    let segment = fs::File::options().write(true).open(segment).unwrap();
+    segment.write_all_at(b"damage", 40).unwrap();
+
+    let url = format!("{}/v1/events/tickets?follow=false", cluster.manifest().gateways[0]);
+    assert!(epochwright_infra::get(&url, Duration::from_secs(120)).is_err());
+    let log =
+        fs::read_to_string(&cluster.manifest().process("gateway-0").unwrap().log_file).unwrap();
+    assert!(log.contains("tickets") && log.contains("fails its checksum"), "{log}");
 }
