@@ -41,6 +41,9 @@ We then used each operator's command on a running cluster, with wrong options an
 | A TypeScript event stream had no limit on silence, and relied on health checks. | Behind a load balancer, another gateway answers those, so a dead stream waited for ever. | It asks for heartbeats, as the Rust client does. |
 | JavaScript fires a timer at once if its delay is over 24 days. | With `timeoutMs: Infinity`, every call failed at once with an unknown outcome. | The delay is capped. |
 | The embedded log took any frame for a segment's header. | An independent check replaced a segment with another of the log's files, and the log emptied it as a torn write. | A header must be an empty frame. |
+| Nothing bounded the connections that had not finished their handshake. | An independent check kept a failover from committing, with 1,300 connections to the log's port and no certificate. | At most 512, and a further one closes the oldest. Refusing new ones would keep nodes out too. With 1,300 reconnecting strangers at each of four ports and 1,024 files, a call after a kill then took 72 ms. |
+| A command's lease did not shorten the gap between checkpoints. | The same check found that `export`, `backup` and `purge` failed with a `--checkpoint-gap` of over a minute. | Under a lease the gap is at most the usual 500 ms. |
+| A gateway dropped the error that ended a stream of events. | With a damaged event, streams broke off and no log said why. | It logs the topic, the offsets and the cause. |
 | `up` accepted more partitions than a coordinator does, and recorded the number. | The folder could never be started. | Both use one parser. |
 | `purge` waited in silence on a drained or stopped cluster. | It looked hung. | It says what it waits for, and so do `export` and `backup`. |
 | `token list` printed nothing for a wrong folder. | That looks as if every token were revoked. | It fails. |
