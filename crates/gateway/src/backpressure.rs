@@ -62,8 +62,7 @@ impl Drop for Charge {
 
 pub(crate) struct Backpressure {
     pub(crate) backlog_calls: Budget,
-    /// The part of the backlog that is batched reads. Single reads are bounded by their
-    /// connections.
+    /// The part of the backlog that is reads.
     pub(crate) backlog_reads: Budget,
     pub(crate) backlog_bytes: Budget,
     /// The memory of request bodies that have not been validated yet.
@@ -109,6 +108,10 @@ impl Backpressure {
         }
         let alive = self.answered_within(TUNING.links.silence_timeout);
         Err(if alive { Refusal::OVERLOADED } else { Refusal::UNAVAILABLE })
+    }
+
+    pub(crate) fn takes_reads(&self) -> bool {
+        self.backlog_reads.used() < TUNING.backlog.reads
     }
 
     /// The part of its limit that the backlog uses, without reads.

@@ -157,10 +157,10 @@ impl InFlight {
             sent: now,
             abandoned: false,
         };
-        if self.queue.credit <= 0.0 {
+        self.queue.push(self.next_number, &mut pending);
+        if self.queue.held() == Some(pending.flow) {
             self.backpressure.throttle.refused(pending.unanswered);
         }
-        self.queue.push(self.next_number, &mut pending);
         self.pending.insert(self.next_number, pending);
         self.next_number += 1;
     }
@@ -188,9 +188,12 @@ impl InFlight {
             let pending =
                 self.pending.get_mut(&number).expect("every queued submission is pending");
             let (calls, functions) = (&pending.submission.calls, self.application.functions());
-            calls.unanswered(number * TICKETS_EACH, functions).for_each(|call| record.push(&call));
+            for call in calls.unanswered(number * TICKETS_EACH, functions) {
+                let before = record.bytes();
+                record.push(&call);
+                self.queue.credit -= overload::weight(record.bytes() - before);
+            }
             (pending.stage, pending.sent) = (Stage::Appending, now);
-            self.queue.credit -= pending.unanswered as f64;
             numbers.push(number);
             pending.times.sent(numbers[0], now);
         }
@@ -315,7 +318,7 @@ impl InFlight {
             self.detector.since_shed = Duration::ZERO;
         } else if now - pending.sent < Tuning::DEFAULT.hold {
             // A slower reply shows that the log already has more than enough work.
-            self.queue.credit += Tuning::DEFAULT.surplus.1;
+            self.queue.credit += Tuning::DEFAULT.surplus.1 * overload::weight(bytes);
         }
         if !pending.abandoned {
             if let Some(times) = times {

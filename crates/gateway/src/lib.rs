@@ -119,9 +119,10 @@ async fn serve_on(
     let (has_seen_version, version) = (Arc::default(), version_hash(application.version()));
     tasks.spawn(control::await_version(control.clone(), version, Arc::clone(&has_seen_version)));
     let frontends = Vec::from_iter(threads.into_iter().map(|thread| {
-        let (batcher, work) = http::Batcher::open(backpressure.clone(), submit.clone());
+        let (batcher, work) = http::Batcher::open(backpressure.clone(), submit.clone(), false);
         tasks.spawn_on(work, &thread);
-        let (read_batcher, work) = http::Batcher::open(backpressure.clone(), submit_reads.clone());
+        let (read_batcher, work) =
+            http::Batcher::open(backpressure.clone(), submit_reads.clone(), true);
         tasks.spawn_on(work, &thread);
         let frontend = http::Frontend {
             catalog: validate::Catalog::new(application.clone()),

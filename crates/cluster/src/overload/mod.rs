@@ -7,6 +7,7 @@
 //! **Size.** The [`EpochSizer`] limits the calls in progress to what the cluster has recently
 //! finished in a fixed time of its busiest worker. That is a bandwidth-delay product, as in BBR
 //! (Cardwell et al., 2016). If larger epochs conflict more, the rate falls and so does the size.
+//! Large values count as work too, because every step waits for the network that carries them.
 //!
 //! **Fair queueing.** If not all calls fit, [flows](flows) get equal parts of the epoch's time
 //! (Demers et al., 1989). A small flow therefore never waits behind a large one.
@@ -19,7 +20,8 @@
 //! queues are shed. Each reply names its flow, and the gateway then throttles that flow.
 //!
 //! **One overloaded flow.** If a flow is offered several times what it gets while others get all
-//! that they ask for, it has little to lose. Its part of each epoch is then kept small.
+//! that they ask for, it has little to lose. Its part of each epoch is then kept small. It is
+//! never less than the cluster did before, because retries make any flow look that large.
 //!
 //! The cut names the calls that an epoch took, and its plan names those that were shed. So a replay
 //! needs none of this.
@@ -95,6 +97,7 @@ impl Scheduler {
         let horizon = 2 * (queue_wait + sizer.last_epoch);
         for record in queue.iter() {
             let (backlog, until) = (record.batch.backlog(), record.read_at + horizon);
+            usage.longest_wait = usage.longest_wait.max(Some(backlog.age));
             if backlog.age.max(now - record.read_at) > hopeless_wait {
                 self.shedding_until = self.shedding_until.max(now + queue_wait);
             } else if backlog.trend == Trend::Overloaded {
@@ -126,7 +129,7 @@ impl Scheduler {
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
             let gives_way = now < self.growing_until.max(self.shedding_until);
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
-            self.share_out(queue, late, [quota, limit], sizer);
+            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer);
             self.choose(queue, late, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
@@ -140,13 +143,14 @@ impl Scheduler {
         selection
     }
 
-    /// Divides `quota` among the flows by max-min fairness. The longest queue gets at most `limit`.
+    /// Divides `quota` among the flows by max-min fairness. The longest queue gets at most `limit`,
+    /// or what the others leave of `usual` if that is more.
     /// The heavy flows' calls in the first `late` records get only what all others leave.
     fn share_out(
         &mut self,
         queue: &[&mut Waiting],
         late: usize,
-        [mut quota, limit]: [f64; 2],
+        [mut quota, limit, usual]: [f64; 3],
         sizer: &EpochSizer,
     ) {
         let (longest, max_debt) = (self.longest().0, quota * sizer.shards);
@@ -160,6 +164,8 @@ impl Scheduler {
                 *all += work;
             }
         }
+        let others: f64 = flows.iter().filter(|it| *it.0 != longest).map(|it| it.1[1]).sum();
+        let limit = limit.max(usual - others);
         for round in 0..2 {
             let mut wants = Vec::from_iter(flows.iter_mut().map(|(flow, it)| {
                 (it[round].min(if *flow == longest { limit } else { f64::MAX }) - it[2], &mut it[2])

@@ -38,6 +38,8 @@ pub struct EpochSizer {
     served: f64,
     excess: f64,
     queued: u64,
+    /// The part of its time that the cluster has lately worked, or did before a flow was overloaded.
+    busy: f64,
     heavy_flows: usize,
     other_calls_until: Duration,
 }
@@ -62,8 +64,8 @@ impl EpochSizer {
         // What goes far beyond the last epoch's time was a pause.
         let usual = self.tuning.max_work.max(2 * self.last_epoch);
         // Calls that were left over have also waited between the epochs, perhaps for the log.
-        let gap = now.saturating_sub(std::mem::replace(&mut self.finished_at, now) + took);
-        let gap = if self.deferred + usage.queued > 0 { gap } else { Duration::ZERO };
+        let idle = now.saturating_sub(std::mem::replace(&mut self.finished_at, now) + took);
+        let gap = if self.deferred + usage.queued > 0 { idle } else { Duration::ZERO };
         self.backlogged_shards = usage.backlogged_shards.max(1).into();
         (self.last_epoch, self.deferred) = (took, deferred);
 
@@ -75,12 +77,19 @@ impl EpochSizer {
             // The view's first epoch had none before it.
             return;
         }
+        // Large values make workers wait for the network. That time grows with the epoch, so it is work.
+        let (Tuning { byte_cost, hold, .. }, costs) = (self.tuning, usage.costs.values());
+        let wait = (usage.took.saturating_sub(usage.work) + gap).as_secs_f64();
+        let transfer =
+            (wait - self.wait).clamp(0.0, costs.map(|it| it.bytes as f64 * byte_cost).sum());
+        let work = usage.work.min(usage.took).as_secs_f64() + transfer;
         let (mut spent, mut usual_cost, mut ran, mut longest_run) = (0.0, 0.0, 0.0, Duration::ZERO);
         for (function, cost) in &usage.costs {
             // Repeated IDs and shed calls run without finishing, which must not make calls look dear.
             let finished = f64::from(cost.finished).max(f64::from(cost.runs) / MAX_RUNS);
             let [time, calls] = self.costs.entry(*function).or_default();
-            let seconds = cost.time.as_secs_f64() + MIN_COST * finished;
+            let seconds =
+                cost.time.as_secs_f64() + MIN_COST * finished + byte_cost * cost.bytes as f64;
             average(time, seconds);
             average(calls, finished);
             (usual_cost, ran) = (usual_cost + self.cost(*function) * finished, ran + finished);
@@ -92,7 +101,6 @@ impl EpochSizer {
         let finished = (usage.started + usage.deferred[0]).saturating_sub(usage.deferred[1]) as f64;
         if finished > 0.0 {
             // A small epoch's work is mostly overhead, which says nothing about a larger one's.
-            let work = usage.work.min(usage.took).as_secs_f64();
             let rate = match usage.costs.is_empty() {
                 true => self.rate.max(finished / work),
                 false => finished / work.min(4.0 * spent),
@@ -104,14 +112,19 @@ impl EpochSizer {
         average(&mut self.runs, usage.costs.values().map(|cost| f64::from(cost.runs)).sum());
         average(&mut self.finished, ran);
         average(&mut self.longest_run, longest_run.as_secs_f64());
-        let kept = (-took.min(usual).div_duration_f64(self.tuning.hold)).exp();
+        let kept = (-took.min(usual).div_duration_f64(hold)).exp();
         // Uneven work also makes workers wait, and grows with the epoch. So this rises only slowly.
-        let wait = (usage.took.saturating_sub(usage.work) + gap).min(usual).as_secs_f64();
+        let wait = (wait - transfer).min(usual.as_secs_f64());
         self.wait = wait + (self.wait - wait) * if wait < self.wait { 0.5 } else { kept.sqrt() };
         let growth = usage.queued as f64 - std::mem::replace(&mut self.queued, usage.queued) as f64;
         self.served = self.served * kept + (usage.started - usage.other_calls) as f64;
         self.excess = self.excess * kept + usage.refused as f64 + growth;
         self.heavy_flows = usage.heavy_flows;
+        if !self.has_excess() {
+            let busy = work / (usage.took + idle).as_secs_f64();
+            self.busy = busy
+                + (self.busy - busy) * (-(took.min(usual) + idle).div_duration_f64(2 * hold)).exp();
+        }
         if usage.other_calls > 0 {
             self.other_calls_until = now + self.tuning.hold + 2 * took;
         }
@@ -148,9 +161,16 @@ impl EpochSizer {
 
     /// Whether one flow is offered several times what it gets, while other flows are served.
     pub fn has_overloaded_flow(&self, now: Duration) -> bool {
-        self.heavy_flows <= 1
-            && self.excess > self.served * self.tuning.overloaded_flow_refusals
-            && now < self.other_calls_until
+        self.heavy_flows <= 1 && self.has_excess() && now < self.other_calls_until
+    }
+
+    fn has_excess(&self) -> bool {
+        self.excess > self.served * self.tuning.overloaded_flow_refusals
+    }
+
+    /// The calls in an epoch with twice the work that epochs had before a flow was overloaded.
+    pub(super) fn usual_quota(&self) -> f64 {
+        2.0 * self.rate * self.wait * self.busy / (1.0 - self.busy).max(1e-3)
     }
 
     /// How much of a quota one call of this function uses.

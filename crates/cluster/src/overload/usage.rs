@@ -25,6 +25,8 @@ pub struct Usage {
     pub(super) backlogged_shards: u16,
     /// The calls that readers shed, and that gateways throttled.
     pub(super) refused: u64,
+    /// The longest wait of a call that a gateway reported in the queued records, if there were any.
+    pub(crate) longest_wait: Option<Duration>,
     /// The most flows with long queues at any one reader.
     pub(super) heavy_flows: usize,
     /// The calls a second and the wait that workers with experience expect, for those with none.
@@ -66,12 +68,14 @@ impl Usage {
         self.backlogged_shards += other.backlogged_shards;
         self.other_calls += other.other_calls;
         self.refused += other.refused;
+        self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.heavy_flows = self.heavy_flows.max(other.heavy_flows);
-        for (flow, Cost { time, runs, finished }) in &other.costs {
+        for (flow, Cost { time, runs, finished, bytes }) in &other.costs {
             let sum = self.costs.entry(*flow).or_default();
             sum.time += *time;
             sum.runs += runs;
             sum.finished += finished;
+            sum.bytes += bytes;
         }
     }
 }

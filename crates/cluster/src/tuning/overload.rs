@@ -10,6 +10,9 @@ pub struct Tuning {
     pub max_work: Duration,
     /// Between those, it is so many times that wait, if nothing conflicts.
     pub work_per_wait: f64,
+    /// The seconds of work that a byte of a large value counts as. A purchase runs for about as long
+    /// for each of its bytes. It is also the most of an epoch's wait that one byte can explain.
+    pub byte_cost: f64,
     /// The calls that a worker expects of each second of that time, until it has seen any.
     pub first_rate: f64,
     /// So many calls may be in progress, except in a flood. Time budgets hold them if they are slow.
@@ -56,6 +59,8 @@ pub struct Tuning {
     /// An idle gateway appends this many calls at once, and each reply allows the second `surplus`
     /// more. It covers the first round trip of a sudden peak load.
     pub idle_credit: f64,
+    /// There, a large call counts as this many for each of its kilobytes.
+    pub calls_per_kilobyte: usize,
     /// The time over which a gateway measures that rate, and for which it may be saved up.
     pub rate_window: Duration,
 }
@@ -65,6 +70,7 @@ impl Tuning {
         min_work: Duration::from_millis(16),
         max_work: Duration::from_millis(40),
         work_per_wait: 16.0,
+        byte_cost: 40e-9,
         first_rate: 20_000.0,
         min_calls: 128.0,
         saved_epochs: 3,
@@ -83,6 +89,7 @@ impl Tuning {
         surplus: (1.1, 1.5),
         min_rate: 1000.0,
         idle_credit: 16_384.0,
+        calls_per_kilobyte: 8,
         rate_window: Duration::from_millis(150),
     };
 }

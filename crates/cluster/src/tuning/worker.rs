@@ -78,6 +78,9 @@ pub(crate) struct Worker {
     pub(crate) spill_bytes: usize,
     /// The pause after each spilled record.
     pub(crate) spill_pause: Duration,
+    /// While calls are late, spills rest and run for these times in turn. A rest outlasts the queue
+    /// that spills leave. On a log with room, a turn catches up with it.
+    pub(crate) late_spill_turns: [Duration; 2],
     /// A topic's ends are forgotten once they have not moved for this long. No broker is that far
     /// behind, and a topic that an operator has deleted then counts from its new start.
     pub(crate) topic_ends_micros: u64,
@@ -115,4 +118,5 @@ pub(super) const WORKER: Worker = Worker {
     spill_divisor: 10,
     spill_bytes: 512 << 10,
     spill_pause: Duration::from_millis(10),
+    late_spill_turns: [Duration::from_secs(2), Duration::from_millis(500)],
 };

@@ -70,7 +70,10 @@ impl Runner for World {
             }
             ("drain", [version]) => self.drain(version),
             ("stop", names) => names.iter().for_each(|name| self.stop(name)),
-            ("call", ids) => self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids),
+            ("call", ids) => {
+                let age = Duration::from_millis(arguments.lookup_parse("waited-ms")?.unwrap_or(0));
+                self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids, age);
+            }
             ("preview", ids) => self.preview(ids),
             ("preview-again", []) => self.send_preview_again(),
             ("land", [number]) => self.land(number.parse()?),
@@ -126,6 +129,7 @@ scenarios! {
     redo_logs
     long_redo_logs
     all_workers_lost
+    spills_give_way
     planned_move
     stalled_store
     too_much_to_replay

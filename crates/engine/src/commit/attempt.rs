@@ -19,6 +19,7 @@ use crate::model::transaction::{Lane, Order, PackedTransaction, Transaction};
 use crate::run::{CopyRequest, Footprint, Outcome, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::directives::Directive;
+use crate::tuning::TUNING;
 use crate::{FunctionId, RequestHash};
 
 #[derive(Debug, PartialEq)]
@@ -200,6 +201,8 @@ impl Attempt {
         let (now, cost) = (runner.monitor.elapsed(), stats.cost(self.transaction.function));
         let took = now - budget.since;
         (cost.time, cost.runs) = (cost.time + took, cost.runs + 1);
+        let bytes = run.output.max(self.transaction.bytes());
+        cost.bytes += bytes.saturating_sub(TUNING.budget.free_bytes) as u64;
         if took > runner.slow_time {
             diagnostics.note_slow(
                 self.name(),

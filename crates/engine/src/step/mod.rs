@@ -212,4 +212,6 @@ pub struct Cost {
     pub time: Duration,
     pub runs: u32,
     pub finished: u32,
+    /// What those runs took in or put out, beyond the little that any call has.
+    pub bytes: u64,
 }

@@ -9,6 +9,7 @@ use std::time::Instant;
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 use hyper::body::{Frame, Incoming};
+use memchr::memmem::Finder;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -39,7 +40,14 @@ impl Frontend {
         if count > limits::BATCH_LINES {
             return Err(Refusal::too_large("a batch", limits::BATCH_LINES, "lines"));
         }
+        // Parsing is most of a gateway's work, so too many reads must be refused without it.
+        let (mark, takes_reads) = (Finder::new(br#""read""#), self.backpressure.takes_reads());
+        if !takes_reads && count > 0 && lines.iter().all(|line| mark.find(line).is_some()) {
+            return Err(Refusal::OVERLOADED);
+        }
         let mut admitted = self.backpressure.admit(count)?;
+        let likely_reads = mark.find_iter(&body.bytes).take(count).count();
+        let unparsed_reads = self.backpressure.backlog_reads.charge(likely_reads);
 
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
         let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller);
@@ -47,16 +55,16 @@ impl Frontend {
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), &self.backpressure);
             let (calls, reads) = self.validate_some(&mut rest, parent, &mut validator, &mut client);
-            self.submit_some(false, calls, client, &mut admitted, received).await;
+            self.submit_some(false, true, calls, client, &mut admitted, received).await;
             if reads.len() > 0 {
                 let client = ReplyWriter::new(sender.clone(), &self.backpressure);
-                self.submit_some(true, reads, client, &mut admitted, received).await;
+                self.submit_some(true, takes_reads, reads, client, &mut admitted, received).await;
             }
             if !rest.is_empty() {
                 tokio::task::yield_now().await;
             }
         }
-        drop((sender, admitted, lines));
+        drop((sender, admitted, unparsed_reads, lines));
         drop(body);
 
         Ok(match chunks.next().await {
@@ -98,6 +106,7 @@ impl Frontend {
     async fn submit_some(
         &self,
         are_reads: bool,
+        has_room: bool,
         calls: Calls,
         client: ReplyWriter,
         admitted: &mut Charge,
@@ -107,8 +116,7 @@ impl Frontend {
             return;
         }
         let Backpressure { backlog_reads, backlog_bytes, .. } = &*self.backpressure;
-        let fits = backlog_bytes.used() < TUNING.backlog.bytes
-            && !(are_reads && backlog_reads.used() >= TUNING.backlog.reads);
+        let fits = has_room && backlog_bytes.used() < TUNING.backlog.bytes;
         let mut submission = Submission::new(calls, client, admitted, &self.backpressure);
         submission.received = received;
         if fits {

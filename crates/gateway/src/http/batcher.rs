@@ -31,6 +31,7 @@ pub(crate) struct Batcher {
     has_unsent: Notify,
     replies: UnboundedSender<Chunk>,
     backpressure: Arc<Backpressure>,
+    are_reads: bool,
 }
 
 /// [`Backpressure`] bounds both collections.
@@ -48,10 +49,11 @@ impl Batcher {
     pub(crate) fn open(
         backpressure: Arc<Backpressure>,
         submit: mpsc::Sender<Submission>,
+        are_reads: bool,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let (replies, chunks) = unbounded();
         let (open, has_unsent) = Default::default();
-        let batcher = Arc::new(Self { open, has_unsent, replies, backpressure });
+        let batcher = Arc::new(Self { open, has_unsent, replies, backpressure, are_reads });
         (batcher.clone(), async move {
             tokio::select! {
                 () = batcher.submit_all(submit) => {}
@@ -66,6 +68,9 @@ impl Batcher {
         push: Push,
     ) -> Result<oneshot::Receiver<Reply>, Refusal> {
         self.backpressure.check()?;
+        if self.are_reads && !self.backpressure.takes_reads() {
+            return Err(Refusal::OVERLOADED);
+        }
         let OpenCalls { unsent, callers } = &mut *self.open.lock();
         if unsent.last().is_none_or(|last| last.calls.is_full()) {
             let calls = Calls::with_capacity(TUNING.http.usual_calls, USUAL_BYTES);
@@ -78,6 +83,11 @@ impl Batcher {
         push(&mut submission.calls)?;
         let (caller, reply) = oneshot::channel();
         submission.admit_last(callers.insert(caller) as u32);
+        if self.are_reads {
+            let reads =
+                submission.reads.get_or_insert_with(|| self.backpressure.backlog_reads.charge(0));
+            reads.set(submission.calls.len());
+        }
         Ok(reply)
     }
 

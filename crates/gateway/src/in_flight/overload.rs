@@ -21,6 +21,13 @@ use crate::tuning::TUNING;
 
 const OVERLOAD: Tuning = Tuning::DEFAULT;
 
+/// How much of the [credit](Queue::credit) a call of this size takes. A large value counts as the
+/// small calls that would fit in it. The bound keeps one call from holding back all others.
+pub(super) fn weight(bytes: usize) -> f64 {
+    let calls = bytes / 1024 * OVERLOAD.calls_per_kilobyte;
+    (calls as f64).clamp(1.0, OVERLOAD.idle_credit / 4.0)
+}
+
 pub(super) struct Detector {
     /// Whether workers have answered any call since the last sample.
     pub(super) has_replies: bool,
@@ -107,6 +114,7 @@ struct FlowQueue {
     /// The size of each submission, oldest first.
     sizes: BTreeMap<u64, usize>,
     bytes: usize,
+    is_large: bool,
 }
 
 impl Queue {
@@ -116,14 +124,25 @@ impl Queue {
 
     /// The bytes that are not held back.
     pub(super) fn ready_bytes(&self) -> usize {
-        let held = self.flows.values().filter(|_| self.credit <= 0.0).map(|queue| queue.bytes);
-        self.bytes - held.max().unwrap_or(0)
+        self.bytes - self.held().map_or(0, |flow| self.flows[&flow].bytes)
+    }
+
+    pub(super) fn held(&self) -> Option<Flow> {
+        // Large calls leave half of the credit, so that small ones never wait for their replies.
+        let reserve =
+            |flow: &Flow| if self.flows[flow].is_large { OVERLOAD.idle_credit / 2.0 } else { 0.0 };
+        self.longest().filter(|flow| self.credit <= reserve(flow))
+    }
+
+    fn longest(&self) -> Option<Flow> {
+        self.flows.iter().max_by_key(|(_, queue)| queue.bytes).map(|(flow, _)| *flow)
     }
 
     pub(super) fn push(&mut self, number: u64, pending: &mut Pending) {
         pending.stage = Stage::Queued;
         let size = pending.submission.calls.text_bytes();
         let queue = self.flows.entry(pending.flow).or_default();
+        queue.is_large = weight(size / pending.submission.calls.len()) > 1.0;
         if queue.sizes.insert(number, size).is_none() {
             (queue.bytes, self.bytes) = (queue.bytes + size, self.bytes + size);
         }
@@ -131,7 +150,7 @@ impl Queue {
 
     /// Takes from the shortest queue. That is its oldest submission, unless the backlog is growing.
     pub(super) fn pop(&mut self, trend: Trend) -> Option<u64> {
-        if self.credit <= 0.0 && self.flows.len() == 1 {
+        if self.flows.len() == 1 && self.held().is_some() {
             return None;
         }
         let (&flow, queue) = self.flows.iter().min_by_key(|(_, queue)| queue.bytes)?;
@@ -163,10 +182,10 @@ impl InFlight {
         };
         // If the log is the bottleneck, no reader has a call to shed, so none names a flow.
         if self.detector.sample(self.backpressure.backlog_fraction(), self.longest_wait, now)
-            && let Some((flow, queue)) = self.queue.flows.iter().max_by_key(|it| it.1.bytes)
-            && !late(queue).is_empty()
+            && let Some(flow) = self.queue.longest()
+            && !late(&self.queue.flows[&flow]).is_empty()
         {
-            self.rates.throttle(*flow, false, now);
+            self.rates.throttle(flow, false, now);
         }
         let throttled = self.queue.flows.iter().filter(|(flow, _)| self.rates.has(**flow));
         for (number, flow) in Vec::from_iter(throttled.flat_map(|(_, queue)| late(queue))) {

@@ -1,4 +1,4 @@
-//! Clients that are slow, or send too much. The clock is simulated; the sockets are real.
+//! Clients that are slow, or send too much. The sockets are real, and the clock mostly is not.
 
 use std::future::pending;
 use std::net::SocketAddr;
@@ -9,6 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::client::{Client, eventually, summary};
 use crate::cluster::Echo;
 
 const CALL: &str = "POST /v1/call/echo/k/say HTTP/1.1\r\n";
@@ -89,4 +90,29 @@ async fn what_is_too_large_or_not_http_is_refused() {
         let (answer, _) = outstay(request.as_bytes(), b"").await;
         assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{status}: {answer}");
     }
+}
+
+/// No read is ever answered here.
+#[tokio::test]
+async fn too_many_reads_are_refused_without_parsing_them_and_calls_are_still_taken() {
+    let client = Client::new(gateway().await);
+    let call = "{\"entity\": \"echo\", \"key\": \"k\", \"function\": \"say\"}\n";
+    let read = call.replace('}', r#", "read": true}"#);
+    let holds =
+        async |calls| eventually(async || client.metric("backlog_calls").await == calls).await;
+    for batches in 1..=20 {
+        tokio::spawn(client.batch(read.repeat(10_000 - usize::from(batches == 20))));
+        holds((batches * 10_000).min(199_999)).await;
+    }
+    let single = || client.send("POST", "/v1/read/echo/k/say", &[], "");
+    tokio::spawn(single());
+    holds(200_000).await;
+
+    assert_eq!(single().await.summary(), "503 retry overloaded");
+    assert_eq!(client.batch(read.repeat(10)).await.summary(), "503 retry overloaded");
+    // The call passes, and gets `unavailable` because there is no log.
+    let mixed = client.batch(read + call).await.lines();
+    let mut summaries = Vec::from_iter(mixed.iter().map(summary));
+    summaries.sort();
+    assert_eq!(summaries, ["retry overloaded", "retry unavailable"]);
 }

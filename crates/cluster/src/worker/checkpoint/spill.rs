@@ -12,6 +12,8 @@
 //!   the entries are in order.
 //! - No answer depends on a spilled record. Readers of input skip it, and a redo checks its
 //!   digests.
+//! - Spills are about three times the bytes of the calls, and a log may have no room for them. So
+//!   they give way while calls are late.
 
 use std::time::Duration;
 
@@ -32,12 +34,14 @@ const HEADER_BYTES: usize = 1 + 8;
 pub(crate) struct Spiller {
     is_appending: bool,
     next_at: Duration,
+    /// Since when the gateways' calls have been late.
+    late_since: Option<Duration>,
 }
 
 impl Spiller {
     /// Needs no timer of its own, since even an idle cluster has epochs.
     pub(crate) fn advance(&mut self, cx: &mut Context, author: Author) {
-        if self.is_appending || cx.now.elapsed < self.next_at {
+        if self.is_appending || cx.now.elapsed < self.next_at || self.gives_way(cx.now.elapsed) {
             return;
         }
         let confirmed = cx.history.last_cut().map_or(0, |cut| cut.epoch);
@@ -54,6 +58,19 @@ impl Spiller {
             let (view, shard) = (author.0, shard_of(cx, author.1));
             cx.effects.push_back(Effect::Spill { view, shard, record });
         }
+    }
+
+    /// Takes the longest wait of a call, if any gateway has reported one.
+    pub(crate) fn note_wait(&mut self, wait: Option<Duration>, late: Duration, now: Duration) {
+        if let Some(wait) = wait {
+            self.late_since = (wait > late).then(|| self.late_since.unwrap_or(now));
+        }
+    }
+
+    /// Calls that stay late without spills are late for another reason, so spills get a turn then.
+    fn gives_way(&self, now: Duration) -> bool {
+        let [rest, turn] = TUNING.worker.late_spill_turns.map(|time| time.as_millis());
+        self.late_since.is_some_and(|since| (now - since).as_millis() % (rest + turn) < rest)
     }
 
     pub(crate) fn appended(&mut self, now: Duration) {

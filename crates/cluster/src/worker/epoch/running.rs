@@ -364,6 +364,7 @@ impl Running {
         let share = if usage.queued > 0 { 0.0 } else { TUNING.worker.timer_share };
         self.timer_budget = (took.mul_f64(share).min(2 * self.timer_budget))
             .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
+        self.spiller.note_wait(usage.longest_wait, cx.settings.overload.overload_wait, now);
         cx.size.epoch_finished(usage, took, report.deferred, now);
         (self.deferred, self.anyone_full) = (report.deferred, status.full);
         self.is_hurried = report.deferred * TUNING.worker.hurry_divisor > report.finished;

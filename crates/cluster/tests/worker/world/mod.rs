@@ -14,7 +14,7 @@ use epochwright_cluster::{
     version_hash,
 };
 use epochwright_engine::{
-    Action, Application, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
+    Action, Application, Backlog, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
     PartitionId, Request, Secret, Unmonitored, WorkerIndex,
 };
 
@@ -121,13 +121,14 @@ impl World {
         self.tell(name, Event::ShutdownRequested);
     }
 
-    pub(crate) fn call(&mut self, shard: usize, ids: &[&str]) {
-        let record = self.record(ids);
+    pub(crate) fn call(&mut self, shard: usize, ids: &[&str], age: Duration) {
+        let record = self.record(ids, age);
         self.shards[shard].records.push(record);
     }
 
     pub(crate) fn preview(&mut self, ids: &[&str]) {
-        let (record, earliest) = (self.record(ids), self.shards[0].records.len() as u64);
+        let (record, earliest) =
+            (self.record(ids, Duration::ZERO), self.shards[0].records.len() as u64);
         let preview = Preview { shard: 0, earliest, record };
         self.previewed.push(preview);
         self.send_preview_again();
@@ -145,21 +146,22 @@ impl World {
     }
 
     pub(crate) fn read_time(&mut self, name: &str) {
-        let batch = Batch::verify(self.calls_to("time", &["time"])).unwrap();
+        let batch = Batch::verify(self.calls_to("time", &["time"], Duration::ZERO)).unwrap();
         self.tell(name, Event::Reads(ReadBatch { view: self.decided.view_number(), batch }));
     }
 
-    fn record(&mut self, ids: &[&str]) -> Bytes {
-        self.calls_to("add", ids)
+    fn record(&mut self, ids: &[&str], age: Duration) -> Bytes {
+        self.calls_to("add", ids, age)
     }
 
-    fn calls_to(&mut self, function: &str, ids: &[&str]) -> Bytes {
+    fn calls_to(&mut self, function: &str, ids: &[&str], age: Duration) -> Bytes {
         let mut batch = BatchWriter::new(GatewayId(0));
         for id in ids {
             let call = Call { entity: "counter", key: "c", function, arguments: b"{}" };
             batch.push(&Request { ticket: self.ids.len() as u64, id, action: Action::Run(call) });
             self.ids.push(id.to_string());
         }
+        batch.set_backlog(Backlog { age, ..Backlog::default() });
         batch.finish().into()
     }
 

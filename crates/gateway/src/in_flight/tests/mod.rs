@@ -78,12 +78,12 @@ fn submit(
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> bool {
-    submit_at((any_key, 0), in_flight, count, to, now) == count
+    submit_at((any_key, 0, 0), in_flight, count, to, now) == count
 }
 
 /// Submits valid calls as a connection thread does. Returns how many were accepted.
 fn submit_at(
-    (key, function): (fn() -> Key, u16),
+    (key, function, bytes): (fn() -> Key, u16, usize),
     in_flight: &mut InFlight,
     count: usize,
     to: &mpsc::UnboundedSender<Chunk>,
@@ -97,7 +97,11 @@ fn submit_at(
         let key = str::from_utf8(&key).unwrap();
         let flows = Flows::of("e", key, name);
         if in_flight.backpressure.throttle.allows(flows, || now) {
-            calls.push("i", key, flows, |_| Ok(Ok(FunctionId(function)))).unwrap();
+            let arguments = |text: &mut String| {
+                text.push_str(&"1".repeat(bytes));
+                Ok(Ok(FunctionId(function)))
+            };
+            calls.push("i", key, flows, arguments).unwrap();
         }
     }
     let (client, taken) = (ReplyWriter::new(to.clone(), &in_flight.backpressure), calls.len());

@@ -30,6 +30,11 @@ pub(super) struct Cluster {
     /// If set, the first gateway's calls use a separate function, with this multiple of the usual
     /// work.
     pub(super) first_cost: Option<f64>,
+    /// The bytes in each call of that function, and the bytes that the network carries.
+    pub(super) first_bytes: usize,
+    pub(super) bandwidth: f64,
+    /// If set, clients send each refused call again after this long.
+    pub(super) retry_after: Option<usize>,
 }
 
 impl Cluster {
@@ -42,6 +47,9 @@ impl Cluster {
             slow: 0..0,
             contention: f64::INFINITY,
             first_cost: None,
+            first_bytes: 0,
+            bandwidth: f64::INFINITY,
+            retry_after: None,
         }
     }
 }
@@ -146,14 +154,16 @@ impl State {
         let costs = [(0, 1.0), (1, first_cost.unwrap_or(1.0))].map(|(function, cost)| {
             let runs = runs[usize::from(function)];
             let time = work(f64::from(runs) * cost * conflicts);
+            let bytes = u64::from(runs) * u64::from(function) * self.cluster.first_bytes as u64;
             (
                 FunctionId(function),
-                Cost { time, runs: (f64::from(runs) * conflicts) as u32, finished: runs },
+                Cost { time, runs: (f64::from(runs) * conflicts) as u32, finished: runs, bytes },
             )
         });
         usage.work = costs[0].1.time + costs[1].1.time + SHED_WORK * refused as u32;
-        self.epoch = time..time + empty_epoch + usage.work.as_millis() as usize;
-        usage.add_epoch(millis(empty_epoch) + usage.work, [0; 2], &costs, &functions());
+        let wait = empty_epoch + (costs[1].1.bytes as f64 / self.cluster.bandwidth) as usize;
+        self.epoch = time..time + wait + usage.work.as_millis() as usize;
+        usage.add_epoch(millis(wait) + usage.work, [0; 2], &costs, &functions());
         self.usage = [std::mem::take(&mut self.usage[1]), usage];
     }
 }
@@ -213,14 +223,18 @@ impl Run {
         let mut in_flights = keys.map(|_| in_flight(start));
         let mut waiting = Vec::<(usize, usize, Chunks)>::new();
         let (mut run, mut commits) = (vec![Seen::default(); length], Vec::new());
-        for (time, seen) in run.iter_mut().enumerate() {
-            let now = start + millis(time);
-            for (gateway, load) in load(time).into_iter().enumerate() {
+        for time in 0..length {
+            let refused_at = state.cluster.retry_after.and_then(|wait| time.checked_sub(wait));
+            let retries = refused_at.map_or([0; 2], |earlier| run[earlier].refused_at);
+            let (now, seen) = (start + millis(time), &mut run[time]);
+            for (gateway, new) in load(time).into_iter().enumerate() {
+                let load = new + retries[gateway];
                 let (in_flight, (sender, chunks)) = (&mut in_flights[gateway], mpsc::unbounded());
                 let function = u16::from(gateway == 0 && state.cluster.first_cost.is_some());
                 for count in (0..load).step_by(1000).map(|first| (load - first).min(1000)) {
+                    let bytes = usize::from(function) * state.cluster.first_bytes;
                     let taken =
-                        submit_at((keys[gateway], function), in_flight, count, &sender, now);
+                        submit_at((keys[gateway], function, bytes), in_flight, count, &sender, now);
                     seen.refused_at[gateway] += count - taken;
                 }
                 waiting.push((gateway, time, chunks));
@@ -267,6 +281,12 @@ impl Run {
 
     pub(super) fn retries(&self, times: Range<usize>) -> usize {
         self.total(times, |seen| seen.refused + seen.timed_out)
+    }
+
+    /// The committed calls that were sent to this gateway at these times.
+    pub(super) fn served(&self, gateway: usize, times: Range<usize>) -> usize {
+        let theirs = self.1.iter().filter(|it| it.gateway == gateway && times.contains(&it.sent));
+        theirs.map(|it| it.calls).sum()
     }
 
     /// The p99 latency of the committed calls that were sent to these gateways at these times.

@@ -1,6 +1,7 @@
 //! More calls than the cluster can run, on several kinds of cluster.
 
 use super::*;
+use crate::in_flight::{Stage, TICKETS_EACH};
 
 /// Each cluster, with its capacity in calls per millisecond for epochs of up to 100 ms.
 fn clusters() -> [(&'static str, Cluster, f64); 4] {
@@ -116,4 +117,83 @@ fn calls_that_queue_while_the_log_pauses_are_not_refused() {
         let cluster = Cluster { log_pause: 1000..1000 + pause, ..Cluster::new(200) };
         assert_eq!(Run::at(any_key, cluster, 10_000, 0..0, |_| 125).retries(0..10_000), 0);
     }
+}
+
+/// Retries make a flow look several times larger than it is. It must not be held back for that, or it
+/// would never catch up.
+#[test]
+fn a_busy_flow_whose_calls_are_retried_recovers_from_a_slow_spell_beside_other_calls() {
+    for slow in [0..3000, 3000..6000] {
+        let cluster = Cluster {
+            slow: slow.clone(),
+            first_cost: Some(1.0),
+            retry_after: Some(100),
+            ..Cluster::new(50)
+        };
+        let run = Run::through([any_key; 2], cluster, 14_000, 0..0, |time| {
+            [35, usize::from(time % 4 == 0)]
+        });
+        assert!(run.retries(slow.end - 500..slow.end) > 5 * 25 * 500, "they outnumber what runs");
+        assert_eq!(run.retries(13_000..14_000), 0, "after {slow:?}");
+    }
+}
+
+/// The large calls take no more CPU time than the others, and the network carries four of them.
+#[test]
+fn calls_with_large_values_are_refused_instead_of_others_when_the_network_is_full() {
+    for rate in [4, 8, 40] {
+        let (first_cost, first_bytes, bandwidth) = (Some(1.0), 32_000, 128_000.0);
+        let cluster = Cluster { first_cost, first_bytes, bandwidth, ..Cluster::new(400) };
+        let load = |time| [if time < 1000 { 0 } else { rate }, 150];
+        let run = Run::through([any_key; 2], cluster, 6000, 0..0, load);
+        let [large, small] = [run.p99(0..1, 2000..5500), run.p99(1..2, 1000..5500)];
+        let served = run.served(0, 2500..5500);
+        assert_eq!(run.total(0..6000, |seen| seen.refused_at[1] + seen.timed_out), 0, "at {rate}");
+        assert!(large <= 250 && small <= 250, "{large} and {small} ms at {rate}");
+        assert!(served > 3000, "{served} at {rate}");
+    }
+}
+
+#[test]
+fn large_calls_wait_at_the_gateway_for_replies_and_small_calls_pass_them() {
+    let (mut now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = in_flight(now);
+    for _ in 0..1000 {
+        submit_at((any_key, 1, 32_000), &mut in_flight, 1, &client, now);
+    }
+    let mut append_all = |in_flight: &mut InFlight| {
+        let mut sent = Vec::new();
+        now += TUNING.append.max_spacing;
+        while let Some((shard, record)) = in_flight.next_record(now) {
+            in_flight.appended(shard, Some(0), now);
+            sent.extend(tickets(record));
+        }
+        (sent, now)
+    };
+    let (first, now) = append_all(&mut in_flight);
+    assert!((25..50).contains(&first.len()), "{} were appended", first.len());
+    submit(&mut in_flight, 10, &client, now);
+    assert_eq!(append_all(&mut in_flight).0.len(), 10);
+    in_flight.replied(first.iter().map(|&ticket| Reply { ticket, answer: Answer::IdReused }), now);
+    assert!(append_all(&mut in_flight).0.len() > first.len());
+}
+
+#[test]
+fn the_credit_that_large_calls_have_used_holds_back_no_small_call() {
+    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = in_flight(now);
+    for _ in 0..100 {
+        submit_at((any_key, 1, 32_000), &mut in_flight, 8, &client, now);
+    }
+    while let Some((shard, _)) = in_flight.next_record(now) {
+        in_flight.appended(shard, Some(0), now);
+    }
+    let queued = in_flight.pending.iter().filter(|(_, it)| matches!(it.stage, Stage::Queued));
+    let answer = Answer::Overloaded(Flows::of("e", "", "g").function);
+    let tickets = Vec::from_iter(
+        queued.flat_map(|(number, _)| (0..8).map(move |at| number * TICKETS_EACH + at)),
+    );
+    in_flight.replied(tickets.into_iter().map(|ticket| Reply { ticket, answer }), now);
+    submit(&mut in_flight, 10, &client, now);
+    assert!(in_flight.next_record(now).is_some());
 }
