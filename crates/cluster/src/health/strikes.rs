@@ -121,6 +121,11 @@ impl Strikes {
     }
 
     pub(crate) fn cut(&mut self, time: u64) {
+        // A clock that jumps ahead must not end every quarantine.
+        let max_gap = TUNING.quarantine.strike_memory.as_micros() as u64;
+        if let jump @ 1.. = time.saturating_sub(self.last_cut).saturating_sub(max_gap) {
+            self.struck.values_mut().flat_map(|it| &mut it.since).for_each(|since| *since += jump);
+        }
         if self.cuts == 0 {
             self.first_cut = time;
             self.struck.values_mut().for_each(|it| it.since = it.since.or(Some(time)));
@@ -187,5 +192,22 @@ impl Strikes {
 
     pub(crate) fn sheds(&self) -> bool {
         self.short_views >= TUNING.quarantine.short_views_to_shed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strikes_outlast_a_jump_of_the_clock_and_then_expire() {
+        const SECOND: u64 = 1_000_000;
+        let mut strikes = Strikes::default();
+        strikes.end_view(1, Some([(RequestHash(7), 1)].into()));
+        for (seconds, remembered) in [(1, 1), (1_000_000, 1), (1_000_030, 0)] {
+            strikes.cut(seconds * SECOND);
+            strikes.expire();
+            assert_eq!(strikes.len(), remembered);
+        }
     }
 }
