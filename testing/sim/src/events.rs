@@ -20,7 +20,6 @@ use epochwright_engine::{Epoch, EventChunk, Topic};
 use futures::future::join;
 use serde_json::Value;
 
-use crate::additions::TRUE_CLOCK;
 use crate::network::Node;
 use crate::world::World;
 use crate::{Run, scenario};
@@ -34,6 +33,8 @@ pub(crate) struct Topics {
     records: BTreeMap<Topic, [Vec<Vec<u8>>; PARTITIONS]>,
     /// The topic that takes nothing now.
     refusing: Option<&'static str>,
+    /// The time of the first cut.
+    first_time: Option<u64>,
     /// Each accepted cut's view and report, and the ends up to which a gateway would then read each topic.
     reports: BTreeMap<Epoch, (ViewNumber, EventProgress, [Vec<u64>; NAMES.len()])>,
 }
@@ -132,7 +133,8 @@ impl World {
     pub(crate) fn note_event_progress(&self, control: &ControlLog, cut: &Cut) {
         let mut topics = self.topics.borrow_mut();
         // After a clock has jumped by an hour, cuts have forgotten the ends, and the log's own count.
-        let are_kept = cut.stamp.time.abs_diff(TRUE_CLOCK) < 1800 * 1_000_000;
+        let began = *topics.first_time.get_or_insert(cut.stamp.time);
+        let are_kept = cut.stamp.time - began < 1800 * 1_000_000;
         let ends = NAMES.map(|name| match topics.records.get(name) {
             Some(stored) if !are_kept => stored.iter().map(|it| it.len() as u64).collect(),
             _ => control.topic_ends(name).to_vec(),
