@@ -56,7 +56,7 @@ pub(crate) struct Running {
     /// The last epoch was long and several shards gave it input, so more has probably come since.
     streaming: bool,
     /// Whether this worker, and whether any worker, reported too much unsaved state in the last
-    /// epoch.
+    /// epoch. Each complete checkpoint clears the second, and so lets one epoch take input.
     said_full: bool,
     anyone_full: bool,
     /// What the last epoch's cut said.
@@ -366,7 +366,9 @@ impl Running {
             .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
         self.spiller.note_wait(usage.longest_wait, cx.settings.overload.overload_wait, now);
         cx.size.epoch_finished(usage, took, report.deferred, now);
-        (self.deferred, self.anyone_full) = (report.deferred, status.full);
+        // The workers reported before this epoch's checkpoint was complete. Waiting for a newer
+        // report could take many checkpoints, since deferred calls keep adding to what is unsaved.
+        (self.deferred, self.anyone_full) = (report.deferred, status.full && completed.is_none());
         self.is_hurried = report.deferred * TUNING.worker.hurry_divisor > report.finished;
         self.screening.epoch_finished(
             cx,
