@@ -254,6 +254,7 @@ impl Attempt {
         let mut run = self.run(mode, view, budget, cx);
         if run.outcome.is_some() {
             if !self.take_events(&mut run, cx) {
+                self.learn(run, None, &mut missing, cx);
                 return Err(MissingInput { is_blocked: true, ..missing });
             }
             self.footprint = Footprint::default();

@@ -160,11 +160,16 @@ impl Policy {
         let Transaction { order, function, ref root, ref mut history, .. } = *transaction;
         let (lane, is_strict) = (order.lane(), self.is_strict(function));
         let is_serial = match reason {
-            DeferReason::Failed(Cause::Overloaded) | DeferReason::TopicBlocked => {
+            DeferReason::Failed(Cause::Overloaded) => return Status::Shed,
+            // A call that was deferred waits, since the block may come from its own burst. Otherwise
+            // each retry of that burst would finish only the calls of its first epoch.
+            DeferReason::TopicBlocked if lane == Lane::New || order.is_timer() => {
                 return Status::Shed;
             }
             DeferReason::AwaitsStore if self.room_to_wait == 0 => return Status::Shed,
-            DeferReason::Failed(Cause::Busy) | DeferReason::AwaitsStore => {
+            DeferReason::Failed(Cause::Busy)
+            | DeferReason::AwaitsStore
+            | DeferReason::TopicBlocked => {
                 if history.waits >= TUNING.max_store_waits {
                     return Status::Shed;
                 }

@@ -1,4 +1,5 @@
 //! Which topics take events now. A transaction that emits to any other is shed, and gets `retry`.
+//! One that had already been deferred first waits for a while.
 //!
 //! A topic is *blocked* while the log does not take its events, so that its backlog stops growing.
 //! And a worker lets in only so many topics, since each costs the log files and threads: an

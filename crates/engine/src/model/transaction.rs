@@ -75,7 +75,7 @@ pub(crate) struct DeferralHistory {
     pub(crate) reach: u32,
     /// The epochs in which it lacked copies, and got no further than before.
     pub(crate) stalls: u32,
-    /// The epochs in which it waited for a time budget, or for the store.
+    /// The epochs in which it waited for a time budget, the store or a topic.
     pub(crate) waits: u16,
     /// Its gateway wants a span for each function.
     pub(crate) is_traced: bool,

@@ -1,0 +1,81 @@
+//! What happens to calls that emit to a topic while it takes no events.
+
+use std::sync::Arc;
+
+use epochwright_engine::{
+    Action, Application, Batch, BatchWriter, Call, Function, FunctionId, GatewayId, Input,
+    Invocation, Json, Lockstep, Placement, Reply, Request, Scope, Stop, Unmonitored,
+};
+
+/// `announce` reads entities on every worker, so it is deferred once. `shout` reads none.
+struct Announcer([Function; 3]);
+
+impl Application for Announcer {
+    fn version(&self) -> &str {
+        "1"
+    }
+
+    fn functions(&self) -> &[Function] {
+        &self.0
+    }
+
+    fn check_arguments(&self, _: FunctionId, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+        let name = &self.0[usize::from(invocation.function.0)].name;
+        if name == "announce" {
+            let (function, arguments, result_used) = (FunctionId(0), b"{}", true);
+            let results = ["a", "b", "c", "d", "e", "f"]
+                .map(|key| scope.call(Invocation { function, key, arguments, result_used }));
+            results.into_iter().try_for_each(|result| result.map(drop))?;
+        }
+        if name != "get" {
+            scope.emit("news", b"1");
+        }
+        Ok(Json::from_slice(b"null"))
+    }
+}
+
+fn cluster() -> Lockstep {
+    let function =
+        |name: &str| Function { entity: "it".into(), name: name.into(), internal: false };
+    let application: Arc<dyn Application> =
+        Arc::new(Announcer(["get", "announce", "shout"].map(function)));
+    Lockstep::new(&application, &Placement::even(8, 2), || Box::new(Unmonitored))
+}
+
+/// Runs an epoch with a call of each function, and returns the first word of each answer.
+fn run(cluster: &mut Lockstep, blocked: &[&str], functions: &[&str]) -> Vec<String> {
+    let mut batch = BatchWriter::new(GatewayId(0));
+    for &function in functions {
+        let call = Call { entity: "it", key: "root", function, arguments: b"{}" };
+        batch.push(&Request { ticket: 0, id: function, action: Action::Run(call) });
+    }
+    for engine in &mut cluster.engines {
+        engine.block_topics(blocked.iter().map(|topic| (*topic).into()).collect());
+    }
+    let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
+    let reports = cluster.run(&Input { shards, ..Input::default() });
+    let frames = reports.iter().flat_map(|report| &report.replies);
+    let answers = frames.flat_map(|(_, frame)| Reply::read_all(frame)).map(|it| it.unwrap().answer);
+    answers.map(|answer| format!("{answer:?}").split(' ').take(1).collect()).collect()
+}
+
+#[test]
+fn a_short_block_refuses_new_calls_but_only_delays_deferred_ones() {
+    let cluster = &mut cluster();
+    assert!(run(cluster, &[], &["announce"]).is_empty());
+    assert_eq!(run(cluster, &["news"], &["shout"]), ["TopicBlocked"]);
+    assert!(run(cluster, &["news"], &[]).is_empty());
+    assert_eq!(run(cluster, &[], &[]), ["Committed"]);
+}
+
+#[test]
+fn a_long_block_refuses_deferred_calls_too() {
+    let cluster = &mut cluster();
+    assert!(run(cluster, &[], &["announce"]).is_empty());
+    let answers = Vec::from_iter((0..200).flat_map(|_| run(cluster, &["news"], &[])));
+    assert_eq!(answers, ["TopicBlocked"]);
+}
