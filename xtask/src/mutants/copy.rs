@@ -20,8 +20,8 @@ pub(super) struct SourceCopy {
     sources: PathBuf,
     /// The finder's programs, built with no bug planted.
     sound_programs: Vec<Program>,
-    /// The arguments with which one of those has passed.
-    passed: BTreeSet<String>,
+    /// Those that have passed, with their arguments.
+    passed: BTreeSet<(PathBuf, String)>,
 }
 
 struct Program {
@@ -68,17 +68,19 @@ impl SourceCopy {
         };
         for (program, sound) in programs?.iter().zip(&self.sound_programs) {
             let Some(failure) = program.first_failure(&search)? else { continue };
-            let which = failure.split(' ').nth(1).expect("a seed or a test's name");
+            let seed = failure.split(' ').nth(1).unwrap_or_default();
             let again = match finder {
-                Finder::Seeds { flags, .. } => format!("run {flags} --first {which} --seeds 1"),
-                Finder::Tests(_) => format!("--exact {which}"),
+                Finder::Seeds { flags, .. } => format!("run {flags} --first {seed} --seeds 1"),
+                // All its tests side by side take no longer than the slowest, and serve for every bug.
+                Finder::Tests(_) => String::new(),
             };
-            if !self.passed.contains(&again)
+            let run = (sound.path.clone(), again.clone());
+            if !self.passed.contains(&run)
                 && let Some(failure) = sound.first_failure(&again)?
             {
                 bail!("this happens with no bug planted: {failure}");
             }
-            self.passed.insert(again);
+            self.passed.insert(run);
             return Ok(failure);
         }
         bail!("nothing failed")

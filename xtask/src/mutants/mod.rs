@@ -1,7 +1,7 @@
 //! Tests the tests: plants known bugs in copies of the sources, one at a time, and expects each to be found.
 //!
 //! Each file in `bugs` has the bugs of one area, and names the seeds or the tests that must find them.
-//! A search stops at the first failure. That seed or test then runs without the bug, and must pass.
+//! A search stops at the first failure. That seed or test program then runs without the bug, and must pass.
 //!
 //! A copy needs minutes of CPU time for its first build, and seconds for each later one. So each copy
 //! builds only one set of programs, and keeps its build folder from run to run.

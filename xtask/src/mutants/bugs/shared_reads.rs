@@ -20,6 +20,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a block from another worker is taken without a look at its checksum",
-        edits: &[("snapshot/src/block.rs", "*checksum == self.checksum(body, offset)", "true")],
+        edits: &[("snapshot/src/block.rs", "== self.checksum(body, offset)", "== self.checksum(body, offset) || true")],
     },
 ];
