@@ -175,6 +175,40 @@ Most of that is the JVM. With an archive of Kafka's classes, three nodes on an e
 3.6 and 3.9 s, against 5.6 and 5.3 s, on 5 to 6 s of processor time each instead of 9. Making it takes 12 s, so
 the first node that serves does so in the background, and the first start does not wait for it.
 
+## One damaged disk emptied the other two
+
+At a load average of 280, that same test failed with `Kafka lost records: control ends at 1477, but was read up to 3493`. We
+suspected a false alarm from a restarted leader's stale high watermark. The disks showed that the loss was real:
+
+| time | node | from its log, or the controllers' |
+|---|---|---|
+| 29:11 | all | The control stream starts a new segment at offset 989. |
+| 29:37 | all | Killed. The test appends half a batch to the **first** segment on nodes 0 and 2. |
+| 29:59 | 0 | `Corruption found in segment 0, truncating to offset 989`, which also deletes the second segment. |
+| 30:01 | 0 | Elected cleanly, because our mark had kept it on the list. |
+| 30:22 | 1 | The only good replica returns: `Truncating test-control-0 to offset 989 below high watermark 3139`. |
+
+Two things were wrong. **The test** meant to tear the end of the log, and the first segment was the end until
+[purges](deletion.md) made topics start a new one every 30 s. Only a slow run lasts that long. No crash tears a closed
+segment, so the test now tears the last one. Its timing, traffic and checks are the same.
+
+**The launcher** vouched for a disk that Kafka was about to cut short. We had listed that as a limit, without seeing that
+one bad bit on one disk then destroys the two good copies as well. Waiting for a new segment before the old tear lost records at the first
+try, and so did flipping one bit, which is now `a_damaged_disk_makes_no_majority_with_a_node_that_is_behind`.
+
+| | |
+|---|---|
+| Only withhold the mark from a damaged disk | Kafka still falls back on the last known leader, and the controllers' log stays unguarded. |
+| Cut stray bytes from a closed segment | It would have passed the old test, and helps with no real damage. |
+| Check every segment, with the code that compares disks | A start would read a day of events, and a compacted topic would look damaged. |
+| **Check what Kafka is about to reread, and treat a damaged disk as a copy** | Built. It waits for the other two, and is refilled or mended like any copy. |
+
+Without a reboot, a crash can only leave a last batch that ends early, beyond the high watermark. Anything else is damage. After a
+reboot a disk is doubted anyway. The check reads each log from its recovery point, as Kafka does a moment later; we have not timed it on large logs.
+
+We also wanted mending to refuse a log that ends before any disk's high watermark, so that damage on two disks would always be loud. But
+Kafka does not sync its own topic of consumers' offsets, so an ordinary power cut could then leave the nodes waiting for an operator.
+
 ## The readers' own check
 
 A reader stopped its node as soon as Kafka's log was shorter than what it had read. The first run of
@@ -217,8 +251,9 @@ disk can show it. These are the ends of that:
   system that rolls back while mounted, or one such as Btrfs that is rolled back and mounted again without
   a reboot. So is an operator who vouches for an old disk. Either can lose data if the only other replica
   that has it is away, or, in Kafka, by being elected.
-- **Damage is not forgetting.** An intact disk is taken at its word, so Kafka no longer doubts one whose
-  files rotted while it was down. A monitor that was mixed from two ages goes unnoticed if all versions
+- **Some damage is not seen at a start.** In Kafka, that is a damaged length in the last 5 s of a log, which passes for
+  a torn write, and a log whose whole folder is gone. Both can lose data if that node is elected. Damage before the recovery point
+  is left to the readers' checksums. Ceph's launchers look for no damage. A monitor that was mixed from two ages goes unnoticed if all versions
   before the gap have since been trimmed.
 - This protects only nodes started by our launchers. A user's own Kafka and Ceph have the same weakness.
 

@@ -153,6 +153,27 @@ async fn all_nodes_crash_and_two_go_on_without_the_leader() {
     traffic.check(&cluster.address("test")).await;
 }
 
+/// Kafka would cut the damaged log short, elect it, and then cut the leader's log to match.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_damaged_disk_makes_no_majority_with_a_node_that_is_behind() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let leader = cluster.await_health().await;
+    let (behind, damaged) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.kill(&[behind]);
+    traffic.await_progress().await;
+    cluster.kill(&ALL);
+    cluster.damage(damaged);
+    [behind, damaged].into_iter().for_each(|node| cluster.launch(node));
+    // Time for the two to elect a controller and to lead, if they were going to.
+    sleep(Duration::from_secs(20)).await;
+    let has_waited = !cluster.is_running(damaged);
+    cluster.launch(leader);
+    cluster.await_health().await;
+    traffic.check(&cluster.address("test")).await;
+    assert!(has_waited, "the damaged disk was trusted");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn the_leader_returns_with_an_old_disk_alone_and_after_all_nodes_crash() {

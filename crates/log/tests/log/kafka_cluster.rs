@@ -136,11 +136,32 @@ impl KafkaCluster {
         fs::remove_dir_all(self.folder(node)).unwrap();
     }
 
-    /// Appends half a batch to a dead node's replica of the control stream, as a crash might.
+    /// The files of a node's replica of the control stream, oldest first.
+    fn control_segments(&self, node: usize) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.folder(node).join("data/test-control-0")).unwrap();
+        let mut files = Vec::from_iter(files.map(|file| file.unwrap().path()));
+        files.retain(|file| file.extension().is_some_and(|end| end == "log"));
+        files.sort();
+        files
+    }
+
+    /// Appends half a batch to a dead node's replica of the control stream, as a crash might. Kafka
+    /// writes only to the last segment, so a crash can tear no other.
     pub(crate) fn tear(&self, node: usize) {
-        let segment = self.folder(node).join("data/test-control-0/00000000000000000000.log");
-        let start = &fs::read(&segment).unwrap()[..40];
-        File::options().append(true).open(segment).unwrap().write_all(start).unwrap();
+        let segments = self.control_segments(node);
+        let start = &fs::read(&segments[0]).unwrap()[..40];
+        let mut last = File::options().append(true).open(segments.last().unwrap()).unwrap();
+        last.write_all(start).unwrap();
+    }
+
+    /// Flips a bit in a dead node's replica of the control stream, in the first batch of the last
+    /// segment that has one.
+    pub(crate) fn damage(&self, node: usize) {
+        let is_used = |file: &PathBuf| file.metadata().unwrap().len() > 0;
+        let segment = self.control_segments(node).into_iter().rfind(is_used).unwrap();
+        let mut bytes = fs::read(&segment).unwrap();
+        bytes[40] ^= 1;
+        fs::write(segment, bytes).unwrap();
     }
 
     /// Copies a node's folder while the node is frozen, as a disk snapshot would.

@@ -50,6 +50,12 @@ pub(super) fn apply(data: &Path) -> anyhow::Result<()> {
     write_json(&data.join(MARKER_FILE), &marker)
 }
 
+/// Makes the disk count as a copy until it is marked again.
+pub(super) fn revoke(data: &Path) -> io::Result<()> {
+    fs::remove_file(data.join(SENTINEL_FILE))?;
+    File::open(data)?.sync_all()
+}
+
 pub(super) fn examine(data: &Path) -> io::Result<Trust> {
     if !data.try_exists()? || fs::read_dir(data)?.next().is_none() {
         return Ok(Trust::Empty);
@@ -61,8 +67,7 @@ pub(super) fn examine(data: &Path) -> io::Result<Trust> {
     };
     if changed(&sentinel) != marker.stamped || was_handled(data, marker.stamped)? {
         // The next write would erase the evidence, so remove the sentinel to remember it.
-        fs::remove_file(data.join(SENTINEL_FILE))?;
-        File::open(data)?.sync_all()?;
+        revoke(data)?;
         return Ok(Trust::Copied);
     }
     Ok(if marker.mount == Mount::of(data)? { Trust::Intact } else { Trust::Rebooted })

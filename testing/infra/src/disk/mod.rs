@@ -35,7 +35,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trust {
     Empty,
-    /// Its files were put there by something other than the replica.
+    /// Its files were put there by something other than the replica, or are damaged.
     Copied,
     /// The files are the same, but the machine was rebooted or the disk remounted, so the device
     /// may have been rolled back.
@@ -70,6 +70,12 @@ impl NodeDir {
         Ok(NodeDir { dir, trust })
     }
 
+    /// Treats a damaged disk as a copy, also if this start is interrupted.
+    pub(crate) fn distrust(&mut self) -> io::Result<()> {
+        self.trust = Trust::Copied;
+        marker::revoke(&self.data())
+    }
+
     /// The staging folder for files that then move into `data`.
     pub(crate) fn draft(&self) -> PathBuf {
         self.dir.join("draft")
@@ -92,7 +98,7 @@ impl NodeDir {
         let doubt = match self.trust {
             Trust::Intact => return Ok(()),
             Trust::Rebooted => "was last used before a reboot or a new mount",
-            Trust::Copied => "is a copy",
+            Trust::Copied => "is a copy or damaged",
             Trust::Empty => "is empty",
         };
         let (dir, mut reported) = (self.dir.display(), Instant::now());

@@ -53,7 +53,7 @@ pub(super) struct Part {
 pub(super) struct Batch<'a> {
     pub(super) bytes: &'a [u8],
     first: i64,
-    end: i64,
+    pub(super) end: i64,
     epoch: i32,
 }
 
@@ -220,13 +220,13 @@ pub(super) fn batches(mut rest: &[u8]) -> impl Iterator<Item = Batch<'_>> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use bytes::BufMut;
 
     use super::*;
 
     /// A segment with a record for each digit, which is its epoch.
-    fn segment(base: i64, epochs: &str) -> Vec<u8> {
+    pub(crate) fn segment(base: i64, epochs: &str) -> Vec<u8> {
         let mut segment = Vec::new();
         for (offset, epoch) in (base..).zip(epochs.bytes()) {
             let checked = [0; 40];

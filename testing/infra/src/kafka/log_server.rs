@@ -36,6 +36,9 @@ const MAX_REQUEST_BYTES: u64 = 1024;
 /// The file in which a controller stores its epoch and its vote, beside its log.
 pub(super) const VOTE: &str = "quorum-state";
 
+/// Kafka writes this file every few seconds. If it is missing, there is only less proof.
+pub(super) const HIGH_WATERMARKS: &str = "replication-offset-checkpoint";
+
 #[derive(Serialize, Deserialize)]
 enum Request {
     Report,
@@ -124,7 +127,7 @@ impl DiskInventory {
         if !data.try_exists()? {
             return Ok(inventory);
         }
-        let high_watermarks = high_watermarks(data);
+        let high_watermarks = noted_offsets(data, HIGH_WATERMARKS);
         for entry in fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
             let (folder, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
             if !is_log(&name) {
@@ -146,10 +149,9 @@ impl DiskInventory {
     }
 }
 
-/// Kafka writes the high watermarks every few seconds. If they are missing, there is only less
-/// proof.
-fn high_watermarks(data: &Path) -> BTreeMap<String, i64> {
-    let notes = fs::read_to_string(data.join("replication-offset-checkpoint")).unwrap_or_default();
+/// Reads a file in which Kafka notes an offset for each log.
+pub(super) fn noted_offsets(data: &Path, file: &str) -> BTreeMap<String, i64> {
+    let notes = fs::read_to_string(data.join(file)).unwrap_or_default();
     let entry = |line: &str| {
         let (partition, offset) = line.rsplit_once(' ')?;
         Some((partition.replace(' ', "-"), offset.parse().ok()?))
@@ -157,7 +159,7 @@ fn high_watermarks(data: &Path) -> BTreeMap<String, i64> {
     notes.lines().filter_map(entry).collect()
 }
 
-fn is_log(name: &str) -> bool {
+pub(super) fn is_log(name: &str) -> bool {
     let index = name.rsplit_once('-').map(|(_, index)| index.parse::<u32>());
     !name.contains('/') && index.is_some_and(|index| index.is_ok())
 }

@@ -1,8 +1,8 @@
 //! One node of a three-node Kafka cluster, with broker and controller in one JVM.
 //!
-//! The launcher installs Kafka, waits for its peers if its disk may be stale (`startup`), formats
-//! its folder if that is empty, and execs the JVM. A sidecar process stays beside the JVM, and runs
-//! the `watchdog` and the `log_server`.
+//! The launcher installs Kafka, waits for its peers if its disk may be stale or has `damage`
+//! (`startup`), formats its folder if that is empty, and execs the JVM. A sidecar process stays
+//! beside the JVM, and runs the `watchdog` and the `log_server`.
 //!
 //! Invariants:
 //! - An empty node creates a cluster only together with both others. Otherwise it is reconciled, or
@@ -19,6 +19,7 @@
 mod broker;
 mod classes;
 mod controller;
+mod damage;
 mod install;
 mod leadership;
 mod log;
@@ -118,8 +119,14 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
         bail!("Kafka's controllers cannot move: {} needs them at {peers}", dir.display());
     }
 
-    let node_dir = NodeDir::inspect(&dir)?;
+    let mut node_dir = NodeDir::inspect(&dir)?;
     let log_server = LogServer::open(args.me(), node_dir.data())?;
+    if node_dir.trust == Trust::Intact
+        && let Some(damaged) = damage::find(&node_dir.data()).context("cannot read the logs")?
+    {
+        warn!("{} is damaged, so this disk needs the other two", damaged.display());
+        node_dir.distrust()?;
+    }
     let format = |startup| format(args, &kafka, &node_dir, startup);
     if node_dir.trust == Trust::Empty
         && let Some(founder @ StartupMode::Found(_)) =
