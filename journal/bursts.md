@@ -75,6 +75,8 @@ Neither has a long queue. Both have no memory for large values, and in both some
 
 ## What it leaves
 
+[Later work](bytes-as-work.md) counts large values as work, and limits reads.
+
 - **The code is longer**: 1,080 lines where it had 827. Fair queueing and the limit on appends take more than the rules that they replaced.
 - **An overload's first second is slower**, and its first refusals come up to a second late. That is the price of serving bursts. It is worst for a client with few batches in flight, such as
   our Rust client: late calls keep its batches open, so it sends no newer calls, and the late ones run after all.

@@ -44,12 +44,12 @@ What is left is the exchange. In overload the first step took 148 ms of an epoch
 and again in that worker's redo log. By arithmetic that is 107 MB/s between machines, beside the sale's own. Each byte passes two hubs, one after the other, and one connection between them carried at most 197 MB/s. Nothing else
 happens during a step, so these times add up. Half of the load gave a p99 of 171 ms. We did not isolate this cause by an experiment.
 
-Two changes would help, and neither is built:
+Two changes would help. Only the second [is built](bytes-as-work.md):
 
 - **Send redo logs beside the steps**, on their own connection. That is over half of those bytes, and no call needs to wait for them.
 - **Count bytes as work when shedding.** The controller of a4a1d29 refused 40% of the sale's calls and 35% of the others, although a rewrite has about 300 times the bytes of a purchase.
 
-The outage of the store that overloaded twelve workers looks similar, since late checkpoints make workers spill their redo logs. We did not trace it.
+The outage of the store that overloaded twelve workers looks similar, since late checkpoints make workers spill their redo logs. We [traced it later](bytes-as-work.md#the-outage), on one machine.
 
 ## Cold indexes
 

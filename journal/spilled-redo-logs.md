@@ -49,6 +49,7 @@ outage takes 1.5 s. We take the rest for the calls that gateways had appended me
 ## What it costs, and what is left
 
 - The log takes every write once more while checkpoints are over 2 s late. `store-down` still had no pause: its longest gap was 283 ms, at a load of 100 to 140.
+  That overloaded a log with less room, so spills now [give way to late calls](bytes-as-work.md#the-outage).
 - A recovery without an author and its backup opens one more reader first, also when nothing was spilled.
 - A redo log still ends at 256 MiB, or at an epoch that wrote over 8 MiB on one worker. Later epochs are replayed, and so are those of later
   views, if the store took no checkpoint in between.
