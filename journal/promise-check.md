@@ -243,3 +243,42 @@ An independent review read the new code at the same time. Between them they foun
 | A cursor padded with 30,000 zeros was accepted, and repeated in every line, so one request could take 600 MB. | The padding is dropped. |
 | Stores, logs and backups in folders could be read by every user of the machine. | Their folders are private. |
 | A named token for scraping metrics could also browse every entity. | Browsing needs the right to call all functions. |
+
+## Other applications, hostile input, damaged and full disks, TLS and power cuts, at commit 459e17b
+
+An independent check worked from the contract and the documents alone. It wrote an application of its own from the guide, in Rust and in Python, with sorted maps, timers, events, deletion
+and calls whose next key depends on the data. Its model takes every call, timer and read in position order, and is compared with every reply, event and export. A restored cluster continues the record from its backup's position.
+The checker caught all 14 errors that were planted in a record, in each language.
+
+**`459e17b` failed 3 of its 35 scenarios, and one of those lost committed data.** That one passed at `53322d3`, as did the three others that were run again there. The 35 had 2.9 million requests and 236,000 timers.
+In no scenario did a call or a read get a wrong reply. Apart from that loss, the longest wait for commits was 13.0 s of the promised 30, after a crash of everything with Kafka and Ceph.
+Up to seven clusters shared one machine at load averages of over 100, so the times are upper bounds.
+
+| subject | what ran |
+|---|---|
+| Crashes | Kills, freezes, wipes, scaling and purges, with expiring IDs and with 600 MB of large values on workers of 512 MiB. Larkspur ran too, against a model of its own. |
+| Network cuts | 16 kinds, with a namespace for each node: one-way, between two workers, into halves, with resets and with lost packets. Also one host of each role at once. |
+| Upgrades | 36, which renamed, converted, dropped and added fields, with a kill or a cut during or just after each. Upgrades that would lose data were refused. |
+| Backups | To S3, overlapping and killed while nodes failed. A restore into Kafka and S3 was interrupted repeatedly. |
+| Hostile input | 2,227 requests in each language, with bad JSON, IDs, paths and cursors. Junk and idle connections at every port. |
+| TLS and tokens | Renewals every 4 s and revocations, under faults. A new authority in the three documented stages. Forged tokens and other certificates. |
+| Damaged data | 312 starts, each with one damaged file in the store or the embedded log, and 60 damaged backups. Damage under load, in the store and in Kafka. |
+| Full disks | Those of the embedded log, the store, workers, backups and Kafka's brokers, with restarts while they were full. |
+| Power cuts, at `1370310` | On 13 VMs that dropped unsynced writes: single machines, all of one role, and **all at once, five times**, four of them with a new boot ID. One VM ran the embedded log and a folder store, and lost power ten times. 549,000 requests. Nothing was lost, and commits resumed 17 to 18 s after a cut of all. |
+
+| found | since |
+|---|---|
+| **Committed data was lost.** After a crash of all three bundled brokers, one came back with a flipped bit in each partition. It cut its logs short and became a leader, and the two intact brokers cut theirs to match. The workers then stopped, and blamed the application. The project's own test had found the same shortly before. | The scenario passed at `53322d3`, in one run. |
+| In that run Kafka did not notice the damage in the control topic, and served it. The workers stopped, although two replicas were intact. Emptying that broker's folder helped. | Open at `53322d3`, as far as this check knows. |
+| Strangers without a certificate could use up a node's 1,024 files. At the embedded log's port, they held up a failover for 36.6 s, until they left. | `ab4c408` and `624d3bc`: 0.1 s |
+| `export`, `backup` and `purge` failed if `--checkpoint-gap` was over a minute. | `a255357` |
+| After the log had stalled, a read's `now()` could be up to 6 s older than the read. Its state was not stale. | `2d9dbd9` |
+| The embedded log believed a segment that another of its files had replaced. The cluster then hung without a reason, or a topic lost its events silently. | `4184aa4` refuses some. Another stream's valid segment is still believed: 2 trials of 78. |
+| No node logged a damaged record in a Kafka topic of events. | `c86c350` logs it, but as "unavailable", so that scenario still fails. |
+| When a Ceph host goes silent together with a worker and a broker, commits pause for 3.7 to 13.9 s, in 16 trials. The target is 3 s. About 4 s go to Ceph's own detection. We did not trace the rest. | Open. |
+
+The check itself was wrong five times, and was corrected by its author. Its model had a timer without a delay due at `now()`, not a microsecond later. It ran a new load against an old application. It expected an exponent of eleven digits to be accepted.
+It took its application's panics for the runtime's. And it first damaged a Kafka record that was still being replicated, which Kafka itself refused.
+
+Not covered: peak load (the most was 9,000 calls a second), wrong clocks, bad code, slow disks, damage inside Ceph, a full Ceph, secured Kafka or S3, expired certificates, webhooks and the project's own clients.
+The power cuts were not real reboots, since the boot ID was replaced under a running kernel, and they were not repeated on a later commit.
