@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use epochwright_local::Role;
@@ -191,8 +192,9 @@ fn a_slow_export_has_exactly_the_transactions_up_to_its_position() {
             purge.args(["purge", "--dir"]).arg(dir.path()).stderr(Stdio::piped()).spawn().unwrap();
         cluster.kill("worker-0").unwrap();
         let mut progress = BufReader::new(purge.stderr.take().unwrap()).lines().map(Result::unwrap);
-        let waits =
-            progress.by_ref().filter(|line| line.contains("a running export")).take(4).count();
+        let began = Instant::now();
+        let timely = progress.by_ref().take_while(|_| began.elapsed() < Duration::from_secs(180));
+        let waits = timely.filter(|line| line.contains("a running export")).take(4).count();
         is_over.store(true, Relaxed);
         assert_eq!(waits, 4);
         let exported = parse(lines);
