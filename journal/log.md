@@ -78,4 +78,11 @@ after each sync and before the acknowledgement, and becomes durable with the nex
 it is exact. After a power cut it may be one group behind, so only damage to that last group, on top
 of the power cut, passes for a torn write. The tests flip and cut every byte; none cuts the power.
 
+An independent check then copied one stream's files over another's. They were valid, so the log
+believed them: a topic silently lost its events, or the cluster hung. The first frame of each file now
+has its checksum combined with that of the file's name, such as `shard-0/extent`. The stream's name
+alone would not do: an older segment in the place of the next one passed for a torn write. A name in
+the header could say whose file it is, but would give headers different sizes. A file of the same name
+from another log is still believed.
+
 Under the same load and noise, append to read was 2.3 / 20 ms, and a new reader took 0.3 ms.

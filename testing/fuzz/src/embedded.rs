@@ -29,12 +29,16 @@ pub(crate) fn run(mut input: &[u8]) -> bool {
         );
     }
     file.extend(input);
+    // The log combines the first frame's checksum with that of the file's name.
+    let name = format!("{}/{:020}.segment", Stream::Control, 0);
+    let mask = crc_fast::crc32_iso_hdlc(name.as_bytes()).to_be_bytes();
+    file.iter_mut().zip(mask).for_each(|(checksum, mask)| *checksum ^= mask);
 
     let dir = tempfile::tempdir().unwrap();
     Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let start = || Server::start("127.0.0.1:0", dir.path(), 1);
         start().await.unwrap().stop().await;
-        let segment = dir.path().join(format!("{}/{:020}.segment", Stream::Control, 0));
+        let segment = dir.path().join(name);
         assert!(segment.exists());
         std::fs::write(segment, file).unwrap();
         let Ok(server) = start().await else { return false };

@@ -3,13 +3,14 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::frame;
+use super::log_path::LogPath;
 use super::stream_files::StreamFiles;
 use crate::Stream;
 
@@ -27,7 +28,7 @@ pub(super) struct Identity {
 
 /// A log's folder, locked for as long as this value lives.
 pub(super) struct Folder {
-    path: PathBuf,
+    path: LogPath,
     pub(super) identity: Identity,
     _lock: Lock,
 }
@@ -37,31 +38,32 @@ impl Folder {
     pub(super) fn open(path: &Path, shards: u16) -> io::Result<Folder> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let _lock = Lock::take(path)?;
-        let identity_path = path.join("identity");
+        let path = LogPath::root(path);
+        let identity_path = path.child("identity");
         // The identity is written last, so a creation that was interrupted is simply done again.
         if !identity_path.try_exists()? {
             for stream in Stream::all(shards) {
-                StreamFiles::create(&path.join(stream.to_string()))?;
+                StreamFiles::create(&path.child(&stream.to_string()))?;
             }
             sync_parent(&path.canonicalize()?)?;
-            save(&path.join("format"), &FORMAT)?;
+            save(&path.child("format"), &FORMAT)?;
             save(&identity_path, &Identity { nonce: rand::random(), shards })?;
         }
-        let format: u8 = load(&path.join("format"))?;
+        let format: u8 = load(&path.child("format"))?;
         if format != FORMAT {
             let problem = format!("it has format {format}, and this version reads format {FORMAT}");
             return Err(io::Error::new(ErrorKind::InvalidData, problem));
         }
-        Ok(Folder { path: path.to_owned(), identity: load(&identity_path)?, _lock })
+        Ok(Folder { path, identity: load(&identity_path)?, _lock })
     }
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
-        StreamFiles::recover(self.path.join(stream.to_string()))
+        StreamFiles::recover(self.path.child(&stream.to_string()))
     }
 
     /// It has a folder for each topic.
-    pub(super) fn topics(&self) -> PathBuf {
-        self.path.join("topics")
+    pub(super) fn topics(&self) -> LogPath {
+        self.path.child("topics")
     }
 }
 
@@ -87,9 +89,10 @@ impl Drop for Lock {
 }
 
 /// Replaces the file at `path`, atomically and durably.
-pub(super) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
+pub(super) fn save(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
     let mut contents = Vec::new();
     frame::encode(0, &postcard::to_stdvec(value).map_err(io::Error::other)?, &mut contents);
+    path.toggle_binding(&mut contents);
     let draft = path.with_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all(&contents)?;
@@ -98,11 +101,12 @@ pub(super) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
     sync_parent(path)
 }
 
-pub(super) fn load<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
-    let mut contents = Bytes::from(fs::read(path).map_err(|error| damage(path, error))?);
-    frame::decode(&mut contents)
+pub(super) fn load<T: DeserializeOwned>(path: &LogPath) -> io::Result<T> {
+    let mut contents = fs::read(path).map_err(|error| damage(path, error))?;
+    path.toggle_binding(&mut contents);
+    frame::decode(&mut Bytes::from(contents))
         .and_then(|record| postcard::from_bytes(&record.bytes).ok())
-        .ok_or_else(|| damage(path, "its checksum is wrong"))
+        .ok_or_else(|| damage(path, "its checksum is wrong, or is that of another file"))
 }
 
 /// Makes the name `path` durable, which syncing the file itself does not.

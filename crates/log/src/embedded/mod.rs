@@ -18,6 +18,7 @@ mod appender;
 mod client;
 mod folder;
 mod frame;
+mod log_path;
 mod segment;
 mod server;
 mod stale_copy;

@@ -9,13 +9,14 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::folder::{damage, sync_parent};
 use super::frame;
+use super::log_path::LogPath;
 use crate::Offset;
 use crate::tuning::TUNING;
 
@@ -29,8 +30,8 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    pub(super) fn path(folder: &Path, base: Offset) -> PathBuf {
-        folder.join(format!("{base:020}.segment"))
+    pub(super) fn path(folder: &LogPath, base: Offset) -> LogPath {
+        folder.child(&format!("{base:020}.segment"))
     }
 
     /// The base offsets of the segments in `folder`, in order.
@@ -45,24 +46,26 @@ impl Segment {
         Ok(bases)
     }
 
-    pub(super) fn create(folder: &Path, base: Offset) -> io::Result<Segment> {
+    pub(super) fn create(folder: &LogPath, base: Offset) -> io::Result<Segment> {
         let path = Segment::path(folder, base);
         let file =
             File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
-        confirm(&file, base)?;
+        confirm(&file, &path, base)?;
         file.sync_all()?;
         sync_parent(&path)?;
         Ok(Segment { file: Arc::new(file), base, positions: vec![frame::HEADER_BYTES as u64] })
     }
 
     /// Checks every record, truncates a torn tail, and confirms the rest.
-    pub(super) fn recover(folder: &Path, base: Offset) -> io::Result<Segment> {
+    pub(super) fn recover(folder: &LogPath, base: Offset) -> io::Result<Segment> {
         let path = Segment::path(folder, base);
         let file = Arc::new(File::options().read(true).write(true).open(&path)?);
-        let mut rest = Bytes::from(fs::read(&path)?);
-        // The log's other files are frames too, but none is empty.
+        let mut contents = fs::read(&path)?;
+        path.toggle_binding(&mut contents);
+        let mut rest = Bytes::from(contents);
         let header = frame::decode(&mut rest).filter(|it| it.bytes.is_empty() && it.offset >= base);
-        let header = header.ok_or_else(|| damage(&path, "its header is bad"))?;
+        let header =
+            header.ok_or_else(|| damage(&path, "its header is bad, or is that of another file"))?;
         let mut segment = Segment { file, base, positions: vec![frame::HEADER_BYTES as u64] };
         while let Some(record) = frame::decode(&mut rest).filter(|r| r.offset == segment.end()) {
             segment.push(record.bytes.len());
@@ -77,12 +80,12 @@ impl Segment {
         }
         // A killed server may have left whole records that are only in the page cache.
         segment.file.sync_data()?;
-        confirm(&segment.file, segment.end())?;
+        confirm(&segment.file, &path, segment.end())?;
         Ok(segment)
     }
 
     /// Makes a segment of its records from `first` on, if it has any. A restart prefers that one.
-    pub(super) fn copy_from(&self, folder: &Path, first: Offset) -> io::Result<Option<Segment>> {
+    pub(super) fn copy_from(&self, folder: &LogPath, first: Offset) -> io::Result<Option<Segment>> {
         if first == self.end() {
             return Ok(None);
         }
@@ -92,7 +95,7 @@ impl Segment {
         let (unfinished, path) = (folder.join(UNFINISHED_COPY), Segment::path(folder, first));
         let file = File::create(&unfinished)?;
         file.write_all_at(&frames, frame::HEADER_BYTES as u64)?;
-        confirm(&file, self.end())?;
+        confirm(&file, &path, self.end())?;
         file.sync_all()?;
         fs::rename(unfinished, &path)?;
         sync_parent(&path)?;
@@ -122,8 +125,9 @@ impl Segment {
 }
 
 /// Notes in a segment's header that every record before `end` is synced.
-pub(super) fn confirm(file: &File, end: Offset) -> io::Result<()> {
+pub(super) fn confirm(file: &File, path: &LogPath, end: Offset) -> io::Result<()> {
     let mut header = Vec::with_capacity(frame::HEADER_BYTES);
     frame::encode(end, &[], &mut header);
+    path.toggle_binding(&mut header);
     file.write_all_at(&header, 0)
 }

@@ -9,13 +9,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::folder::save;
+use super::log_path::LogPath;
 use crate::{LogError, Offset, Stream};
 
 pub(super) type Ends = BTreeMap<Stream, Offset>;
@@ -39,14 +40,16 @@ impl SeenOffsets {
 /// The alarm is stored in a file, because the clients that saw the lost records stop, and their
 /// replacements know nothing of them.
 pub(super) struct StaleCopyAlarm {
-    file: PathBuf,
+    file: LogPath,
     pub(super) raised: CancellationToken,
 }
 
 impl StaleCopyAlarm {
     pub(super) fn open(dir: &Path) -> io::Result<StaleCopyAlarm> {
-        let alarm =
-            StaleCopyAlarm { file: dir.join("rolled-back"), raised: CancellationToken::new() };
+        let alarm = StaleCopyAlarm {
+            file: LogPath::root(dir).child("rolled-back"),
+            raised: CancellationToken::new(),
+        };
         if alarm.file.try_exists()? {
             tracing::error!("{}", alarm.error());
             alarm.raised.cancel();

@@ -5,7 +5,6 @@ use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,6 +12,7 @@ use tokio::sync::watch;
 
 use super::folder::{self, damage};
 use super::frame;
+use super::log_path::LogPath;
 use super::segment::{self, Segment};
 use crate::tuning::TUNING;
 use crate::{LogError, Offset};
@@ -61,7 +61,7 @@ impl Confirmed {
 
 /// The writing side of a stream. Its methods block.
 pub(super) struct StreamFiles {
-    folder: PathBuf,
+    folder: LogPath,
     confirmed: watch::Sender<Confirmed>,
     /// A failed write may have left bytes after the last confirmed record.
     has_partial_write: bool,
@@ -69,9 +69,9 @@ pub(super) struct StreamFiles {
 
 impl StreamFiles {
     /// Creates an empty stream in `folder`, unless one is there.
-    pub(super) fn create(folder: &Path) -> io::Result<()> {
+    pub(super) fn create(folder: &LogPath) -> io::Result<()> {
         fs::create_dir_all(folder)?;
-        let extent = folder.join("extent");
+        let extent = folder.child("extent");
         if extent.try_exists()? {
             return Ok(());
         }
@@ -84,8 +84,8 @@ impl StreamFiles {
         folder::save(&extent, &StreamMetadata { first: 0, newest_segment: 0 })
     }
 
-    pub(super) fn recover(folder: PathBuf) -> io::Result<StreamFiles> {
-        let StreamMetadata { first, newest_segment } = folder::load(&folder.join("extent"))?;
+    pub(super) fn recover(folder: LogPath) -> io::Result<StreamFiles> {
+        let StreamMetadata { first, newest_segment } = folder::load(&folder.child("extent"))?;
         let bases = Segment::list(&folder)?;
         let oldest = bases.iter().copied().rfind(|&base| base <= first.min(newest_segment));
         let mut next = oldest.ok_or_else(|| damage(&folder, "its oldest segment is missing"))?;
@@ -125,10 +125,10 @@ impl StreamFiles {
         if self.confirmed.borrow().newest().size() >= TUNING.embedded.segment_bytes {
             self.roll()?;
         }
-        let (file, position, start) = {
+        let (file, base, position, start) = {
             let confirmed = self.confirmed.borrow();
             let newest = confirmed.newest();
-            (newest.file.clone(), newest.size(), newest.end())
+            (newest.file.clone(), newest.base, newest.size(), newest.end())
         };
         let mut frames =
             Vec::with_capacity(records.iter().map(|r| frame::HEADER_BYTES + r.len()).sum());
@@ -140,7 +140,8 @@ impl StreamFiles {
             return self.truncate_partial_write().and(Err(error));
         }
         // The records are durable now, so they are kept even if the header cannot be updated.
-        let noted = segment::confirm(&file, start + records.len() as u64);
+        let path = Segment::path(&self.folder, base);
+        let noted = segment::confirm(&file, &path, start + records.len() as u64);
         self.confirmed.send_modify(|confirmed| {
             let newest = confirmed.segments.back_mut().expect("a stream has a segment");
             records.iter().for_each(|record| newest.push(record.len()));
@@ -165,14 +166,14 @@ impl StreamFiles {
             return Ok(());
         }
         let segment = Segment::create(&self.folder, end)?;
-        folder::save(&self.folder.join("extent"), &StreamMetadata { first, newest_segment: end })?;
+        folder::save(&self.folder.child("extent"), &StreamMetadata { first, newest_segment: end })?;
         self.confirmed.send_modify(|confirmed| confirmed.segments.push_back(segment));
         Ok(())
     }
 
     /// Replaces the oldest segment if it has trimmed records, and returns it. It copies up to one
     /// segment, so it suits topics, which are trimmed seldom.
-    pub(super) fn erase_trimmed(&mut self) -> io::Result<Vec<PathBuf>> {
+    pub(super) fn erase_trimmed(&mut self) -> io::Result<Vec<LogPath>> {
         let (mut retired, first) = (Vec::new(), self.confirmed.borrow().first);
         if self.confirmed.borrow().newest().base < first {
             self.roll()?;
@@ -190,7 +191,7 @@ impl StreamFiles {
     }
 
     /// Forgets the records before `first`, and returns the segments that are no longer needed.
-    pub(super) fn trim(&mut self, first: Offset) -> io::Result<Vec<PathBuf>> {
+    pub(super) fn trim(&mut self, first: Offset) -> io::Result<Vec<LogPath>> {
         let bounds = self.confirmed.borrow().bounds();
         if first > bounds.end {
             let message = format!("cannot trim to {first}: the stream ends at {}", bounds.end);
@@ -199,7 +200,7 @@ impl StreamFiles {
         let mut retired = Vec::new();
         if first > bounds.start {
             let newest_segment = self.confirmed.borrow().newest().base;
-            folder::save(&self.folder.join("extent"), &StreamMetadata { first, newest_segment })?;
+            folder::save(&self.folder.child("extent"), &StreamMetadata { first, newest_segment })?;
             self.confirmed.send_modify(|Confirmed { first: visible, segments }| {
                 *visible = first;
                 let count = segments.partition_point(|s| s.end() <= first).min(segments.len() - 1);

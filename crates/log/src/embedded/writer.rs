@@ -1,7 +1,6 @@
 //! The thread that writes one stream. It combines concurrent appends into group commits.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
@@ -9,6 +8,7 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::folder::Folder;
+use super::log_path::LogPath;
 use super::stream_files::{Confirmed, StreamFiles};
 use crate::tuning::TUNING;
 use crate::{LogError, Offset};
@@ -18,8 +18,8 @@ type Outcome<T> = oneshot::Sender<Result<T, LogError>>;
 enum Job {
     /// Records that are stored together or not at all. The outcome is the offset of the first.
     Append(Vec<Bytes>, Outcome<Offset>, OwnedSemaphorePermit),
-    Trim(Offset, Outcome<Vec<PathBuf>>),
-    EraseTrimmed(Outcome<Vec<PathBuf>>),
+    Trim(Offset, Outcome<Vec<LogPath>>),
+    EraseTrimmed(Outcome<Vec<LogPath>>),
     Roll(Outcome<()>),
 }
 
@@ -79,7 +79,7 @@ impl Writer {
         self.retire(Job::EraseTrimmed).await
     }
 
-    async fn retire(&self, job: impl FnOnce(Outcome<Vec<PathBuf>>) -> Job) -> Result<(), LogError> {
+    async fn retire(&self, job: impl FnOnce(Outcome<Vec<LogPath>>) -> Job) -> Result<(), LogError> {
         let (outcome, receiver) = oneshot::channel();
         let _ = self.jobs.send(job(outcome)).await;
         // Deleting a large file is slow, so it is kept off the thread that appends.

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use tempfile::{TempDir, tempdir};
 
 use crate::conformance::{self, numbered, read};
-use crate::free_address;
+use crate::{free_address, topics};
 
 const ANY_PORT: &str = "127.0.0.1:0";
 
@@ -88,6 +88,47 @@ async fn damage_to_any_acknowledged_byte_stops_the_server() {
 async fn another_of_the_logs_files_is_not_taken_for_an_empty_segment() {
     let dir = log_with((0..3).map(numbered)).await;
     fs::copy(dir.path().join("identity"), &segments(&dir)[0]).unwrap();
+    assert!(start_error(&dir).await.contains("its header is bad"));
+}
+
+/// A topic is opened when it is first used, so its damage shows only then.
+#[tokio::test]
+async fn a_file_of_another_stream_is_refused_by_name() {
+    let dir = log_with((0..3).map(numbered)).await;
+    let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
+    let log = connect(&server.address()).await.unwrap();
+    topics::publish(&*log.topics(), "control", &[topics::message(0, 1)]).await;
+    server.stop().await;
+    let streams = ["control", "shard-0", "topics/control"];
+    for file in ["extent", "00000000000000000000.segment"] {
+        let paths = streams.map(|stream| dir.path().join(stream).join(file));
+        for path in &paths {
+            let intact = fs::read(path).unwrap();
+            for other in paths.iter().filter(|other| *other != path) {
+                fs::copy(other, path).unwrap();
+                let error = match Server::start(ANY_PORT, dir.path(), 1).await {
+                    Err(error) => error.to_string(),
+                    Ok(server) => {
+                        let log = connect(&server.address()).await.unwrap();
+                        let bounds = log.topics().bounds("control").await;
+                        server.stop().await;
+                        bounds.expect_err("the file was believed").to_string()
+                    }
+                };
+                assert!(error.contains(&format!("{} is damaged", path.display())), "{error}");
+                assert_eq!(fs::read(path).unwrap(), fs::read(other).unwrap(), "it was changed");
+            }
+            fs::write(path, intact).unwrap();
+        }
+    }
+}
+
+/// Its header confirms records up to the newer one's start, so the rest looks like a torn write.
+#[tokio::test]
+async fn a_segment_is_not_taken_for_the_next_one() {
+    let dir = log_with(vec![Bytes::from(vec![1; 8 << 20]); 5]).await;
+    let [older, newer] = &segments(&dir)[..] else { panic!("there are not two segments") };
+    fs::copy(older, newer).unwrap();
     assert!(start_error(&dir).await.contains("its header is bad"));
 }
 

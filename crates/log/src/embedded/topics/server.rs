@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fs, io, thread};
@@ -15,6 +14,7 @@ use super::TopicRequest;
 use super::retention::{self, Ages};
 use crate::LogError;
 use crate::embedded::folder::{self, Folder};
+use crate::embedded::log_path::LogPath;
 use crate::embedded::server::send_records;
 use crate::embedded::stream_files::StreamFiles;
 use crate::embedded::wire::{Incoming, Outgoing};
@@ -83,7 +83,7 @@ impl TopicServer {
     }
 
     async fn expire_topic(&self, topic: &str, retention: Duration) -> Result<(), LogError> {
-        let (writer, file) = (self.open(topic).await?, self.path(topic)?.join("ages"));
+        let (writer, file) = (self.open(topic).await?, self.path(topic)?.child("ages"));
         let bounds = writer.confirmed.borrow().bounds();
         let note = move || {
             // Without its notes, a topic only keeps its events for longer.
@@ -109,10 +109,10 @@ impl TopicServer {
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn path(&self, topic: &str) -> Result<PathBuf, LogError> {
+    fn path(&self, topic: &str) -> Result<LogPath, LogError> {
         let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
         let is_name = topic.starts_with(char::is_alphanumeric) && topic.bytes().all(is_legal);
-        let path = is_name.then(|| self.folder.topics().join(topic));
+        let path = is_name.then(|| self.folder.topics().child(topic));
         path.ok_or_else(|| LogError::unavailable("that is not a topic's name"))
     }
 
