@@ -106,3 +106,28 @@ repair saw them, so in half of these runs every call is cheap.
 One more survived 2,000 seeds and was dropped: survivors keeping their partitions although they had
 missed a checkpoint. By our reading it is no bug. A checkpoint needs every member, and a worker that
 leaves the view drops all that it holds, so the case cannot arise.
+
+### All the planted bugs at once
+
+The list grew to 160 bugs, each tried only by whoever added it, because a full run took too long. It used one copy of the sources, and first ran 2,000 seeds of each kind with no bug planted.
+
+| change | why |
+|---|---|
+| Several copies work at once, and each builds one set of programs. | A copy's first build takes 270 s of CPU time, and a later one about 5 s. Copying a built folder saves only the dependencies, since the compiler's cache is lost when its folder moves. |
+| A search stops at its first failure. | Half of the simulator's bugs show by seed 10, and nine in ten by seed 90. The hardest took until seed 720. |
+| Only the seed or test program that failed runs again with no bug planted. | That proves as much as 16,000 sound seeds did. It also caught our own mistake of running the engine's transcripts in the wrong folder. |
+
+Two old bugs no longer compiled, and were repaired. **All 167 are found**: 126 by the simulator, and 41 by tests. One bug of the commit rule, new numbers for equal rows, was found only by a transcript.
+
+| three full runs, on 12 cores at the lowest priority, with load averages of 70 to 280 | found | minutes | CPU minutes |
+|---|--:|--:|--:|
+| from nothing, with the wrong folder and the two stale bugs | 146 of 162 | 28 | 138 |
+| with most copies built, and a new bug that did not compile | 166 of 167 | 24 | 150 |
+| with all copies built | 167 of 167 | 17 | 131 |
+
+So 32 idle cores need at least four minutes. We have not measured that.
+
+### Two limits that had become loose
+
+An independent review found both. The watchdog that fails a run without progress fired only once, and was ignored during a run's last check, so nothing limited what came after. Its clock now stands still during that check, and then goes on.
+And the gateway's [model of overload](overload.md) had been given one fixed set of keys. It draws new ones in each run again, and prints their seed. Thirty runs passed with no change to the gateway.
