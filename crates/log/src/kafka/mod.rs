@@ -154,6 +154,14 @@ impl Log for KafkaLog {
     }
 }
 
+/// Only a partition's leader serves records, and Kafka does not repair one from its other replicas.
+fn bad_checksum(record: std::fmt::Arguments) -> LogError {
+    LogError::Corrupt(format!(
+        "{record} fails its checksum. The other brokers may have it intact; see \"One broker serves \
+         a damaged record\" in docs/operations/troubleshooting.md"
+    ))
+}
+
 /// Retries a blocking query for a few seconds.
 async fn ask_until_answered<T: Send + 'static>(
     question: impl Fn() -> Result<T, LogError> + Send + 'static,

@@ -83,8 +83,7 @@ fn follow(
             }
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::BadMessage)) => {
                 let (stream, offset) = (feed.stream(), feed.next());
-                let message = format!("record {offset} of {stream} fails its checksum");
-                return Err(LogError::Corrupt(message));
+                return Err(super::bad_checksum(format_args!("record {offset} of {stream}")));
             }
             Some(error @ KafkaError::MessageConsumptionFatal(_)) => {
                 return Err(LogError::unavailable(error));

@@ -1,15 +1,17 @@
 //! The log on Kafka: conformance, and appends and reads while its nodes fail.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use epochwright_log::{Stream, connect};
+use epochwright_log::{LogError, Stream, connect};
+use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::{ALL, KafkaCluster};
 use crate::traffic::Traffic;
@@ -151,6 +153,43 @@ async fn all_nodes_crash_and_two_go_on_without_the_leader() {
     }
     cluster.await_health().await;
     traffic.check(&cluster.address("test")).await;
+}
+
+/// The repair is that of "One broker serves a damaged record" in troubleshooting.md.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_damaged_event_is_reported_as_damage_until_its_broker_is_replaced() {
+    let cluster = KafkaCluster::start().await;
+    let (log, sent) = (connect(&cluster.address("test")).await.unwrap(), topics::message(0, 100));
+    let ends = topics::publish(&*log.topics(), "tickets", std::slice::from_ref(&sent)).await;
+    let first_event = async || {
+        let mut batches = log.topics().read("tickets", &vec![0; ends.len()]);
+        loop {
+            if let Some((_, record)) = batches.next().await.unwrap()?.first() {
+                return Ok(record.bytes.clone());
+            }
+        }
+    };
+    let first_event = async || timeout(Duration::from_secs(60), first_event()).await.unwrap();
+    cluster.await_health().await;
+    let (topic, partition) = ("test-events-tickets", ends.iter().position(|end| *end > 0).unwrap());
+    let metadata = cluster.admin().inner().fetch_metadata(Some(topic), Duration::from_secs(10));
+    let leader = metadata.unwrap().topics()[0].partitions()[partition].leader() as usize;
+    let segment = cluster.folder(leader).join(format!("data/{topic}-{partition}/{:020}.log", 0));
+    let (bytes, file) =
+        (fs::read(&segment).unwrap(), fs::File::options().write(true).open(segment));
+    let at = bytes.len() - 5;
+    file.unwrap().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+
+    let outcome = first_event().await;
+    assert!(matches!(&outcome, Err(LogError::Corrupt(it)) if it.contains(topic)), "{outcome:?}");
+
+    cluster.kill(&[leader]);
+    assert_eq!(first_event().await, Ok(sent.value.clone()));
+    cluster.wipe(leader);
+    cluster.launch(leader);
+    cluster.await_health().await;
+    assert_eq!(first_event().await, Ok(sent.value.clone()));
 }
 
 /// Kafka would cut the damaged log short, elect it, and then cut the leader's log to match.

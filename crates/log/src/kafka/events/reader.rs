@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 
 use crate::kafka::background_drop::BackgroundDrop;
 use crate::kafka::brokers::Brokers;
-use crate::kafka::leader_search;
 use crate::kafka::settings::{self, LoggingContext};
+use crate::kafka::{bad_checksum, leader_search};
 use crate::tuning::TUNING;
 use crate::{LogError, Offset, Record, TopicRecords};
 
@@ -52,13 +52,14 @@ fn follow(
         assignment.add_partition_offset(topic, partition, from).map_err(LogError::unavailable)?;
     }
     consumer.assign(&assignment).map_err(LogError::unavailable)?;
-    while batches.blocking_send(Ok(gather(&consumer, &mut next)?)).is_ok() {}
+    while batches.blocking_send(Ok(gather(&consumer, topic, &mut next)?)).is_ok() {}
     Ok(())
 }
 
 /// Waits for the next record, and takes those that came with it.
 fn gather(
     consumer: &BaseConsumer<LoggingContext>,
+    topic: &str,
     next: &mut [Offset],
 ) -> Result<TopicRecords, LogError> {
     let (mut records, mut size) = (Vec::new(), 0);
@@ -80,11 +81,13 @@ fn gather(
                 size += bytes.len();
                 records.push((partition, Record { offset, bytes }));
             }
+            // The error does not say which partition it is from.
+            Some(Err(KafkaError::MessageConsumption(RDKafkaErrorCode::BadMessage))) => {
+                return Err(bad_checksum(format_args!("a record of the topic {topic}")));
+            }
             Some(Err(
                 error @ (KafkaError::MessageConsumptionFatal(_)
-                | KafkaError::MessageConsumption(
-                    RDKafkaErrorCode::AutoOffsetReset | RDKafkaErrorCode::BadMessage,
-                )),
+                | KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)),
             )) => return Err(LogError::unavailable(error)),
             // librdkafka retries all other errors by itself.
             Some(Err(_)) | None => break,
