@@ -91,7 +91,9 @@ impl Policy {
     /// `reach` is the number of entities that it has, which grows if it gets on without that.
     pub(super) fn blocks_on_store(&self, transaction: &Transaction, reach: u32) -> bool {
         let DeferralHistory { stalls, reach: furthest, .. } = transaction.history;
+        // One that mostly waits also stalls now and then, when a time budget made it miss an epoch.
         self.may_wait_for_store()
+            && 2 * stalls > transaction.order.age()
             && stalls >= TUNING.commit.max_stalls_on_store
             && reach <= furthest
     }
