@@ -37,7 +37,11 @@ pub enum Purpose {
 /// The leases that stand. An append that seemed to fail can still land behind a newer one. So a lease
 /// never replaces one with another purpose, and a release is remembered for as long as a lease.
 #[derive(Default)]
-pub(crate) struct Leases(Vec<Standing>);
+pub(crate) struct Leases {
+    standing: Vec<Standing>,
+    /// That of the last cut.
+    time: u64,
+}
 
 struct Standing {
     lease: Lease,
@@ -57,29 +61,36 @@ pub(crate) struct Release {
 impl Leases {
     pub(crate) fn read(&mut self, offset: u64, lease: Lease) {
         let released = Lease { id: lease.id, purpose: Purpose::Released };
-        if self.0.iter().all(|it| it.lease != released) {
+        if self.standing.iter().all(|it| it.lease != released) {
             let is_release = lease == released;
-            self.0
+            self.standing
                 .retain(|it| if is_release { it.lease.id != lease.id } else { it.lease != lease });
             let offset = matches!(lease.purpose, Purpose::Pin(_)).then_some(offset);
-            self.0.push(Standing { lease, offset, since: None });
+            self.standing.push(Standing { lease, offset, since: None });
         }
     }
 
     /// Takes an accepted cut's time, and the releases that it repeats.
     pub(crate) fn take_cut(&mut self, time: u64, releases: &[Release]) {
         for &Release { id, since } in releases {
-            self.0.retain(|it| it.lease.id != id);
+            let known = self.standing.extract_if(.., |it| it.lease.id == id);
+            let since = known.filter_map(|it| it.since).fold(since, u64::max);
             let lease = Lease { id, purpose: Purpose::Released };
-            self.0.push(Standing { lease, offset: None, since: Some(since) });
+            self.standing.push(Standing { lease, offset: None, since: Some(since) });
         }
         let ttl = TUNING.views.lease_ttl.as_micros() as u64;
-        self.0.retain_mut(|it| time.saturating_sub(*it.since.get_or_insert(time)) < ttl);
+        // A clock that jumps ahead does not make a late lease less likely.
+        if time.saturating_sub(std::mem::replace(&mut self.time, time)) >= ttl {
+            let released =
+                self.standing.iter_mut().filter(|it| it.lease.purpose == Purpose::Released);
+            released.for_each(|it| it.since = None);
+        }
+        self.standing.retain_mut(|it| time.saturating_sub(*it.since.get_or_insert(time)) < ttl);
     }
 
     /// The releases for a checkpoint's cut of this time, behind which their records may be trimmed.
     pub(crate) fn releases(&self, time: u64) -> Vec<Release> {
-        let released = self.0.iter().filter(|it| it.lease.purpose == Purpose::Released);
+        let released = self.standing.iter().filter(|it| it.lease.purpose == Purpose::Released);
         released.map(|it| Release { id: it.lease.id, since: it.since.unwrap_or(time) }).collect()
     }
 
@@ -106,11 +117,11 @@ impl Leases {
 
     /// The first offset of the control log that must be kept for them.
     pub(crate) fn oldest_offset(&self) -> u64 {
-        self.0.iter().filter_map(|it| it.offset).min().unwrap_or(u64::MAX)
+        self.standing.iter().filter_map(|it| it.offset).min().unwrap_or(u64::MAX)
     }
 
     fn purposes(&self) -> impl Iterator<Item = &Purpose> {
-        self.0.iter().map(|it| &it.lease.purpose)
+        self.standing.iter().map(|it| &it.lease.purpose)
     }
 }
 
@@ -126,7 +137,10 @@ mod tests {
         new.read(2, Lease { id: 7, purpose: Purpose::Checkpoints });
         assert!(!new.want_checkpoints());
 
-        new.take_cut(1 + TUNING.views.lease_ttl.as_micros() as u64, &new.releases(2));
-        assert_eq!(new.releases(3), []);
+        let ttl = TUNING.views.lease_ttl.as_micros() as u64;
+        for (time, remembered) in [(9 * ttl, 1), (9 * ttl + 1, 1), (10 * ttl, 0)] {
+            new.take_cut(time, &old.releases(1));
+            assert_eq!(new.releases(time).len(), remembered, "a jump is not time that passes");
+        }
     }
 }
