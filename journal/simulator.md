@@ -82,6 +82,39 @@ burst was minutes of work for one entity, and rations refused it as designed. Th
 with the faults: after them a whole burst seems to take [some seconds](outside-review.md). Slow clocks also thinned the bursts before
 repair saw them, so in half of these runs every call is cheap.
 
+## Towards a million seeds
+
+`run --mixed` takes every kind of run in turn. A seed costs about 0.2 s of CPU, so a million take about 55 core-hours. The profile is flat: its largest part, 11%, was
+the table of old IDs, and a load of few IDs now skips half of that. We ran three campaigns on eight-core VMs, and fixed what each had found before the next.
+
+| commit | seeds | failed |
+|---|--:|--:|
+| fe60618 | over 116,000 | 14 |
+| 5b8bb65 | 217,000 | 9 |
+| e5d5e4d | 154,840 | 9 |
+
+**A million seeds do not pass yet.** No reply was wrong. Findings 10 and 13 broke other promises, and the rest only made something late.
+
+8. **A call that picks a cold value at random never finished.** We had blamed the cache, for dropping values too soon. But the call asked for another key in each epoch, since its time and random
+   numbers are the epoch's. Keeping its random numbers would not help keys that follow the time or a busy counter. So a new need for a value now counts as a stall, and after eight stalls the epoch waits
+   for the store, until that has been silent for a second. That delays all calls, and is the last resort. At first calls that merely queued for the store did it too, and slowed audits of cold values. A call must now have stalled in most of its epochs.
+9. **Quick epochs shed calls before the store could answer.** The allowance of 512 epochs was meant to be a second, and was 150 ms. At most one epoch in 2 ms now counts.
+10. **A purge ended with old data in the store** (2 seeds). An upload that had seemed to fail landed after clean-up had deleted its object, which the purge had crossed off by then. It now needs one listing without any of them.
+11. **A late pin held up a purge again**, on a worker that had started after its release was trimmed, or after the clock had jumped. Checkpoints now repeat recent releases. Keeping their records would have delayed the next purge by 30 s.
+12. **Each new view restarted every spare's probation**, of up to 32 s, because a spare needs a moment to read it.
+13. **A clock that jumped ahead ended every quarantine.** A gap between cuts now counts as a minute at most.
+14. **A full cluster took input only after every second checkpoint**, and never while a call was deferred, since the workers' reports were always one checkpoint old. Each checkpoint now lets one epoch in.
+15. **A burst blocked its own topic**, and so each retry finished only the calls of its first epoch. Calls that are already deferred now wait.
+
+The test was wrong about the ends of topics after a clock that was far behind had been set right (3 seeds). Cuts then forget the ends, as designed. It now knows that, and a restore keeps what cuts reported.
+
+What still fails, in about one seed of 20,000, is late. In the cases that we traced, the cluster went on working:
+
+- Thousands of calls or timers, where the drawn settings allow a few hundred a second or fewer.
+- Thousands of harmless requests that ordinary faults have struck. Their repeats run in small groups for 70 s, even after they have passed.
+- A harmless request that was struck alone twice, and so waits for 40 s.
+- A poison request where an epoch takes one record, and clients send records faster than screening takes them.
+
 ## Would it find a bug?
 
 `cargo xtask mutants` plants each of these in a copy of the sources, and runs seeds from 0.
