@@ -224,6 +224,11 @@ pub(crate) struct SharedReadsTuning {
     pub(crate) max_cached_bytes: usize,
     /// Bounds the unanswered requests of one connection.
     pub(crate) max_open_requests: usize,
+    /// Workers take turns to update their mirrors within this time after a checkpoint, so that the
+    /// bytes do not delay a step. A failure takes longer than this to be found.
+    pub(crate) mirror_spread: Duration,
+    /// Mirrors take at most this fraction of the memory for loads.
+    pub(crate) mirror_divisor: usize,
 }
 
 /// Spreading checkpoints and compaction over time. Rates are in bytes per second.
@@ -461,6 +466,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_span_bytes: 4 << 20,
         max_cached_bytes: 64 << 20,
         max_open_requests: 256,
+        mirror_spread: Duration::from_millis(50),
+        mirror_divisor: 4,
     },
     pacing: PacingTuning {
         checkpoint_rate: 100e6,

@@ -18,6 +18,10 @@ impl Extent {
         self.offset + self.bytes
     }
 
+    pub(crate) fn contains(&self, inner: Extent) -> bool {
+        self.object == inner.object && self.offset <= inner.offset && inner.end() <= self.end()
+    }
+
     /// Returns the part of `bytes` that `inner` covers. `bytes` must have been read from this
     /// extent.
     pub(crate) fn cut(&self, bytes: &Bytes, inner: Extent) -> Bytes {

@@ -46,6 +46,7 @@ mod load;
 mod manifest;
 mod memory;
 mod merge;
+mod mirror;
 mod name;
 mod policy;
 mod progress;
@@ -76,6 +77,7 @@ pub use delta::Delta;
 pub use error::Error;
 pub use load::Sink;
 pub use memory::MemoryStore;
+pub use mirror::Mirror;
 pub use progress::LoadProgress;
 pub use purge::ReplacedObjects;
 pub use select::CheckpointReader;
@@ -98,5 +100,10 @@ pub struct Snapshots {
 impl Snapshots {
     pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
         Self { store, spawner, tuning, value_indexes: Default::default() }
+    }
+
+    /// The same snapshots, through a wrapper around their store.
+    pub fn through<S: ObjectStore>(&self, wrap: impl FnOnce(Arc<dyn ObjectStore>) -> S) -> Self {
+        Self { store: Arc::new(wrap(Arc::clone(&self.store))), ..self.clone() }
     }
 }

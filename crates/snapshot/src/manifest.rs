@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{PartitionId, WorkerIndex};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -67,6 +68,14 @@ impl Contents {
     pub(crate) fn of(segments: &[u8]) -> Self {
         Self { bytes: segments.len() as u64, checksum: xxh3_64(segments) }
     }
+}
+
+/// The end of a checkpoint's object.
+pub(crate) struct Tail {
+    /// The bytes just before the manifest.
+    pub segments: Bytes,
+    /// With the footer.
+    pub manifest: Bytes,
 }
 
 pub(crate) fn incarnation(view: &View, worker: WorkerIndex) -> Option<u64> {
@@ -149,20 +158,23 @@ impl Snapshots {
         checkpoint: &Checkpoint,
         workers: BTreeSet<WorkerIndex>,
     ) -> Result<BTreeMap<WorkerIndex, Manifest>, Error> {
-        let read = |worker| async move { Ok((worker, self.manifest(checkpoint, worker).await?)) };
+        let read =
+            |worker| async move { Ok((worker, self.manifest(checkpoint, worker, 0).await?.0)) };
         stream::iter(workers).map(read).buffered(self.tuning.parallel_requests).try_collect().await
     }
 
-    async fn manifest(
+    /// Reads at least `min_bytes` from the end of the worker's object, and also returns those.
+    pub(crate) async fn manifest(
         &self,
         checkpoint: &Checkpoint,
         worker: WorkerIndex,
-    ) -> Result<Manifest, Error> {
+        min_bytes: u64,
+    ) -> Result<(Manifest, Tail), Error> {
         let name = ObjectName::of(checkpoint, worker);
         let owned: Vec<_> = checkpoint.view.placement.owned_by(worker).collect();
         let guess = (owned.len() as u64 + 4) * self.tuning.manifest_bytes_per_partition;
 
-        let mut tail = self.store.get(&name.to_string(), Part::Last(guess)).await?;
+        let mut tail = self.store.get(&name.to_string(), Part::Last(guess.max(min_bytes))).await?;
         let needed = block_length(name, &tail)? + FOOTER_BYTES;
         if tail.len() < needed {
             tail = self.store.get(&name.to_string(), Part::Last(needed as u64)).await?;
@@ -189,7 +201,7 @@ impl Snapshots {
         if !manifest.segments().all(is_placed) {
             return Err(Error::corrupt(name, "it names a segment outside its objects"));
         }
-        Ok(manifest)
+        Ok((manifest, Tail { segments: tail.split_to(start), manifest: tail }))
     }
 }
 

@@ -88,7 +88,7 @@ impl Snapshots {
 }
 
 /// The spans that cover the small segments that a load without large values reads.
-fn spans(manifest: &Manifest, small_bytes: u64) -> Vec<Extent> {
+pub(crate) fn spans(manifest: &Manifest, small_bytes: u64) -> Vec<Extent> {
     let stacks = manifest.stacks().filter(|(id, _)| id.kind != kind::FIELD);
     let extents = stacks.flat_map(|(id, stack)| {
         stack.iter().map(move |it| if kind::is_reply(id.kind) { it.hashes() } else { it.whole() })

@@ -97,7 +97,10 @@ impl Driver {
             InboxMessage::Event(event) => {
                 match &event {
                     Event::Frame(delayed) => self.stragglers.received(delayed, now.elapsed),
-                    Event::Memory(pressure) => self.shortage.note(*pressure),
+                    Event::Memory(pressure) => {
+                        self.shortage.note(*pressure);
+                        self.storage.set_pressure(*pressure);
+                    }
                     _ => {}
                 }
                 self.worker.handle(now, event);
@@ -231,6 +234,7 @@ impl Driver {
                     guard::replace_process();
                 }
             }
+            Observation::Checkpoint(epoch) => self.storage.announce(*epoch),
             Observation::Load(load) => self.health.set_load(load.clone()),
             Observation::Recovered(times) => tracing::info!(
                 view = times.view,

@@ -118,6 +118,7 @@ async fn serve(
     let (inbox, arrivals) = inbox::open(poll.registry())?;
     let health = HealthReporter::start(me.clone(), links.clone(), args.coordinators)?;
     let gateways = Gateways::start();
+    let spans = SpanCache::new(store, store_threads.clone(), &settings);
     let handlers = Handlers {
         incarnation: me.incarnation,
         links: links.clone(),
@@ -125,7 +126,7 @@ async fn serve(
         gateways: gateways.clone(),
         health: health.clone(),
         status_recorder: status_recorder.clone(),
-        spans: SpanCache::new(Arc::clone(&store), store_threads.clone()),
+        spans: spans.clone(),
     };
     tokio::spawn(listener::accept(listener, handlers));
 
@@ -139,7 +140,7 @@ async fn serve(
         .spawn(move || memory::watch(limit, told, measured))?;
     tokio::spawn(memory::tell_gateways(health.clone(), gateways.clone()));
     let storage = Storage::new(
-        store,
+        spans,
         Arc::clone(&application),
         links.clone(),
         inbox.on(store_threads),

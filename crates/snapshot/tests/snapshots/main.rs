@@ -6,6 +6,7 @@ mod cluster;
 mod damage;
 mod expiry;
 mod identity;
+mod mirror;
 mod model;
 mod purge;
 mod reply_lookup;

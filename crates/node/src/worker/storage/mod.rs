@@ -1,6 +1,7 @@
 //! A worker's operations on the snapshot store: loads, saves, cold reply lookups, large values,
 //! compaction and clean-up.
 
+mod mirrors;
 mod pacer;
 mod retry;
 mod saver;
@@ -8,10 +9,11 @@ mod shared_reads;
 
 use std::sync::Arc;
 
-use epochwright_cluster::worker::{Event, Settings, Snapshot};
+use epochwright_cluster::worker::{Event, Pressure, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, Member, ProgressCounter, View};
 use epochwright_engine::{
-    Absent, Application, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret, WorkerIndex,
+    Absent, Application, Epoch, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
+    WorkerIndex,
 };
 use epochwright_link::Links;
 use epochwright_snapshot::{
@@ -19,8 +21,9 @@ use epochwright_snapshot::{
 };
 use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
-use tokio::sync::{Notify, OnceCell, mpsc};
+use tokio::sync::{Notify, OnceCell, mpsc, watch};
 
+use self::mirrors::Mirrors;
 use self::pacer::Pacer;
 use self::retry::Retry;
 use self::saver::Saver;
@@ -33,7 +36,6 @@ use crate::tuning::TUNING;
 use crate::upgrade::check_of;
 
 pub(super) struct Storage {
-    store: Arc<dyn ObjectStore>,
     application: Arc<dyn Application>,
     snapshots: VerifiedSnapshots,
     links: Links,
@@ -56,11 +58,14 @@ pub(super) struct Storage {
     loads: Vec<Task>,
     preload: Option<Task>,
     clean: Option<Task>,
+    mirrors: Mirrors,
+    /// Tells the mirrors of the current view's checkpoints.
+    announced: watch::Sender<Epoch>,
 }
 
 impl Storage {
     pub(super) fn new(
-        store: Arc<dyn ObjectStore>,
+        spans: SpanCache,
         application: Arc<dyn Application>,
         links: Links,
         inbox: Inbox,
@@ -68,6 +73,7 @@ impl Storage {
         metrics: Metrics,
         progress: ProgressCounter,
     ) -> Self {
+        let store = Arc::clone(&spans.store);
         let mut sizes = epochwright_snapshot::Tuning::default();
         let slices = settings.load_bytes / sizes.slice_bytes as usize;
         sizes.parallel_groups = (slices / TUNING.store.parallel_load_parts).max(1);
@@ -76,7 +82,6 @@ impl Storage {
         let retry = Retry(settings.retry_pause);
         let (saver, lookups, fetches, loads, preload, clean) = Default::default();
         Self {
-            store,
             application,
             snapshots,
             links,
@@ -94,6 +99,8 @@ impl Storage {
             loads,
             preload,
             clean,
+            mirrors: spans.mirrors,
+            announced: watch::Sender::default(),
         }
     }
 
@@ -117,6 +124,14 @@ impl Storage {
         self.members = view.members.as_slice().into();
     }
 
+    pub(super) fn announce(&self, checkpoint: Epoch) {
+        self.announced.send_replace(checkpoint);
+    }
+
+    pub(super) fn set_pressure(&self, pressure: Pressure) {
+        self.mirrors.allow(pressure == Pressure::Low);
+    }
+
     pub(super) fn claim(&mut self, secret: Secret) {
         let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
         self.inbox.detach(|inbox| async move {
@@ -126,6 +141,7 @@ impl Storage {
     }
 
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
+        self.start_mirroring(view.clone(), me);
         let (queue, queued) = mpsc::channel(1);
         let (lookups, asked) = mpsc::unbounded_channel();
         let (fetches, wanted) = mpsc::unbounded_channel();
@@ -158,6 +174,15 @@ impl Storage {
         self.saver = Some((saver, queue));
     }
 
+    /// The task ends with the view, but first finishes the update that a recovery may be about to need.
+    fn start_mirroring(&mut self, view: View, me: WorkerIndex) {
+        let announced;
+        (self.announced, announced) = watch::channel(0);
+        let (mirrors, snapshots) = (self.mirrors.clone(), self.snapshots.snapshots.clone());
+        self.inbox
+            .detach(|_| async move { mirrors.follow(&snapshots, &view, me, announced).await });
+    }
+
     pub(super) fn save(&self, snapshot: Snapshot) {
         let (_, queue) = self.saver.as_ref().expect("a view opens its snapshots before it saves");
         // The queue is closed if the saver found corruption, which the worker is about to be told.
@@ -180,6 +205,7 @@ impl Storage {
 
     pub(super) fn close(&mut self) {
         (self.saver, self.lookups, self.fetches) = (None, None, None);
+        self.announced = watch::Sender::default();
     }
 
     pub(super) fn load(
@@ -191,7 +217,7 @@ impl Storage {
         let check = self.check(schema);
         let (snapshots, retry) = (self.snapshots.clone(), self.retry);
         let counter = self.progress.clone();
-        let peers = Arc::new(Peers::new(self.links.clone(), Arc::clone(&self.members)));
+        let peers = self.peers(&checkpoint);
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
             let parts = Vec::from_iter(
@@ -240,6 +266,11 @@ impl Storage {
         }));
     }
 
+    fn peers(&self, checkpoint: &Checkpoint) -> Arc<Peers> {
+        let former = checkpoint.view.members.clone();
+        Arc::new(Peers::new(self.links.clone(), former, Arc::clone(&self.members)))
+    }
+
     pub(super) fn cancel_loads(&mut self) {
         self.loads.clear();
     }
@@ -253,14 +284,21 @@ impl Storage {
     ) {
         let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
         let (rate, ramp) = (self.preload_rate, TUNING.store.preload_ramp);
-        let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), rate, ramp));
-        let slow = Snapshots::new(paced, Arc::new(TokioSpawner), Default::default());
+        let paced = move |store| PacedStore::new(store, rate, ramp);
+        let peers = self.peers(&from);
         self.prepare(ticket, async move {
-            retry.until_available(|| snapshots.get(&from.view)).await?;
+            let snapshots = retry.until_available(|| snapshots.get(&from.view)).await?;
+            let slow = snapshots.through(paced);
             if let Some(check) = &check {
                 for part in ids.chunks(TUNING.store.load_part_partitions) {
                     retry.until_available(|| slow.check(&from, part, check)).await?;
                 }
+            }
+            if let Ok(sharing) = snapshots.sharing(&from, &ids, peers).await
+                && let Ok(partitions) =
+                    sharing.through(paced).load_without_values(&from, &ids).await
+            {
+                return Ok(partitions);
             }
             retry.until_available(|| slow.load_without_values(&from, &ids)).await
         });

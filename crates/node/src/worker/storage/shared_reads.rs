@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_cluster::worker::Settings;
 use epochwright_cluster::{Handshake, Member};
 use epochwright_engine::WorkerIndex;
 use epochwright_link::{Link, Links};
@@ -21,7 +22,9 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::mirrors::Mirrors;
 use crate::tuning::TUNING;
 use crate::worker::frames;
 use crate::worker::inbox::Task;
@@ -31,31 +34,41 @@ type Request = (SharedRead, oneshot::Sender<Bytes>);
 /// One load's connections.
 pub(super) struct Peers {
     links: Links,
+    /// The members of the checkpoint's view, and of the newest.
+    former: Vec<Member>,
     members: Arc<[Member]>,
     connections: Mutex<HashMap<WorkerIndex, (mpsc::UnboundedSender<Request>, Task)>>,
 }
 
 impl Peers {
-    pub(super) fn new(links: Links, members: Arc<[Member]>) -> Self {
-        Self { links, members, connections: Mutex::default() }
+    pub(super) fn new(links: Links, former: Vec<Member>, members: Arc<[Member]>) -> Self {
+        Self { links, former, members, connections: Mutex::default() }
     }
+}
 
-    /// Chooses the worker that reads for `owner`. Golden-ratio hashing spreads neighbouring owners,
-    /// which tend to fail together, evenly over the view.
-    fn reader_for(&self, owner: WorkerIndex) -> &Member {
-        let fraction = usize::from(owner.wrapping_add(1).wrapping_mul(0x9e37));
-        &self.members[(fraction * self.members.len()) >> WorkerIndex::BITS]
-    }
+/// The member that reads for `owner`'s successors. It is on another machine if there is one.
+///
+/// This is rendezvous hashing, so a new view changes the choice only if that member has left, or a
+/// newcomer outranks it. Other choices would empty every [mirror](super::mirrors) with each view.
+pub(super) fn reader_for<'a>(owner: &Member, members: &'a [Member]) -> Option<&'a Member> {
+    let rank = |it: &&Member| xxh3_64_with_seed(&it.incarnation.to_le_bytes(), owner.incarnation);
+    let others = members.iter().filter(|it| *it != owner);
+    others.max_by_key(|it| (it.machine() != owner.machine(), rank(it)))
 }
 
 #[async_trait]
 impl SharedReaders for Peers {
     async fn read(&self, owner: WorkerIndex, read: SharedRead) -> Option<Bytes> {
         let connect = || {
-            let (links, reader) = (self.links.clone(), self.reader_for(owner).clone());
+            // A restored checkpoint has no members.
+            let unknown = Member { incarnation: owner.into(), ..Member::default() };
+            let owner = self.former.get(usize::from(owner)).unwrap_or(&unknown);
+            let (links, reader) = (self.links.clone(), reader_for(owner, &self.members).cloned());
             let (queue, requests) = mpsc::unbounded();
             let asking = tokio::spawn(async move {
-                if let Err(error) = ask(&links, &reader, requests).await {
+                if let Some(reader) = reader
+                    && let Err(error) = ask(&links, &reader, requests).await
+                {
                     tracing::debug!(peer = reader.name, %error, "cannot share reads");
                 }
             });
@@ -103,17 +116,23 @@ type Span = Shared<BoxFuture<'static, Option<Bytes>>>;
 /// Reads spans of the store for other workers, each only once.
 #[derive(Clone)]
 pub(in crate::worker) struct SpanCache {
-    store: Arc<dyn ObjectStore>,
+    pub(super) store: Arc<dyn ObjectStore>,
     runtime: Handle,
     spans: Arc<Mutex<HashMap<(String, Part), Span>>>,
+    pub(super) mirrors: Mirrors,
     /// Bounds the cached bytes.
     permits: Arc<Semaphore>,
 }
 
 impl SpanCache {
-    pub(in crate::worker) fn new(store: Arc<dyn ObjectStore>, runtime: Handle) -> Self {
+    pub(in crate::worker) fn new(
+        store: Arc<dyn ObjectStore>,
+        runtime: Handle,
+        settings: &Settings,
+    ) -> Self {
+        let mirrors = Mirrors::new(settings.load_bytes / TUNING.shared_reads.mirror_divisor);
         let permits = Arc::new(Semaphore::new(TUNING.shared_reads.max_cached_bytes));
-        Self { store, runtime, spans: Arc::default(), permits }
+        Self { store, runtime, spans: Arc::default(), mirrors, permits }
     }
 
     /// Serves requests until the other worker's load has finished.
@@ -121,6 +140,9 @@ impl SpanCache {
         let (mut outgoing, requests) = Framed::new(link, LengthDelimitedCodec::new()).split();
         let answers = requests.map_ok(|frame| async move {
             let read = SharedRead::decode(&frame).map_err(io::Error::other)?;
+            if let Some(mirrored) = self.mirrors.answer(&read) {
+                return Ok(mirrored);
+            }
             let span = match self.span(&read) {
                 Some(span) => span.await,
                 None => None,
@@ -170,6 +192,7 @@ mod tests {
         let address = listener.local_addr().unwrap().to_string();
         Peers::new(
             Links::default(),
+            Vec::new(),
             [Member { name: "a".into(), incarnation: 1, address, ..Member::default() }].into(),
         )
     }
@@ -183,7 +206,10 @@ mod tests {
         let (store, listener) =
             (Arc::<MemoryStore>::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         store.put("object", "0123456789".into()).await.unwrap();
-        let (peers, cache) = (peers(&listener), SpanCache::new(store.clone(), Handle::current()));
+        let (peers, cache) = (
+            peers(&listener),
+            SpanCache::new(store.clone(), Handle::current(), &Settings::default()),
+        );
         tokio::spawn(async move {
             let socket = listener.accept().await.unwrap().0;
             let mut link = Links::default().accept(socket).await.unwrap();
