@@ -26,6 +26,7 @@ mod listen;
 mod named_tokens;
 mod polled;
 mod reloaded;
+mod retransmission;
 mod stream;
 mod tokens;
 mod tuning;

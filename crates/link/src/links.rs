@@ -18,7 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::credentials::{NODE_NAME, provider, roots};
 use crate::handshakes::Handshakes;
 use crate::tuning::TUNING;
-use crate::{Credentials, Link, Reloaded, greeting};
+use crate::{Credentials, Link, Reloaded, greeting, retransmission};
 
 /// Dials other nodes and accepts their connections. The default is plain TCP.
 #[derive(Clone, Default)]
@@ -50,6 +50,7 @@ impl Links {
     pub async fn dial(&self, address: &str) -> io::Result<Link> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
+        retransmission::hasten(&socket);
         let link = async {
             let Some(mutual) = &self.tls else { return greet(Link::plain(socket)).await };
             let stream = Box::pin(mutual.connector.get().connect(node_name(), socket)).await?;
@@ -60,6 +61,7 @@ impl Links {
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
         let from = socket.peer_addr()?.to_string();
+        retransmission::hasten(&socket);
         let link = async {
             let link = match &self.tls {
                 Some(mutual) => require_node(mutual.acceptor.accept(socket).await?)?,
