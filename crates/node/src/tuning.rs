@@ -227,7 +227,8 @@ pub(crate) struct SharedReadsTuning {
     /// Workers take turns to update their mirrors within this time after a checkpoint, so that the
     /// bytes do not delay a step. A failure takes longer than this to be found.
     pub(crate) mirror_spread: Duration,
-    /// Mirrors take at most this fraction of the memory for loads.
+    /// Mirrors take at most this fraction of the memory for loads. With more small segments than that,
+    /// a load is limited by decoding them.
     pub(crate) mirror_divisor: usize,
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Each checkpoint object holds a few kilobytes of every partition of its writer. So all the new
 //! owners need the same few dozen objects, and the store is limited by requests, not by bytes. The
-//! new owners therefore ask one worker, which reads each object once for all of them.
+//! new owners therefore ask one worker, which reads each object once for all of them. It
+//! usually has the bytes already, in a [`Mirror`](crate::Mirror).
 //!
 //! They need no coordination. Each computes the same spans from the lost worker's manifest, and
 //! sends the span along with the part that it wants. Correctness does not depend on the reading

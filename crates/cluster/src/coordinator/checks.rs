@@ -77,7 +77,7 @@ fn dead<'a>(health: &ClusterHealth<'a>) -> Vec<&'a Member> {
 
 /// For how long no process has heard from a running member.
 ///
-/// One lost packet silences a connection for 200 ms, so two probers must have gone unanswered. A
+/// One lost packet silences a connection for up to 200 ms, so two probers must have gone unanswered. A
 /// prober that is itself silent may have heard the member more recently. A coordinator that hears
 /// less than half of the view may itself be the one that is disconnected.
 fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
