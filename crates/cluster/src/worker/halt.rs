@@ -6,12 +6,14 @@ use epochwright_engine::{Epoch, Unreadable};
 pub enum Halt {
     #[error(
         "epoch {epoch} came out differently when run again (digest {found:016x}, but the log has \
-         {logged:016x}), so the application is not deterministic. Look for a function that uses \
-         the system's clock or randomness, a hash map's order, IO or global state. Nothing from \
-         this run has left the worker. Remove what differs between runs or machines, so that the \
-         functions behave as they did the first time, and start the workers again. If that cannot be \
-         done, `--accept-replay-through {last}` on every worker goes on, but replies given since the \
-         last checkpoint may then no longer hold"
+         {logged:016x}), so the application is not deterministic, or else the input log has lost \
+         acknowledged records and holds others at their offsets. If a replica of the log was damaged, \
+         replaced or truncated, read \"Damaged data\" in docs/operations/troubleshooting.md first. \
+         Otherwise look for a function that uses the system's clock or randomness, a hash map's \
+         order, IO or global state. Nothing from this run has left the worker. Remove what differs \
+         between runs or machines, so that the functions behave as they did the first time, and \
+         start the workers again. If that cannot be done, `--accept-replay-through {last}` on every \
+         worker goes on, but replies given since the last checkpoint may then no longer hold"
     )]
     Diverged { epoch: Epoch, last: Epoch, logged: u64, found: u64 },
 

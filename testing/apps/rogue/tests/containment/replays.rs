@@ -54,7 +54,7 @@ fn a_replay_that_differs_stops_until_the_operator_accepts_it() {
         &rig,
         || rig.command("worker-0"),
         || (),
-        "the application is not deterministic",
+        "the application is not deterministic, or else the input log has lost acknowledged records",
     );
 }
 
