@@ -269,13 +269,13 @@ Up to seven clusters shared one machine at load averages of over 100, so the tim
 | found | since |
 |---|---|
 | **Committed data was lost.** After a crash of all three bundled brokers, one came back with a flipped bit in each partition. It cut its logs short and became a leader, and the two intact brokers cut theirs to match. The workers then stopped, and blamed the application. The project's own test had found the same shortly before. | The scenario passed at `53322d3`, in one run. |
-| In that run Kafka did not notice the damage in the control topic, and served it. The workers stopped, although two replicas were intact. Emptying that broker's folder helped. | Open at `53322d3`, as far as this check knows. |
+| In that run Kafka did not notice the damage in the control topic, and served it. The workers stopped, although two replicas were intact. Emptying that broker's folder helped. | Workers still stop. Since `dba62a7` their message points to [a procedure](../docs/operations/troubleshooting.md#one-broker-serves-a-damaged-record). |
 | Strangers without a certificate could use up a node's 1,024 files. At the embedded log's port, they held up a failover for 36.6 s, until they left. | `ab4c408` and `624d3bc`: 0.1 s |
 | `export`, `backup` and `purge` failed if `--checkpoint-gap` was over a minute. | `a255357` |
 | After the log had stalled, a read's `now()` could be up to 6 s older than the read. Its state was not stale. | `2d9dbd9` |
-| The embedded log believed a segment that another of its files had replaced. The cluster then hung without a reason, or a topic lost its events silently. | `4184aa4` refuses some. Another stream's valid segment is still believed: 2 trials of 78. |
-| No node logged a damaged record in a Kafka topic of events. | `c86c350` logs it, but as "unavailable", so that scenario still fails. |
-| When a Ceph host goes silent together with a worker and a broker, commits pause for 3.7 to 13.9 s, in 16 trials. The target is 3 s. About 4 s go to Ceph's own detection. We did not trace the rest. | Open. |
+| The embedded log believed a segment that another of its files had replaced. The cluster then hung without a reason, or a topic lost its events silently. | `4184aa4` refused some, but 2 trials of 78 still failed. `6e67314` binds each file to its name, and none of 80 failed, in one run. |
+| No node logged a damaged record in a Kafka topic of events. | `c86c350` logged it as "unavailable". `dba62a7` calls it damage, and the scenario passed, in one run. |
+| When a Ceph host goes silent together with a worker and a broker, commits pause for 3.7 to 13.9 s, in 16 trials. The target is 3 s. About 4 s go to Ceph's own detection. We did not trace the rest. | Open. The guarantees now state it. |
 
 The check itself was wrong five times, and was corrected by its author. Its model had a timer without a delay due at `now()`, not a microsecond later. It ran a new load against an old application. It expected an exponent of eleven digits to be accepted.
 It took its application's panics for the runtime's. And it first damaged a Kafka record that was still being replicated, which Kafka itself refused.
