@@ -192,17 +192,73 @@ async fn a_damaged_event_is_reported_as_damage_until_its_broker_is_replaced() {
     assert_eq!(first_event().await, Ok(sent.value.clone()));
 }
 
-/// Kafka would cut the damaged log short, elect it, and then cut the leader's log to match.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_damaged_disk_makes_no_majority_with_a_node_that_is_behind() {
+    let (cluster, traffic) = cluster_under_traffic().await;
+    damage_the_only_other_copy(&cluster, traffic, KafkaCluster::damage).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_damaged_length_does_not_pass_for_a_torn_write() {
+    let (cluster, traffic) = cluster_under_traffic().await;
+    damage_the_only_other_copy(&cluster, traffic, KafkaCluster::damage_length).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_missing_folder_does_not_pass_for_an_empty_log() {
+    let (cluster, traffic) = cluster_under_traffic().await;
+    for node in ALL {
+        cluster.await_noted(node, "test-control 0").await;
+    }
+    let lose = |cluster: &KafkaCluster, node| {
+        fs::remove_dir_all(cluster.folder(node).join("data/test-control-0")).unwrap()
+    };
+    damage_the_only_other_copy(&cluster, traffic, lose).await;
+}
+
+/// The notes are put back as they were, because Kafka can remove the folder before it rewrites them.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn two_nodes_go_on_after_a_topic_is_deleted() {
     let (cluster, mut traffic) = cluster_under_traffic().await;
+    let (admin, options) = (cluster.admin(), AdminOptions::new());
+    let brief = NewTopic::new("brief", 1, TopicReplication::Fixed(3));
+    admin.create_topics([&brief], &options).await.unwrap().remove(0).unwrap();
+    cluster.await_noted(0, "brief 0").await;
+    let data = cluster.folder(0).join("data");
+    let notes = fs::read(data.join("replication-offset-checkpoint")).unwrap();
+    admin.delete_topics(&["brief"], &options).await.unwrap().remove(0).unwrap();
+    let names = || fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().file_name());
+    let start = Instant::now();
+    while names().any(|name| name.to_string_lossy().starts_with("brief")) {
+        assert!(start.elapsed() < Duration::from_secs(120), "the topic's folder stays");
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.await_health().await;
+    cluster.kill(&ALL);
+    fs::write(data.join("replication-offset-checkpoint"), notes).unwrap();
+    [0, 1].into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_running(0).await;
+    traffic.await_progress().await;
+    cluster.launch(2);
+    traffic.check(&cluster.address("test")).await;
+}
+
+/// Kafka would cut the damaged log short, elect it, and then cut the leader's log to match.
+async fn damage_the_only_other_copy(
+    cluster: &KafkaCluster,
+    mut traffic: Traffic,
+    damage: impl FnOnce(&KafkaCluster, usize),
+) {
     let leader = cluster.await_health().await;
     let (behind, damaged) = ((leader + 1) % 3, (leader + 2) % 3);
     cluster.kill(&[behind]);
     traffic.await_progress().await;
     cluster.kill(&ALL);
-    cluster.damage(damaged);
+    damage(cluster, damaged);
     [behind, damaged].into_iter().for_each(|node| cluster.launch(node));
     // Time for the two to elect a controller and to lead, if they were going to.
     sleep(Duration::from_secs(20)).await;

@@ -157,11 +157,32 @@ impl KafkaCluster {
     /// Flips a bit in a dead node's replica of the control stream, in the first batch of the last
     /// segment that has one.
     pub(crate) fn damage(&self, node: usize) {
+        self.flip(node, 40);
+    }
+
+    fn flip(&self, node: usize, byte: usize) {
         let is_used = |file: &PathBuf| file.metadata().unwrap().len() > 0;
         let segment = self.control_segments(node).into_iter().rfind(is_used).unwrap();
         let mut bytes = fs::read(&segment).unwrap();
-        bytes[40] ^= 1;
+        bytes[byte] ^= 1;
         fs::write(segment, bytes).unwrap();
+    }
+
+    /// Makes the first batch of that segment seem longer than the file, before any high watermark
+    /// has been noted.
+    pub(crate) fn damage_length(&self, node: usize) {
+        self.flip(node, 8);
+        let _ = fs::remove_file(self.folder(node).join("data/replication-offset-checkpoint"));
+    }
+
+    /// Waits until a node's list of high watermarks names the log `TOPIC INDEX`.
+    pub(crate) async fn await_noted(&self, node: usize, log: &str) {
+        let notes = self.folder(node).join("data/replication-offset-checkpoint");
+        let start = Instant::now();
+        while !fs::read_to_string(&notes).is_ok_and(|notes| notes.contains(log)) {
+            assert!(start.elapsed() < TIMEOUT, "node {node} did not note {log}");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     /// Copies a node's folder while the node is frozen, as a disk snapshot would.

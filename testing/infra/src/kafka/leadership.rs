@@ -1,13 +1,13 @@
-//! Reads from the controllers' log the last epoch in which each partition had a leader, and which
-//! disks are voters.
+//! Reads from the controllers' log the last epoch in which each partition had a leader, which
+//! topics are deleted, and which disks are voters.
 //!
 //! A leader that is the only replica in sync does not count, because Kafka lets it acknowledge
 //! nothing. A dead node can be elected in that way, just before it is fenced.
 //!
-//! The beginnings of three kinds of record are parsed by hand. Check them when changing Kafka's
+//! The beginnings of four kinds of record are parsed by hand. Check them when changing Kafka's
 //! version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use bytes::{Buf, Bytes};
@@ -20,6 +20,7 @@ use super::log::{batches, snapshot_end};
 const TOPIC: u32 = 2;
 const PARTITION: u32 = 3;
 const PARTITION_CHANGE: u32 = 5;
+const REMOVE_TOPIC: u32 = 9;
 
 /// The key of the control record that lists the voters.
 const VOTERS: [u8; 4] = [0, 0, 0, 6];
@@ -34,6 +35,7 @@ pub(super) struct Leadership {
     /// Each node's directory ID.
     pub(super) voters: BTreeMap<usize, u128>,
     topics: BTreeMap<u128, String>,
+    deleted: BTreeSet<u128>,
     /// The partitions, by topic and index.
     partitions: BTreeMap<(u128, i32), Epochs>,
     /// Records before this offset are counted already.
@@ -97,6 +99,14 @@ impl Leadership {
         found
     }
 
+    /// Whether a topic that has not been deleted has a partition with this folder name.
+    pub(super) fn has_partition(&self, name: &str) -> bool {
+        let mut live = self.partitions.keys().filter(|(topic, _)| !self.deleted.contains(topic));
+        live.any(|(id, index)| {
+            self.topics.get(id).is_some_and(|it| format!("{it}-{index}") == name)
+        })
+    }
+
     fn apply(&mut self, record: Record) -> anyhow::Result<()> {
         let value = &mut record.value.unwrap_or_default();
         if !record.control {
@@ -133,6 +143,7 @@ impl Leadership {
                     epochs.change(record)?;
                 }
             }
+            REMOVE_TOPIC => _ = self.deleted.insert(record.try_get_u128()?),
             _ => {}
         }
         Ok(())
@@ -159,8 +170,30 @@ fn take(record: &mut Bytes, size: usize) -> anyhow::Result<Bytes> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
+    use super::super::log::tests::batch;
     use super::*;
+
+    /// The records that create a topic with one partition.
+    pub(crate) fn created(name: &str, id: u128) -> Vec<Vec<u8>> {
+        let id = &id.to_be_bytes()[..];
+        let topic = [&[1, TOPIC as u8, 0, name.len() as u8 + 1], name.as_bytes(), id];
+        let partition = [&[1, PARTITION as u8, 0, 0, 0, 0, 0], id, &[1; 4], &[0; 8]];
+        vec![topic.concat(), partition.concat()]
+    }
+
+    pub(crate) fn deleted(id: u128) -> Vec<Vec<u8>> {
+        vec![[&[1, REMOVE_TOPIC as u8, 0][..], &id.to_be_bytes()].concat()]
+    }
+
+    /// A segment of the controllers' log with these short records.
+    pub(crate) fn log_of(values: &[Vec<u8>]) -> Vec<u8> {
+        let record = |value: &[u8]| {
+            let size = value.len() as u8;
+            [&[2 * (size + 6), 0, 0, 0, 1, 2 * size], value, &[0]].concat()
+        };
+        (0..).zip(values).flat_map(|(offset, value)| batch(offset, 1, &record(value))).collect()
+    }
 
     /// Each change may name the replicas in sync, and a leader.
     fn last_led_after(changes: &[(Option<&[i32]>, Option<i32>)]) -> i32 {

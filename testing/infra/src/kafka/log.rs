@@ -12,8 +12,8 @@
 //!
 //! Compacted topics are not supported, because their gaps look like corruption.
 
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use bytes::Buf;
@@ -22,6 +22,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The controllers' own log, which records the leaders of the other logs.
 pub(super) const CONTROLLERS: &str = "__cluster_metadata-0";
+
+/// The version of the batch format.
+pub(super) const MAGIC: u8 = 2;
 
 const EPOCHS: &str = "leader-epoch-checkpoint";
 const TOPIC_ID: &str = "partition.metadata";
@@ -35,7 +38,7 @@ pub(super) struct Log {
     pub(super) epoch: i32,
     /// Every record before this offset is known to be confirmed.
     confirmed: i64,
-    /// Whether segments after a gap were left out.
+    /// Whether records after a gap or a wrong epoch were left out.
     is_cut_short: bool,
     /// All that Kafka needs to rebuild the replica.
     pub(super) parts: Vec<Part>,
@@ -52,9 +55,19 @@ pub(super) struct Part {
 /// A complete record batch.
 pub(super) struct Batch<'a> {
     pub(super) bytes: &'a [u8],
-    first: i64,
+    pub(super) first: i64,
     pub(super) end: i64,
     epoch: i32,
+}
+
+/// Checks the leader epochs of a log's batches, which their checksums do not cover, against Kafka's
+/// own list. Kafka adds an epoch to that list before it writes a batch of it.
+pub(super) struct Epochs {
+    /// Each epoch with its first offset. The first epoch's offset is where the log was trimmed.
+    listed: Vec<(i32, i64)>,
+    confirmed: i64,
+    /// The epoch and the end of the previous batch.
+    previous: Option<(i32, i64)>,
 }
 
 impl Log {
@@ -65,35 +78,37 @@ impl Log {
         high_watermark: i64,
         mut each: impl FnMut(&str, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<Log> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(folder)? {
-            files.extend(entry?.file_name().into_string().ok().filter(|file| is_part(file)));
-        }
+        let mut files = file_names(folder)?;
+        let lost: Vec<_> = files.iter().filter_map(|file| lost_segment(folder, file)).collect();
+        files.retain(|file| is_part(file));
+        files.extend(lost.iter().cloned());
         files.sort_by_cached_key(|file| (snapshot_end(file).is_none(), file.clone()));
         let (mut log, mut first) = (Log::default(), None);
-        let epochs = read_epochs(folder);
+        let mut epochs = Epochs::read(folder, high_watermark);
         for file in files {
-            let mut bytes = fs::read(folder.join(&file))?;
+            // A lost segment counts as empty, so that it leaves a gap and does not pass for a trim.
+            let mut bytes =
+                if lost.contains(&file) { Vec::new() } else { fs::read(folder.join(&file))? };
             if let Some(base) = file.strip_suffix(".log") {
                 let base = base.parse()?;
                 if first.is_some() && base != log.end {
-                    if epochs.first().is_none_or(|&(_, trimmed_to)| trimmed_to < base) {
+                    if epochs.listed.first().is_none_or(|&(_, trimmed_to)| trimmed_to < base) {
                         log.is_cut_short = true;
                         continue;
                     }
                     // This copy was written over an older one, whose segments had since been
                     // trimmed.
                     log.parts.retain(|part| !part.file.ends_with(".log"));
-                    (log.runs, first) = (Vec::new(), None);
+                    (log.runs, first, epochs.previous) = (Vec::new(), None, None);
                 }
                 first.get_or_insert(base);
-                bytes.truncate(log.extend(base, &bytes));
+                bytes.truncate(log.extend(base, &bytes, &mut epochs));
             }
             each(&file, &bytes)?;
             log.parts.push(Part::new(file, &bytes));
         }
         // Kafka's own list adds the epochs that left no record: trimmed ones, or one that just began.
-        for (epoch, start) in epochs {
+        for (epoch, start) in epochs.listed {
             if start == log.end || start < log.end && log.runs.is_empty() {
                 log.epoch = log.epoch.max(epoch);
             }
@@ -104,11 +119,15 @@ impl Log {
     }
 
     /// Returns how many of the segment's bytes continue the log.
-    fn extend(&mut self, base: i64, segment: &[u8]) -> usize {
+    fn extend(&mut self, base: i64, segment: &[u8], epochs: &mut Epochs) -> usize {
         self.end = base;
         let mut size = 0;
         for batch in batches(segment) {
             if batch.first != self.end {
+                break;
+            }
+            if !epochs.admit(&batch) {
+                self.is_cut_short = true;
                 break;
             }
             if self.runs.is_empty() || batch.epoch != self.epoch {
@@ -179,14 +198,52 @@ impl Part {
     }
 }
 
-/// The leader epochs, each with its first offset. The first epoch's offset is where the log was
-/// trimmed.
-fn read_epochs(folder: &Path) -> Vec<(i32, i64)> {
-    let entry = |line: &str| {
-        let (epoch, start) = line.split_once(' ')?;
-        Some((epoch.parse().ok()?, start.parse().ok()?))
-    };
-    fs::read_to_string(folder.join(EPOCHS)).unwrap_or_default().lines().filter_map(entry).collect()
+impl Epochs {
+    pub(super) fn read(folder: &Path, confirmed: i64) -> Epochs {
+        let entry = |line: &str| {
+            let (epoch, start) = line.split_once(' ')?;
+            Some((epoch.parse().ok()?, start.parse().ok()?))
+        };
+        let list = fs::read_to_string(folder.join(EPOCHS)).unwrap_or_default();
+        Epochs { listed: list.lines().filter_map(entry).collect(), confirmed, previous: None }
+    }
+
+    /// Whether the log's next batch has an epoch that Kafka can have given it.
+    pub(super) fn admit(&mut self, batch: &Batch) -> bool {
+        let listed = self.listed.iter().rfind(|&&(_, start)| start <= batch.first);
+        match (listed, self.previous.replace((batch.epoch, batch.end))) {
+            // The batch is trimmed, and no longer listed.
+            (None, previous) => {
+                previous.is_none_or(|(epoch, _)| epoch <= batch.epoch)
+                    && self.listed.first().is_none_or(|&(epoch, _)| batch.epoch <= epoch)
+            }
+            (Some(&(epoch, _)), None) => epoch == batch.epoch,
+            // After a truncation, the list can name the abandoned epoch for a moment longer.
+            (Some(&(epoch, _)), Some((previous, _))) if previous == batch.epoch => {
+                epoch == batch.epoch || epoch > batch.epoch && batch.first >= self.confirmed
+            }
+            (Some(&(epoch, start)), Some((_, end))) => epoch == batch.epoch && start >= end,
+        }
+    }
+}
+
+/// The names in a folder, in order.
+pub(super) fn file_names(folder: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        names.extend(entry?.file_name().into_string());
+    }
+    names.sort();
+    Ok(names)
+}
+
+/// If `file` is the index of a segment that is gone though Kafka did not delete it, that segment.
+/// Kafka creates a segment before its index, and deletes both by renaming them in the same order.
+pub(super) fn lost_segment(folder: &Path, file: &str) -> Option<String> {
+    let segment = format!("{}.log", file.strip_suffix(".index")?);
+    let exists = |file: &str| folder.join(file).exists();
+    // Kafka may be running, so look in the order in which it works.
+    (!exists(&segment) && !exists(&format!("{segment}.deleted")) && exists(file)).then_some(segment)
 }
 
 /// Whether a file is needed to rebuild a replica. Kafka recreates missing indexes.
@@ -209,13 +266,13 @@ pub(super) fn batches(mut rest: &[u8]) -> impl Iterator<Item = Batch<'_>> {
         let mut fields = rest;
         let (first, size) = (fields.try_get_i64().ok()?, fields.try_get_u32().ok()? as usize);
         let (bytes, mut fields) = (rest.get(..8 + 4 + size)?, fields.get(..size)?);
-        let (epoch, _magic) = (fields.try_get_i32().ok()?, fields.try_get_u8().ok()?);
-        if fields.try_get_u32().ok()? != crc_fast::crc32_iscsi(fields) {
+        let (epoch, magic) = (fields.try_get_i32().ok()?, fields.try_get_u8().ok()?);
+        if magic != MAGIC || fields.try_get_u32().ok()? != crc_fast::crc32_iscsi(fields) {
             return None;
         }
         let (_attributes, last) = (fields.try_get_i16().ok()?, fields.try_get_i32().ok()?);
         rest = &rest[bytes.len()..];
-        Some(Batch { bytes, first, end: first + i64::from(last) + 1, epoch })
+        Some(Batch { bytes, first, end: first.checked_add(i64::from(last) + 1)?, epoch })
     })
 }
 
@@ -227,17 +284,21 @@ pub(super) mod tests {
 
     /// A segment with a record for each digit, which is its epoch.
     pub(crate) fn segment(base: i64, epochs: &str) -> Vec<u8> {
-        let mut segment = Vec::new();
-        for (offset, epoch) in (base..).zip(epochs.bytes()) {
-            let checked = [0; 40];
-            segment.put_i64(offset);
-            segment.put_i32(4 + 1 + 4 + 40);
-            segment.put_i32((epoch - b'0').into());
-            segment.put_u8(2);
-            segment.put_u32(crc_fast::crc32_iscsi(&checked));
-            segment.put_slice(&checked);
-        }
-        segment
+        let records = (base..).zip(epochs.bytes());
+        records.flat_map(|(offset, epoch)| batch(offset, (epoch - b'0').into(), &[])).collect()
+    }
+
+    /// A batch that takes one offset. `records` is one encoded record, or nothing.
+    pub(crate) fn batch(offset: i64, epoch: i32, records: &[u8]) -> Vec<u8> {
+        let count = i32::from(!records.is_empty()).to_be_bytes();
+        let (checked, mut batch) = ([&[0; 36][..], &count, records].concat(), Vec::new());
+        batch.put_i64(offset);
+        batch.put_i32(4 + 1 + 4 + checked.len() as i32);
+        batch.put_i32(epoch);
+        batch.put_u8(MAGIC);
+        batch.put_u32(crc_fast::crc32_iscsi(&checked));
+        batch.put_slice(&checked);
+        batch
     }
 
     fn read(segments: &[(i64, Vec<u8>)], epochs: &str, high_watermark: i64) -> Log {
@@ -263,7 +324,7 @@ pub(super) mod tests {
         *rotten.last_mut().unwrap() = 1;
         for tail in [&[][..], &segment(43, "4")[..60], &[0; 200], &rotten] {
             let torn = [&segment(40, "114"), tail].concat();
-            let log = read(&[(40, torn), (44, segment(44, "55"))], "1 40\n5 44", 46);
+            let log = read(&[(40, torn), (44, segment(44, "55"))], "1 40\n4 42\n5 44", 46);
             assert_eq!((log.progress(), log.confirmed), ((4, 43), 43));
             assert_eq!(log.parts.iter().filter(|part| part.file.ends_with(".log")).count(), 1);
             assert_eq!(log.parts[0].size, segment(40, "114").len());
@@ -278,6 +339,21 @@ pub(super) mod tests {
         assert_eq!(older.progress(), (1, 2));
         assert_eq!(best([&older, &newer, &newer], 3), Some(2));
         assert_eq!(best([&older, &older, &log("1")], 3), None);
+    }
+
+    #[test]
+    fn a_damaged_epoch_does_not_overrule_the_other_replicas() {
+        let damaged = read(&[(0, segment(0, "19"))], "1 0", 0);
+        assert_eq!(best([&log("1111"), &log("1"), &damaged], 1), Some(0));
+    }
+
+    #[test]
+    fn a_lost_first_segment_does_not_pass_for_a_trim() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(format!("{:020}.index", 0)), "").unwrap();
+        fs::write(folder.path().join(format!("{:020}.log", 2)), segment(2, "111")).unwrap();
+        let damaged = Log::read(folder.path(), 0, |_, _| Ok(())).unwrap();
+        assert_eq!(best([&log("1111"), &log("1"), &damaged], 1), Some(0));
     }
 
     #[test]

@@ -121,10 +121,10 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
 
     let mut node_dir = NodeDir::inspect(&dir)?;
     let log_server = LogServer::open(args.me(), node_dir.data())?;
-    if node_dir.trust == Trust::Intact
+    if matches!(node_dir.trust, Trust::Intact | Trust::Rebooted)
         && let Some(damaged) = damage::find(&node_dir.data()).context("cannot read the logs")?
     {
-        warn!("{} is damaged, so this disk needs the other two", damaged.display());
+        warn!("{} is damaged or missing, so this disk needs the other two", damaged.display());
         node_dir.distrust()?;
     }
     let format = |startup| format(args, &kafka, &node_dir, startup);

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::broker::{Broker, Partition};
 use super::log::CONTROLLERS;
 use super::reconcile::reconcile_disk;
-use super::{IDENTITY, KafkaArgs, all_but, directory_id};
+use super::{IDENTITY, KafkaArgs, all_but, damage, directory_id};
 use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
 
 /// How an empty node is formatted.
@@ -66,13 +66,12 @@ pub(super) fn wait(
 }
 
 /// Discards a copied disk, but keeps the node's vote if possible, because the cluster cannot lose
-/// another node until a new one has a vote. A log with one segment can only be torn, which Kafka
-/// repairs. A log with more may have a gap.
+/// another node until a new one has a vote. That needs a controllers' log with nothing worse than a
+/// torn write, which Kafka repairs.
 fn discard(data: PathBuf) -> io::Result<()> {
     let (identity, controllers_log) = (data.join(IDENTITY), data.join(CONTROLLERS));
-    let files = fs::read_dir(&controllers_log).into_iter().flatten().flatten();
-    let segments = files.filter(|file| file.path().extension().is_some_and(|end| end == "log"));
-    if !identity.exists() || segments.count() != 1 {
+    let is_sound = matches!(damage::find_in_log(&controllers_log, 1, false), Ok(None));
+    if !identity.exists() || !is_sound {
         return fs::remove_dir_all(data);
     }
     for entry in fs::read_dir(data)? {
