@@ -200,14 +200,33 @@ try, and so did flipping one bit, which is now `a_damaged_disk_makes_no_majority
 |---|---|
 | Only withhold the mark from a damaged disk | Kafka still falls back on the last known leader, and the controllers' log stays unguarded. |
 | Cut stray bytes from a closed segment | It would have passed the old test, and helps with no real damage. |
-| Check every segment, with the code that compares disks | A start would read a day of events, and a compacted topic would look damaged. |
+| Check every segment | A start would read a day of events. Rejected at first, and built later (below). |
 | **Check what Kafka is about to reread, and treat a damaged disk as a copy** | Built. It waits for the other two, and is refilled or mended like any copy. |
 
-Without a reboot, a crash can only leave a last batch that ends early, beyond the high watermark. Anything else is damage. After a
-reboot a disk is doubted anyway. The check reads each log from its recovery point, as Kafka does a moment later; we have not timed it on large logs.
+Without a reboot, a crash can only leave a last batch that ends early, beyond the high watermark. Anything else is damage.
 
 We also wanted mending to refuse a log that ends before any disk's high watermark, so that damage on two disks would always be loud. But
 Kafka does not sync its own topic of consumers' offsets, so an ordinary power cut could then leave the nodes waiting for an operator.
+
+### What that check missed
+
+An independent check flipped one bit in a closed segment of each partition on one node. Where the segment lay before the recovery point, Kafka did not
+notice and served it, and the workers stopped although two replicas were intact. So **a start now reads every segment**, also after a reboot, which only had the disk wait.
+That took 1.2 to 1.4 s per GiB of 1 KiB batches from the page cache. Streams hold little, but events are kept for a day. We chose the slower start.
+
+| what passed | what shows it now | what a kill can leave, and must still pass |
+|---|---|---|
+| A length that points past the file's end, in the last 5 s | The checksum matches at another length, or a whole batch with the next offset follows. | A torn batch whose records happen to contain that offset. |
+| A base offset, which no checksum covers; a closed segment that is short or missing | Offsets have a gap. | A compacted topic. A follower's empty new segment, when it starts again after a trim. |
+| A leader epoch, which no checksum covers | Kafka's list of epochs, which it writes before the batch. | A list that still names an abandoned epoch, beyond the high watermark. |
+| A missing first or last segment | Its index is still there. | A segment that is renamed to `.deleted`, and an index that is not yet. |
+| A missing folder | A checkpoint file names it, and the controllers' log has not deleted its topic. | A folder renamed to `-delete`, and notes that outlast it. |
+
+Mending had two of the same holes. An epoch that damage had raised could overrule both good replicas, and a log without its first segment looked trimmed and could be
+chosen. Both now count only up to the damage. And a disk that is discarded keeps its controllers' log only if that is undamaged.
+
+The recovery points and the list of epochs also say how long a log should be. We do not use them for that, because Kafka rewrites both only after a truncation, so a kill can leave them too high.
+The rules lean on the order of Kafka's steps. We read in 4.4's code that it writes the list at once and renames a segment before its index; check both when changing versions.
 
 ## The readers' own check
 
@@ -251,9 +270,10 @@ disk can show it. These are the ends of that:
   system that rolls back while mounted, or one such as Btrfs that is rolled back and mounted again without
   a reboot. So is an operator who vouches for an old disk. Either can lose data if the only other replica
   that has it is away, or, in Kafka, by being elected.
-- **Some damage is not seen at a start.** In Kafka, that is a damaged length in the last 5 s of a log, which passes for
-  a torn write, and a log whose whole folder is gone. Both can lose data if that node is elected. Damage before the recovery point
-  is left to the readers' checksums. Ceph's launchers look for no damage. A monitor that was mixed from two ages goes unnoticed if all versions
+- **Some losses leave no trace.** In Kafka, that is a log whose end is cut off, or whose last segment vanishes with its index, if no high watermark covers the lost records. Kafka notes those every 5 s,
+  and never for the controllers' log. Likewise a folder that vanishes in its topic's first 5 s, and a first segment that vanishes with its index, which looks like a trim.
+  Each can lose data if that node is elected. The launcher does not check the controllers' snapshots, and damage while a node runs is left to the readers' checksums until its next start.
+  Ceph's launchers look for no damage. A monitor that was mixed from two ages goes unnoticed if all versions
   before the gap have since been trimmed.
 - This protects only nodes started by our launchers. A user's own Kafka and Ceph have the same weakness.
 
