@@ -8,8 +8,9 @@
 //!
 //! If a view ends while a screened batch is open, each of its requests gets a *strike*. Those
 //! requests are refused for a while, so that others commit. They are then retried in smaller
-//! groups, and finally alone. Harmless requests finish along the way. A request that gets a strike
-//! while running alone is *quarantined*, for longer each time.
+//! groups, and finally alone. Harmless requests finish along the way, and their groups grow again,
+//! so that their repeats do not hold up the rest. A request that gets a strike while running alone
+//! is *quarantined*, for longer each time.
 //!
 //! A strike is never final, because the worker may have died of something else. It only delays a
 //! request that no accepted cut covers, and the client gets `retry`. Readers need not agree on
@@ -57,7 +58,7 @@ pub(crate) struct Struck {
     strikes_alone: u8,
     /// How many such requests one screened batch may hold.
     pub(crate) group: usize,
-    /// The view whose end caused the last strike.
+    /// The view whose end caused the last strike, or 0 if that strike was taken back.
     pub(crate) view: ViewNumber,
     /// The time of the first cut after the last strike, so that the delay excludes the recovery.
     since: Option<u64>,
@@ -76,9 +77,27 @@ impl Struck {
         (self.view, self.since) = (view, None);
     }
 
+    /// Undoes one split, since the request's screened batch was closed. Each further strike lowers
+    /// the limit on that, so a batch that kills only as a whole soon stays split up.
+    fn pass(&mut self) {
+        let (max_group, split) = (TUNING.quarantine.max_group, TUNING.quarantine.group_split);
+        let limit = max_group / split.saturating_pow(self.strikes.saturating_sub(1).into());
+        self.group = (self.group * split).min(limit).max(self.group);
+    }
+
+    /// Takes back the last strike, and returns whether the request is quarantined even so.
+    fn take_back(&mut self) -> bool {
+        self.strikes_alone = self.strikes_alone.saturating_sub(1);
+        (self.strikes, self.view) = (self.strikes - 1, 0);
+        self.is_quarantined()
+    }
+
     pub(crate) fn delay(&self) -> Duration {
-        (TUNING.quarantine.min_strike_delay * 4u32.pow(self.strikes_alone.min(8).into()))
-            .min(TUNING.quarantine.max_strike_delay)
+        let Some(repeats) = self.strikes_alone.checked_sub(1) else {
+            return TUNING.quarantine.strike_delay;
+        };
+        (TUNING.quarantine.min_quarantine * (1 << repeats.min(16)))
+            .min(TUNING.quarantine.max_quarantine)
     }
 
     fn runs_alone(&self) -> bool {
@@ -107,6 +126,8 @@ impl Strikes {
         for request in open.remove(&screened.worker).into_iter().flat_map(|last| last.requests) {
             if request.is_of_read() {
                 self.struck.remove(&request);
+            } else if let Some(struck) = self.struck.get_mut(&request) {
+                struck.pass();
             }
         }
         let runs_alone = |request: &RequestHash| self.of(request).is_some_and(Struck::runs_alone);
@@ -162,7 +183,7 @@ impl Strikes {
         self.struck.remove(&crash_report.request);
         if crash_report.crash_kind != CrashKind::Killed || crash_report.is_isolated_retry {
             self.short_views = 0;
-            self.struck.retain(|_, it| it.view != crash_report.view || it.is_quarantined());
+            self.struck.retain(|_, it| it.view != crash_report.view || it.take_back());
         }
     }
 
@@ -208,6 +229,57 @@ mod tests {
             strikes.cut(seconds * SECOND);
             strikes.expire();
             assert_eq!(strikes.len(), remembered);
+        }
+    }
+
+    const CALL: RequestHash = RequestHash(8);
+
+    /// Ends `view` while the call is in a screened batch of `size`.
+    fn strike(strikes: &mut Strikes, view: ViewNumber, size: usize) -> Struck {
+        strikes.end_view(view, Some([(CALL, size)].into()));
+        strikes.struck[&CALL]
+    }
+
+    /// Lists the call, and closes that batch.
+    fn pass(strikes: &mut Strikes) -> Struck {
+        let open = &mut ScreenedBatches::new();
+        for (number, requests) in [(1, [CALL].into()), (2, [].into())] {
+            assert!(strikes.accept(&ScreenedBatch { view: 0, worker: 0, number, requests }, open));
+        }
+        strikes.struck[&CALL]
+    }
+
+    #[test]
+    fn a_group_grows_when_it_passes_but_stays_split_if_the_whole_kills_again() {
+        let strikes = &mut Strikes::default();
+        assert_eq!([strike(strikes, 1, 1000).group, pass(strikes).group], [125, 1000]);
+        assert_eq!(strike(strikes, 2, 1000).group, 125);
+        assert_eq!([(); 3].map(|()| pass(strikes).group), [512; 3]);
+    }
+
+    #[test]
+    fn a_quarantine_doubles_from_ten_seconds() {
+        let strikes = &mut Strikes::default();
+        let delays = Vec::from_iter((1..10).map(|view| strike(strikes, view, 1).delay().as_secs()));
+        assert_eq!(delays, [2, 2, 2, 10, 20, 40, 80, 160, 160]);
+    }
+
+    #[test]
+    fn late_crash_reports_take_back_one_strike_of_a_request_that_ran_alone() {
+        for (views, delay) in [(4, None), (5, Some(10)), (6, Some(20))] {
+            let strikes = &mut Strikes::default();
+            (1..=views).for_each(|view| _ = strike(strikes, view, 1));
+            for request in [2, 4].map(RequestHash) {
+                strikes.explain(&CrashReport {
+                    request,
+                    function: None,
+                    crash_kind: CrashKind::Crashed,
+                    is_isolated_retry: false,
+                    worker: "a".into(),
+                    view: views,
+                });
+            }
+            assert_eq!(strikes.of(&CALL).map(|it| it.delay().as_secs()), delay);
         }
     }
 }

@@ -44,9 +44,12 @@ pub(crate) struct Quarantine {
     /// arriving, or it was admitted earlier.
     pub(crate) short_views_to_shed: u8,
     /// How long a struck request is refused. It outlasts a short view, so that screening ends.
-    pub(crate) min_strike_delay: Duration,
+    pub(crate) strike_delay: Duration,
+    /// How long a request is refused after its first strike alone. This doubles with each further
+    /// one, so a harmless request waits for over 30 s only after three such coincidences.
+    pub(crate) min_quarantine: Duration,
     /// The limit of that backoff, so that a request is tried again within minutes of a fix.
-    pub(crate) max_strike_delay: Duration,
+    pub(crate) max_quarantine: Duration,
     /// Strikes are forgotten after four times their delay plus this, so that they outlast a
     /// client's retries.
     pub(crate) strike_memory: Duration,
@@ -97,8 +100,9 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     short_view_cuts: 4096,
     short_views_to_screen: 2,
     short_views_to_shed: 4,
-    min_strike_delay: Duration::from_millis(2500),
-    max_strike_delay: Duration::from_secs(160),
+    strike_delay: Duration::from_millis(2500),
+    min_quarantine: Duration::from_secs(10),
+    max_quarantine: Duration::from_secs(160),
     strike_memory: Duration::from_secs(60),
     max_group: 4096,
     group_split: 8,

@@ -117,6 +117,7 @@ scenarios! {
     failed_appends
     oversized_cut
     screening
+    screening_order
     unconfirmed_replies
     broken_link
     relayed_records

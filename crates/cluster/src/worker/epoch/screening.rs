@@ -228,36 +228,43 @@ impl Screening {
         }
         let cool_down = log.decisions().cool_down(epoch, running_for);
         let samples = strikes.sheds() && cool_down.shed_functions.contains(&None);
-        let (mut new_room, mut listed_reads) = (TUNING.quarantine.max_group, BTreeSet::new());
-        let mut struck_room =
-            if matches!(self.stage, Stage::Closed) { TUNING.quarantine.max_group } else { 0 };
+        let mut candidates = Vec::new();
         let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
         for (shard, batches) in shards.chain([(&READS, &share.reads[..])]) {
             for (index, request) in batches.iter().flat_map(Batch::requests).enumerate() {
                 let (place, hash) = ((*shard, index), hash(cx, *shard, &request));
-                let (room, need) = match strikes.of(&hash) {
-                    _ if share.refusals.contains_key(&place) => continue,
+                match strikes.of(&hash) {
+                    _ if share.refusals.contains_key(&place) => {}
                     Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
                         self.report(&request, hash, struck);
                         share.refusals.insert(place, Refusal::Quarantined);
-                        continue;
                     }
                     _ if samples && cool_down.is_sampled_out(hash) => {
                         share.refusals.insert(place, Refusal::Quarantined);
-                        continue;
                     }
-                    Some(struck) => (&mut struck_room, TUNING.quarantine.max_group / struck.group),
-                    None if screens_all => (&mut new_room, 1),
-                    None => continue,
-                };
-                let need = if listed_reads.contains(&hash) { 0 } else { need };
-                if let Some(left) = room.checked_sub(need) {
-                    *room = left;
-                    listed_reads.extend((*shard == READS).then_some(hash));
-                    listed.push((place, hash));
-                } else {
-                    share.refusals.insert(place, Refusal::SendAgain);
+                    None if !screens_all => {}
+                    struck => candidates.push((struck.map(|it| it.group), place, hash)),
                 }
+            }
+        }
+        // The smallest groups go first. Otherwise repeats of requests that have passed, which come
+        // earlier in every copy of their record, would take the room of those that have yet to run.
+        candidates.sort_by_key(|(group, ..)| *group);
+        let max_group = TUNING.quarantine.max_group;
+        let (mut new_room, mut listed_reads) = (max_group, BTreeSet::new());
+        let mut struck_room = if matches!(self.stage, Stage::Closed) { max_group } else { 0 };
+        for (group, place @ (shard, _), hash) in candidates {
+            let (room, need) = match group {
+                Some(group) => (&mut struck_room, max_group / group),
+                None => (&mut new_room, 1),
+            };
+            let need = if listed_reads.contains(&hash) { 0 } else { need };
+            if let Some(left) = room.checked_sub(need) {
+                *room = left;
+                listed_reads.extend((shard == READS).then_some(hash));
+                listed.push((place, hash));
+            } else {
+                share.refusals.insert(place, Refusal::SendAgain);
             }
         }
         listed

@@ -201,11 +201,17 @@ impl World {
 
     fn reply(&mut self, name: &str, replies: &[u8]) {
         for reply in Reply::read_all(replies) {
-            let Ok(Reply { ticket, answer: Answer::Committed { position, result } }) = reply else {
-                panic!("{reply:?}");
+            let Reply { ticket, answer } = reply.unwrap();
+            let id = &self.ids[ticket as usize];
+            let text = match answer {
+                Answer::Committed { position, result } => {
+                    let result = String::from_utf8_lossy(result);
+                    format!("answers {id} = {result}, from epoch {}", position.epoch)
+                }
+                Answer::SendAgain | Answer::Quarantined => format!("refuses {id}: {answer:?}"),
+                _ => panic!("{answer:?}"),
             };
-            let (id, result) = (&self.ids[ticket as usize], String::from_utf8_lossy(result));
-            self.say(name, format!("answers {id} = {result}, from epoch {}", position.epoch));
+            self.say(name, text);
         }
     }
 
