@@ -23,9 +23,9 @@ pub(crate) struct Tuning {
     pub(crate) maps: Maps,
     pub(crate) events: Events,
     pub(crate) diagnostics: Diagnostics,
-    /// A transaction is shed after it has waited this many epochs for the store, which is a second
-    /// or more, since [early](crate::EpochInput::is_early) ones do not count. A read gets as many
-    /// waits of any kind.
+    /// A transaction is shed after it has waited this many epochs for the store or a topic, which
+    /// is a second or more, since [early](crate::EpochInput::is_early) ones do not count. A read gets
+    /// as many waits of any kind.
     pub(crate) max_store_waits: u16,
 }
 
@@ -49,6 +49,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         isolated_retry_rounds: 32,
         max_budget_waits: 128,
         max_waiting_for_store: 1024,
+        max_waiting_for_topics: 256,
         max_deferred_bytes: 8 << 20,
         max_slow_requests: 4096,
         reach_for_hints: 16,
@@ -206,6 +207,9 @@ pub(crate) struct Commit {
     /// A worker sheds the transactions beyond this number that wait for the store, youngest first.
     /// Each runs again in every epoch, which would delay other calls.
     pub(crate) max_waiting_for_store: u32,
+    /// The same for blocked topics. These run again in every epoch, and a topic that stays blocked
+    /// must not fill the epochs with them.
+    pub(crate) max_waiting_for_topics: u32,
     /// A worker sheds what it would defer beyond this size, youngest first, since deferred calls
     /// are sent again in every epoch.
     pub(crate) max_deferred_bytes: usize,

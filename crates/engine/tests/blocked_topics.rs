@@ -49,9 +49,10 @@ fn cluster() -> Lockstep {
 /// Runs an epoch with a call of each function, and returns the first word of each answer.
 fn run(cluster: &mut Lockstep, blocked: &[&str], functions: &[&str]) -> Vec<String> {
     let mut batch = BatchWriter::new(GatewayId(0));
-    for &function in functions {
+    for (number, &function) in functions.iter().enumerate() {
         let call = Call { entity: "it", key: "root", function, arguments: b"{}" };
-        batch.push(&Request { ticket: 0, id: function, action: Action::Run(call) });
+        let id = &format!("{function}-{number}");
+        batch.push(&Request { ticket: 0, id, action: Action::Run(call) });
     }
     for engine in &mut cluster.engines {
         engine.block_topics(blocked.iter().map(|topic| (*topic).into()).collect());
@@ -76,6 +77,15 @@ fn a_short_block_refuses_new_calls_but_only_delays_deferred_ones() {
 fn a_long_block_refuses_deferred_calls_too() {
     let cluster = &mut cluster();
     assert!(run(cluster, &[], &["announce"]).is_empty());
-    let answers = Vec::from_iter((0..200).flat_map(|_| run(cluster, &["news"], &[])));
-    assert_eq!(answers, ["TopicBlocked"]);
+    // It waits as long as it would for the store.
+    assert!((0..512).all(|_| run(cluster, &["news"], &[]).is_empty()));
+    assert_eq!(run(cluster, &["news"], &[]), ["TopicBlocked"]);
+}
+
+#[test]
+fn only_so_many_calls_wait_for_a_topic() {
+    let cluster = &mut cluster();
+    assert!(run(cluster, &[], &["announce"; 1000]).is_empty());
+    assert_eq!(run(cluster, &["news"], &[]), ["TopicBlocked"; 1000 - 256]);
+    assert_eq!(run(cluster, &[], &[]), ["Committed"; 256]);
 }

@@ -56,6 +56,8 @@ pub(crate) struct Policy {
     slow: BTreeSet<RequestHash>,
     /// How many more transactions may wait for the store in this epoch.
     room_to_wait: u32,
+    /// How many have waited for a topic in this epoch.
+    topic_waiters: u32,
     pub(crate) topics: TopicGate,
 }
 
@@ -73,7 +75,7 @@ struct Following {
 
 impl Policy {
     pub(crate) fn begin_epoch(&mut self) {
-        self.epoch += 1;
+        (self.epoch, self.topic_waiters) = (self.epoch + 1, 0);
         self.strict.retain(|_, it| self.epoch <= it.through + TUNING.commit.calm_epochs);
         self.followed.retain(|_, it| self.epoch <= it.last + 2 * TUNING.commit.staying_epochs);
     }
@@ -165,7 +167,11 @@ impl Policy {
             DeferReason::Failed(Cause::Overloaded) => return Status::Shed,
             // A call that was deferred waits, since the block may come from its own burst. Otherwise
             // each retry of that burst would finish only the calls of its first epoch.
-            DeferReason::TopicBlocked if lane == Lane::New || order.is_timer() => {
+            DeferReason::TopicBlocked
+                if lane == Lane::New
+                    || order.is_timer()
+                    || self.topic_waiters == TUNING.commit.max_waiting_for_topics =>
+            {
                 return Status::Shed;
             }
             DeferReason::AwaitsStore if self.room_to_wait == 0 => return Status::Shed,
@@ -176,11 +182,15 @@ impl Policy {
                     return Status::Shed;
                 }
                 // Each kind of wait uses up its own part of one allowance.
-                let awaits_store = matches!(reason, DeferReason::AwaitsStore);
-                let per_budget_wait = TUNING.max_store_waits / TUNING.commit.max_budget_waits;
-                history.waits +=
-                    if awaits_store { u16::from(!self.is_early) } else { per_budget_wait };
-                self.room_to_wait -= u32::from(awaits_store);
+                history.waits += match reason {
+                    DeferReason::Failed(_) => {
+                        TUNING.max_store_waits / TUNING.commit.max_budget_waits
+                    }
+                    // More epochs make neither the store nor a topic any quicker.
+                    _ => u16::from(!self.is_early),
+                };
+                self.room_to_wait -= u32::from(matches!(reason, DeferReason::AwaitsStore));
+                self.topic_waiters += u32::from(matches!(reason, DeferReason::TopicBlocked));
                 false
             }
             DeferReason::TooLarge | DeferReason::Failed(Cause::TooLong) => true,
