@@ -112,7 +112,7 @@ impl EpochSizer {
         average(&mut self.runs, usage.costs.values().map(|cost| f64::from(cost.runs)).sum());
         average(&mut self.finished, ran);
         average(&mut self.longest_run, longest_run.as_secs_f64());
-        let kept = (-took.min(usual).div_duration_f64(hold)).exp();
+        let kept = (-(took + gap).min(usual).div_duration_f64(hold)).exp();
         // Uneven work also makes workers wait, and grows with the epoch. So this rises only slowly.
         let wait = (wait - transfer).min(usual.as_secs_f64());
         self.wait = wait + (self.wait - wait) * if wait < self.wait { 0.5 } else { kept.sqrt() };
@@ -187,4 +187,21 @@ impl EpochSizer {
 
 fn average(average: &mut f64, sample: f64) {
     *average = *average * KEPT + sample * (1.0 - KEPT);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_epochs_that_wait_for_the_log_raise_the_usual_wait_within_seconds() {
+        let (mut sizer, mut now) = (EpochSizer::new(Tuning::DEFAULT, 1), Duration::ZERO);
+        let took = Duration::from_millis(1);
+        let usage = Usage { took, work: took, queued: 1000, ..Usage::default() };
+        for gap in [[0; 50], [39; 50]].concat() {
+            now += took + Duration::from_millis(gap);
+            sizer.epoch_finished(&usage, took, 0, now);
+        }
+        assert!(sizer.wait() > Duration::from_millis(25), "{:?}", sizer.wait());
+    }
 }
