@@ -32,7 +32,7 @@ A timer that is deferred or shed keeps its entry, so nothing else needs to be du
 
 ## Sharing epochs with calls
 
-A worker gives timers a quarter of the last epoch's time, between 2 and 20 ms. Each function has its own queue and an equal part of that budget, measured by what its finished timers have lately cost.
+A worker gives timers a quarter of the last epoch's time, between 2 and 20 ms. That includes [their wait for it](simulator.md#the-late-seeds). Each function has its own queue and an equal part of that budget, measured by what its finished timers have lately cost.
 With one queue in order of time, a million timers that fell due together would delay every later timer. With a count instead of a time, a slow function would take the whole epoch.
 
 The first version stopped there, and that was wrong. A lapse takes two epochs, and timers in progress count against the calls' quota. So a slow epoch gave the timers more, which left the calls less, until they were refused.

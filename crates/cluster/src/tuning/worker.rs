@@ -18,8 +18,8 @@ pub(crate) struct Worker {
     /// The most time that one epoch adds to the estimate of a replay. A longer epoch was waiting
     /// for something, and its replay would not.
     pub(crate) max_epoch_work: Duration,
-    /// A worker spends about this share of an epoch's time on its timers. Calls then wait about a
-    /// third longer while timers have a backlog.
+    /// A worker spends about this share of an epoch's time on its timers, and of the time for which
+    /// they had waited for it. Calls then wait about a third longer while timers have a backlog.
     pub(crate) timer_share: f64,
     /// The least that it may spend, which is what a backlog gets where epochs are short or calls queue.
     pub(crate) min_timer_budget: Duration,

@@ -13,3 +13,4 @@ pub(super) mod running;
 pub(super) mod screening;
 pub(super) mod shard;
 pub(super) mod status;
+mod timer_budget;

@@ -19,6 +19,7 @@ use super::publisher::Publisher;
 use super::read_queue::ReadQueue;
 use super::screening::Screening;
 use super::status::EpochStatus;
+use super::timer_budget::TimerBudget;
 use crate::Checkpoint;
 use crate::tuning::TUNING;
 use crate::worker::checkpoint::schedule::CheckpointSchedule;
@@ -43,9 +44,7 @@ pub(crate) struct Running {
     /// until the view has a checkpoint or has waited for one as long as the replay took.
     began: Duration,
     last_start: Duration,
-    /// When an epoch could start this worker's next timer, and the time that it would give to timers.
-    timer_due: Wake,
-    timer_budget: Duration,
+    timers: TimerBudget,
     /// How long an epoch has recently waited for its cut.
     usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
@@ -92,8 +91,10 @@ impl Running {
             unconfirmed_bytes: 0,
             began: cx.now.elapsed + if is_at_risk { replay } else { Duration::ZERO },
             last_start: cx.now.elapsed,
-            timer_due: cx.engine.next_timer().map(|_| cx.now.elapsed),
-            timer_budget: TUNING.worker.min_timer_budget,
+            timers: TimerBudget::new(
+                cx.engine.next_timer().map(|_| cx.now.elapsed),
+                cx.now.elapsed,
+            ),
             usual_wait: Duration::ZERO,
             deferred,
             is_hurried: false,
@@ -237,7 +238,7 @@ impl Running {
             (self.schedule.has_unreported_save() || self.publisher.has_news())
                 .then(|| self.last_start + settings.news_delay),
             self.schedule.due(settings).filter(|_| first),
-            self.timer_due.filter(|_| self.takes_input(cx)),
+            self.timers.due.filter(|_| self.takes_input(cx)),
             first.then(|| self.last_start + settings.idle_epoch_gap),
             (first && cx.is_draining() && !self.quiesced)
                 .then(|| self.last_start + settings.news_delay),
@@ -297,7 +298,7 @@ impl Running {
             stamp,
             shards,
             refusals,
-            timer_budget: if takes_input { self.timer_budget } else { Duration::ZERO },
+            timer_budget: if takes_input { self.timers.time } else { Duration::ZERO },
             decisions,
             cool_down,
             wait: cx.size.wait(),
@@ -358,12 +359,9 @@ impl Running {
             functions,
         );
         input_reader.usage.started += report.stats.timers.started;
-        self.timer_due = report.stats.timers.next_in.map(|delay| self.last_start + delay);
+        let timer_due = report.stats.timers.next_in.map(|delay| self.last_start + delay);
         let usage = status.usage.as_ref().expect("every worker tells it");
-        // Timers give way while calls queue, since a late timer only waits and a late call is refused.
-        let share = if usage.queued > 0 { 0.0 } else { TUNING.worker.timer_share };
-        self.timer_budget = (took.mul_f64(share).min(2 * self.timer_budget))
-            .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
+        self.timers.epoch_finished([self.last_start, now], timer_due, usage.queued > 0);
         self.spiller.note_wait(usage.longest_wait, cx.settings.overload.overload_wait, now);
         cx.size.epoch_finished(usage, took, report.deferred, now);
         // The workers reported before this epoch's checkpoint was complete. Waiting for a newer
