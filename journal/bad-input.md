@@ -23,7 +23,7 @@ The last, with the lots as a fallback. Its state is part of the docket, so check
 
 After two short views in a row, the next view lists its input in *attempts* for 3 s. A view that ends with
 an attempt open gives its requests a *strike*. They get `retry` for 2.5 s, and then run in groups of an
-eighth of the size after each strike, and at last alone. One that is struck alone is quarantined for 10 s, then 40 s, then 160 s at a time.
+eighth of the size after each strike, and at last alone. One that is struck alone is quarantined for 10 s, and then for twice as long each time, up to 160 s.
 From the fourth short view on, all calls also draw lots for 250 ms. That sheds deferred calls too, which a
 counted cut has admitted but which have had no effect.
 

@@ -12,7 +12,7 @@ We were right about compaction, which adds 5% on separate disks. We were at most
 - **One copy in Ceph.** Each VM had 24 GB of disk. Three copies needed about 50 VMs for Ceph alone, and two would have filled the fullest of 30. No run here harms a store replica.
 - **`bench --wallets-of`.** A run's keys were its own, so every experiment would have loaded 300 GB again. One long run with many phases would have allowed no second thoughts.
   The price is that the checker trusts the first reply that shows a balance or a profile. The workers still check each value's hash, and the loading run read 31,000 profiles back.
-- **Twelve rounds.** Two hours are 1.26 billion calls, and about 50 GB of history. Rounds of ten minutes overlap only in their set-up and their check.
+- **Twelve rounds.** Two hours are 1.26 billion calls, and about 50 GB of history. Rounds of ten minutes overlap only in their set-up and their check. We have the results of only the first eight.
 - **No correlation for compaction.** We had meant to compare seconds with and without it in the long run, but it runs in all of them. Two clusters took turns instead.
 
 ## Clean-up stopped at the full size

@@ -60,7 +60,7 @@ impl Writer {
                 }
             }
         }
-        let newest = stack.last().map_or("the snapshot".into(), |it| it.object.to_string());
+        let newest = stack.last().map_or("of this partition".into(), |it| it.object.to_string());
         Err(Error::corrupt(newest, "neither it nor an older object has a large field"))
     }
 
