@@ -108,12 +108,19 @@ the table of old IDs, and a load of few IDs now skips half of that. We ran three
 
 The test was wrong about the ends of topics after a clock that was far behind had been set right (3 seeds). Cuts then forget the ends, as designed. It now knows that, and a restore keeps what cuts reported.
 
-What still fails, in about one seed of 20,000, is late. In the cases that we traced, the cluster went on working:
+### The late seeds
 
-- Thousands of calls or timers, where the drawn settings allow a few hundred a second or fewer.
-- Thousands of harmless requests that ordinary faults have struck. Their repeats run in small groups for 70 s, even after they have passed.
-- A harmless request that was struck alone twice, and so waits for 40 s.
-- A poison request where an epoch takes one record, and clients send records faster than screening takes them.
+After those fixes, about one seed in 15,000 was still late, although the cluster went on working. We kept twelve such seeds, and found these causes.
+
+16. **Harmless requests ran in small groups for 70 s**, after ordinary faults had struck them. Their repeats took the room of requests that had yet to run. A group now grows again when it passes, and the smallest groups go first.
+17. **A harmless request that was struck alone twice waited for 40 s.** A quarantine now doubles instead of growing fourfold, so it takes three such coincidences to pass 30 s. A bad request crashes two more workers on its way to the longest delay.
+18. **Deferred calls were shed before a blocked topic could drain.** Up to 256 on each worker now wait for a topic as long as they would for the store.
+19. **Short epochs that waited for the log kept their small size.** The sizes aged only by the time that epochs ran. They now age by the time between epochs too.
+20. **Timers got a quarter of an epoch that was mostly waiting**, which was nearly nothing. Overdue timers now get their share of the time between epochs too.
+
+With these, 40,000 new seeds passed. `--poison` with seed 101202 is still late.
+
+We also tried to derive the audit's time limit from its pace, for settings that let a worker fetch only one value at a time. That would have loosened the test, so we left the limit as it is.
 
 ## Would it find a bug?
 
