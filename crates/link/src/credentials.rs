@@ -1,8 +1,6 @@
 //! The folder with a cluster's certificates and tokens.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -84,15 +82,16 @@ fn read(file: &Path) -> anyhow::Result<Vec<u8>> {
     fs::read(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
-/// Atomically replaces `file` with one that only its owner can read.
+/// Replaces `file` atomically and durably. If it is new, only its owner can read it.
 pub fn write_secret(file: &Path, secret: &str) -> anyhow::Result<()> {
-    let draft = file.with_added_extension("draft");
-    let write = || {
-        let _ = fs::remove_file(&draft);
-        let mut output = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        output.write_all(secret.as_bytes())?;
-        output.sync_all()?;
-        fs::rename(&draft, file)
-    };
-    write().with_context(|| format!("cannot write {}", file.display()))
+    write(file, secret, epochwright_disk::PRIVATE)
+}
+
+pub(crate) fn write_certificate(file: &Path, pem: &str) -> anyhow::Result<()> {
+    write(file, pem, epochwright_disk::PUBLIC)
+}
+
+fn write(file: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    epochwright_disk::replace(file, text.as_bytes(), mode)
+        .with_context(|| format!("cannot write {}", file.display()))
 }

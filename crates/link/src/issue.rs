@@ -13,7 +13,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::NODE_NAME;
+use crate::credentials::{NODE_NAME, write_certificate};
 use crate::tokens::{ADMIN_FILE, CALL_FILE};
 use crate::{Credentials, write_secret};
 
@@ -98,7 +98,7 @@ impl IssueArgs {
             certificate.serial_number = Some((rand::random::<u64>() >> 1).into());
             let key = KeyPair::from_pem(&read(&format!("{holder}.key"))?)?;
             let (file, signed) = (format!("{holder}.pem"), certificate.signed_by(&key, &issuer)?);
-            fs::write(folder.file(&file), signed.pem())?;
+            write_certificate(&folder.file(&file), &signed.pem())?;
         }
         write_secret(&folder.file(AUTHORITY_FILE), &serde_json::to_string(&authority)?)?;
         Ok(folder)
@@ -107,12 +107,14 @@ impl IssueArgs {
     /// Writes everything that a renewal keeps.
     fn create(&self, folder: &Credentials) -> anyhow::Result<Authority> {
         let dir = self.dir.display();
-        fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {dir}"))?;
+        // Clients of other users read `ca.pem` from it.
+        epochwright_disk::create_folder_with_mode(&self.dir, 0o755)
+            .with_context(|| format!("cannot create {dir}"))?;
         ensure!(
             fs::read_dir(&self.dir)?.next().is_none(),
             "{dir} is not empty, and a cluster may depend on what it holds; choose another --dir"
         );
-        fs::create_dir(folder.file("private"))?;
+        epochwright_disk::create_folder(&folder.file("private"))?;
         for file in ["gateway.key", "node.key"] {
             write_secret(&folder.file(file), &new_key()?.serialize_pem())?;
         }
@@ -123,7 +125,7 @@ impl IssueArgs {
         // While an authority is being replaced, nodes trust two, which must differ in name.
         let (name, key) =
             (format!("Epochwright authority {:08x}", rand::random::<u32>()), new_key()?);
-        fs::write(folder.authority(), self.authority(&name)?.self_signed(&key)?.pem())?;
+        write_certificate(&folder.authority(), &self.authority(&name)?.self_signed(&key)?.pem())?;
         Ok(Authority { name, key: key.serialize_pem(), hosts: Vec::new() })
     }
 

@@ -1,8 +1,7 @@
 //! A cluster's folder: its lock, its log files and the settings that persist between runs.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -37,10 +36,7 @@ pub(crate) struct QuorumPorts {
 
 impl Folder {
     pub(crate) fn lock(path: &Path) -> anyhow::Result<Self> {
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(logs(path))
+        epochwright_disk::create_folder(&logs(path))
             .with_context(|| format!("cannot create the folder {}", path.display()))?;
         let path = path.canonicalize()?;
         ensure!(path.to_str().is_some(), "choose a --dir whose path is valid UTF-8");
@@ -127,13 +123,6 @@ pub fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<Option<T>> 
 
 /// Replaces `file` atomically and durably.
 pub fn write_json(file: &Path, value: &impl Serialize) -> anyhow::Result<()> {
-    let write = || -> io::Result<()> {
-        let draft = file.with_extension("draft");
-        let mut out = File::create(&draft)?;
-        out.write_all(&serde_json::to_vec_pretty(value)?)?;
-        out.sync_all()?;
-        fs::rename(draft, file)?;
-        file.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
-    };
-    write().with_context(|| format!("cannot write {}", file.display()))
+    epochwright_disk::replace(file, &serde_json::to_vec_pretty(value)?, epochwright_disk::PUBLIC)
+        .with_context(|| format!("cannot write {}", file.display()))
 }

@@ -5,11 +5,10 @@
 //! alone, has the restore finished there, and removes the marker. Only then does it start a coordinator,
 //! which would otherwise found an empty cluster. Each of those steps can be repeated after a crash.
 
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem, thread};
+use std::{fs, io, mem, thread};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -131,7 +130,6 @@ pub(crate) fn finish(
     if topology.layout.replicated.is_some() {
         remove_store(dir)?;
     }
-    fs::remove_file(dir.join(MARKER_FILE))?;
-    File::open(dir)?.sync_all()?;
+    epochwright_disk::remove(&dir.join(MARKER_FILE))?;
     Ok(true)
 }

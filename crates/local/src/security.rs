@@ -38,7 +38,7 @@ impl Security {
         ] {
             if let Some(secret) = secret {
                 let file = dir.join("secrets").join(name);
-                std::fs::create_dir_all(dir.join("secrets"))?;
+                epochwright_disk::create_folder(&dir.join("secrets"))?;
                 write_secret(&file, secret)?;
                 tokens.extend(naming(option, &file));
             }

@@ -3,13 +3,14 @@
 //! The workers only take that checkpoint and keep it. The command reads it from the store, a few
 //! partitions at a time, and decodes the fields with its own copy of the application.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use epochwright_cluster::version_hash;
 use epochwright_engine::{Application, Exporter, Partition, PartitionId, SchemaCheck};
 use epochwright_snapshot::{Error, Snapshots};
@@ -151,34 +152,47 @@ struct Output {
 
 impl Output {
     fn open(path: Option<&Path>) -> anyhow::Result<Self> {
-        let create = |path: &Path| {
-            File::create(path).with_context(|| format!("cannot write to {}", path.display()))
+        let Some(path) = path else {
+            return Ok(Self { writer: Box::new(io::stdout()), unfinished: None });
         };
-        Ok(match path {
-            None => Self { writer: Box::new(io::stdout()), unfinished: None },
-            // A pipe, a device or a link must not be replaced.
-            Some(path) if path.symlink_metadata().is_ok_and(|it| !it.is_file()) => {
-                Self { writer: Box::new(create(path)?), unfinished: None }
-            }
-            Some(path) => {
-                let partial = path.with_added_extension("partial");
-                let file = create(&partial)?;
-                Self {
-                    writer: Box::new(file.try_clone()?),
-                    unfinished: Some((file, partial, path.into())),
-                }
-            }
-        })
+        let cannot_write = |path: &Path| format!("cannot write to {}", path.display());
+        let create = |path: &Path| File::create(path).with_context(|| cannot_write(path));
+        // A pipe, a device or a link must not be replaced. The file that a link leads to may be.
+        if path.metadata().is_ok_and(|it| !it.is_file()) || names_a_descriptor(path) {
+            return Ok(Self { writer: Box::new(create(path)?), unfinished: None });
+        }
+        let path = links(path).last().expect("it starts with the path");
+        // Two exports to one file must not write into the same draft.
+        let partial = path.with_added_extension("partial");
+        let file = File::options().append(true).create(true).open(&partial);
+        let file = file.with_context(|| cannot_write(&partial))?;
+        let is_ours = !matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+            && partial
+                .metadata()
+                .is_ok_and(|it| file.metadata().is_ok_and(|ours| ours.ino() == it.ino()));
+        ensure!(is_ours, "another export is writing to {}", path.display());
+        file.set_len(0)?;
+        Ok(Self { writer: Box::new(file.try_clone()?), unfinished: Some((file, partial, path)) })
     }
 
     fn finish(&mut self) -> io::Result<()> {
         if let Some((file, partial, path)) = &self.unfinished {
-            file.sync_all()?;
-            fs::rename(partial, path)?;
+            epochwright_disk::publish(file, partial, path)?;
         }
         self.unfinished = None;
         self.writer.flush()
     }
+}
+
+/// `path`, and each path that it leads to through symbolic links, of which Linux follows 40.
+fn links(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    std::iter::successors(Some(path.to_owned()), follow).take(40)
+}
+
+/// Whether it is a name such as `/dev/stdout`, for a file that is open already.
+fn names_a_descriptor(path: &Path) -> bool {
+    links(path).filter_map(|it| it.parent()?.canonicalize().ok()).any(|it| it.starts_with("/proc"))
 }
 
 impl Drop for Output {

@@ -6,7 +6,6 @@ mod worker_factory;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -132,7 +131,7 @@ impl TopologyBuilder<'_> {
         words.extend(retention.as_deref());
         self.add(name, Role::Log, &words, Some("--dir"));
         let store = folder::store(self.dir);
-        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&store)?;
+        epochwright_disk::create_folder(&store)?;
         Ok(Storage { log: format!("embedded://{listen}"), store: store.display().to_string() })
     }
 

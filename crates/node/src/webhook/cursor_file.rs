@@ -1,7 +1,7 @@
 //! The file in which a webhook keeps its place.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
@@ -33,15 +33,13 @@ impl CursorFile {
         }
     }
 
-    /// A power cut leaves this cursor or an earlier one. This call blocks.
+    /// This call blocks.
     pub(super) fn save(&self, cursor: &str) -> anyhow::Result<()> {
-        let draft = self.path.with_added_extension("draft");
-        let replace = || {
-            let mut file = File::create(&draft)?;
-            writeln!(file, "{cursor}")?;
-            file.sync_all()?;
-            fs::rename(&draft, &self.path)
-        };
-        replace().with_context(|| format!("cannot save the cursor in {}", self.path.display()))
+        epochwright_disk::replace(
+            &self.path,
+            format!("{cursor}\n").as_bytes(),
+            epochwright_disk::PUBLIC,
+        )
+        .with_context(|| format!("cannot save the cursor in {}", self.path.display()))
     }
 }

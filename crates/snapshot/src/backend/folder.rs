@@ -3,11 +3,9 @@
 //! A crash in a PUT leaves that file behind, with users' data in it. The `object_store` crate hides
 //! such files, so listing and deleting are done here. Clean-up then finds them like any other garbage.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,15 +21,9 @@ struct Folder {
 }
 
 pub(super) fn open(path: &Path) -> io::Result<Arc<dyn ObjectStore>> {
-    create_durably(path)?;
+    epochwright_disk::create_folder(path)?;
     let objects = Adapter(LocalFileSystem::new_with_prefix(path)?.with_fsync(true));
     Ok(Arc::new(Folder { path: path.canonicalize()?, objects }))
-}
-
-fn create_durably(path: &Path) -> io::Result<()> {
-    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 #[async_trait]
@@ -52,10 +44,8 @@ impl ObjectStore for Folder {
 
     async fn delete(&self, name: &str) -> Result<(), Error> {
         let path = self.path.join(name);
-        match spawn_blocking(|| fs::remove_file(path)).await.map_err(Error::unavailable)? {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Error::unavailable(error)),
-            _ => Ok(()),
-        }
+        let removed = spawn_blocking(move || epochwright_disk::remove(&path)).await;
+        removed.map_err(Error::unavailable)?.map_err(Error::unavailable)
     }
 }
 
