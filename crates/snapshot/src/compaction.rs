@@ -127,6 +127,8 @@ impl Compaction {
 
     /// Gives up the merges that the last step failed on. A later job will try them again.
     pub fn skip(&mut self) {
+        // A PUT that failed may still take effect, so its name is used up.
+        self.next_part += 1;
         if self.running.take().is_none() {
             self.waiting.pop_front();
         }

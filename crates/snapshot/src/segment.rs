@@ -94,6 +94,15 @@ impl Segment {
         Ok(Framing::new(self.object).open(bytes, self.hashes().offset)?.0.as_chunks().0)
     }
 
+    /// Checks its index and its hashes, in the bytes of its `object`.
+    pub(crate) fn check_all_but_entries(&self, object: &[u8]) -> Result<(), Error> {
+        let at = |extent: Extent| &object[extent.offset as usize..extent.end() as usize];
+        if self.hash_bytes > 0 {
+            self.decode_hashes::<1>(at(self.hashes()))?;
+        }
+        self.decode_index(at(self.index())).map(drop)
+    }
+
     /// Decodes the bytes at [`index`](Self::index).
     pub(crate) fn decode_index<'a>(&self, bytes: &'a [u8]) -> Result<Vec<IndexedBlock<'a>>, Error> {
         let (body, _) = Framing::new(self.object).open(bytes, self.index().offset)?;

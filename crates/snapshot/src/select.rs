@@ -105,7 +105,7 @@ fn selected_pieces(segment: &Segment, index: &[IndexedBlock], selection: &Select
             _ => {
                 let extent =
                     Extent { object: segment.object, offset: block.offset, bytes: block.bytes };
-                pieces.push(Piece { extent, bytes: bytes::Bytes::new() });
+                pieces.push(Piece { segment: *segment, extent, bytes: bytes::Bytes::new() });
             }
         }
     }

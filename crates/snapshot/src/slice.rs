@@ -3,9 +3,12 @@
 //! A slice is a range of keys, with the blocks of each segment that may hold them. A small stack
 //! is one slice, and needs no index. A big one is cut where its segments' indexes suggest.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 
+use crate::block::Framing;
 use crate::fetch::Extent;
 use crate::segment::{IndexedBlock, Segment, block_bytes};
 use crate::{Error, Snapshots};
@@ -24,9 +27,20 @@ pub(crate) struct Slice {
 /// Consecutive blocks of one segment.
 #[derive(Clone)]
 pub(crate) struct Piece {
+    pub segment: Segment,
     pub extent: Extent,
     /// Empty until fetched.
     pub bytes: Bytes,
+}
+
+impl Piece {
+    fn is_intact(&self) -> bool {
+        let (framing, mut bytes) = (Framing::new(self.extent.object), &self.bytes[..]);
+        while let Ok((_, rest)) = framing.open(bytes, self.extent.end() - bytes.len() as u64) {
+            bytes = rest;
+        }
+        bytes.is_empty()
+    }
 }
 
 impl Slice {
@@ -75,7 +89,36 @@ impl Snapshots {
         for (piece, bytes) in empty.into_iter().zip(self.fetch(&extents).await?) {
             piece.bytes = bytes;
         }
+        for slice in &mut batch {
+            if !slice.pieces.iter().all(Piece::is_intact) {
+                self.leave_out_overwritten(slice).await?;
+            }
+        }
         Ok(batch)
+    }
+
+    /// Leaves out each block whose only key is also in a newer piece, so that damage to a value ends
+    /// when it is overwritten or deleted. Every large value has a block of its own.
+    async fn leave_out_overwritten(&self, slice: &mut Slice) -> Result<(), Error> {
+        let indexes = Vec::from_iter(slice.pieces.iter().map(|piece| piece.segment.index()));
+        let indexes = self.fetch(&indexes).await?;
+        let (mut newer_keys, mut kept) = (BTreeSet::new(), Vec::new());
+        for (piece, index) in slice.pieces.iter().zip(&indexes).rev() {
+            for block in piece.segment.decode_index(index)?.iter().rev() {
+                let extent = Extent { offset: block.offset, bytes: block.bytes, ..piece.extent };
+                let is_overwritten = block.first == block.last && newer_keys.contains(block.first);
+                if piece.extent.contains(extent) && !is_overwritten {
+                    newer_keys.extend([block.first, block.last]);
+                    kept.push(Piece {
+                        extent,
+                        bytes: piece.extent.cut(&piece.bytes, extent),
+                        ..*piece
+                    });
+                }
+            }
+        }
+        slice.pieces = kept.into_iter().rev().collect();
+        Ok(())
     }
 
     async fn slices(
@@ -85,7 +128,11 @@ impl Snapshots {
         limit: u64,
     ) -> Result<Vec<Slice>, Error> {
         if block_bytes(segments) <= limit {
-            let pieces = segments.iter().map(|s| Piece { extent: s.blocks(), bytes: Bytes::new() });
+            let pieces = segments.iter().map(|s| Piece {
+                segment: *s,
+                extent: s.blocks(),
+                bytes: Bytes::new(),
+            });
             return Ok(vec![Slice {
                 stack,
                 from: Vec::new(),
@@ -104,17 +151,21 @@ impl Snapshots {
         };
         let extents: Vec<_> = segments.iter().map(extent).collect();
         let fetched = self.fetch(&extents).await?;
-        let held = extents.into_iter().zip(fetched).map(|(extent, bytes)| Piece { extent, bytes });
-        let held: Vec<_> = segments.iter().copied().zip(held).collect();
+        let held = segments.iter().zip(extents).zip(fetched);
+        let held = Vec::from_iter(held.map(|((&segment, extent), bytes)| Piece {
+            segment,
+            extent,
+            bytes,
+        }));
         self.spawner.run(move || cut(stack, &held, limit)).await
     }
 }
 
 /// Cuts a stack into slices. Each segment comes with the bytes already read from it, which include
 /// its index.
-fn cut(stack: usize, segments: &[(Segment, Piece)], limit: u64) -> Result<Vec<Slice>, Error> {
+fn cut(stack: usize, segments: &[Piece], limit: u64) -> Result<Vec<Slice>, Error> {
     let mut indexes = Vec::new();
-    for (segment, held) in segments {
+    for held @ Piece { segment, .. } in segments {
         let start = held.bytes.len() - segment.index_bytes as usize;
         indexes.push(segment.decode_index(&held.bytes[start..])?);
     }
@@ -125,8 +176,10 @@ fn cut(stack: usize, segments: &[(Segment, Piece)], limit: u64) -> Result<Vec<Sl
 
     let slice = |(i, &from): (usize, &&[u8])| {
         let until = starts.get(i + 1).copied();
-        let held = segments.iter().map(|(_, held)| held);
-        let pieces = held.zip(&indexes).filter_map(|(held, index)| piece(held, index, from, until));
+        let pieces = segments
+            .iter()
+            .zip(&indexes)
+            .filter_map(|(held, index)| piece(held, index, from, until));
         Slice { stack, from: from.to_vec(), until: until.map(Vec::from), pieces: pieces.collect() }
     };
     Ok(starts.iter().enumerate().map(slice).collect())
@@ -143,5 +196,5 @@ fn piece(held: &Piece, index: &[IndexedBlock], from: &[u8], until: Option<&[u8]>
     };
     let in_memory = held.extent.offset <= extent.offset;
     let bytes = if in_memory { held.extent.cut(&held.bytes, extent) } else { Bytes::new() };
-    Some(Piece { extent, bytes })
+    Some(Piece { extent, bytes, ..*held })
 }

@@ -52,9 +52,14 @@ impl Writer {
         let window = if with_neighbours { snapshots.tuning.neighbourhood_bytes() } else { 1 };
         for value_index in self.value_indexes_of(wanted, stack).await?.iter().rev() {
             for block in Vec::from_iter(value_index.find(hash)) {
-                let extent = value_index.around(block, window);
-                let (bytes, wanted) = (snapshots.get(extent).await?, wanted.clone());
-                let found = snapshots.spawner.run(move || decode(extent, &bytes, &wanted)).await?;
+                let found = match self.read_values(value_index.around(block, window), wanted).await
+                {
+                    // The damage may be a neighbour's.
+                    Err(Error::Corrupt { .. }) if with_neighbours => {
+                        self.read_values(block, wanted).await?
+                    }
+                    found => found?,
+                };
                 if let Some(found) = found {
                     return Ok(found);
                 }
@@ -62,6 +67,15 @@ impl Writer {
         }
         let newest = stack.last().map_or("of this partition".into(), |it| it.object.to_string());
         Err(Error::corrupt(newest, "neither it nor an older object has a large field"))
+    }
+
+    async fn read_values(
+        &self,
+        extent: Extent,
+        wanted: &Absent,
+    ) -> Result<Option<Vec<Found>>, Error> {
+        let (bytes, wanted) = (self.snapshots.get(extent).await?, wanted.clone());
+        self.snapshots.spawner.run(move || decode(extent, &bytes, &wanted)).await
     }
 
     /// Only one lookup reads a partition's indexes, while the others wait for it.

@@ -1,6 +1,8 @@
 //! One conformance suite, for every store.
 
-use std::sync::Arc;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use epochwright_infra::ceph::TestStore;
@@ -98,6 +100,67 @@ async fn an_unreachable_bucket_is_unavailable_and_keeps_its_keys_to_itself() {
     ] {
         assert!(error.is_transient() && !error.to_string().contains("hush"), "{error}");
     }
+}
+
+/// A bucket whose one endpoint gives every request this answer, and the heads of those requests.
+#[expect(clippy::disallowed_methods, reason = "the service is not part of the crate")]
+fn bucket_that_answers(
+    status: u16,
+    body: &'static str,
+) -> (Arc<dyn ObjectStore>, mpsc::Receiver<String>) {
+    let (listener, (sender, heads)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut connection in listener.incoming().flatten().map(BufReader::new) {
+            let mut head = String::new();
+            while connection.read_line(&mut head).unwrap() > 2 {}
+            _ = sender.send(head);
+            let length = body.len();
+            let headers = format!("etag: 1\r\nconnection: close\r\ncontent-length: {length}");
+            _ = write!(connection.get_mut(), "HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{body}");
+            _ = connection.read_to_end(&mut Vec::new());
+        }
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "aws_access_key_id = a\naws_secret_access_key = b").unwrap();
+    let file = file.path().display();
+    (connect(&format!("s3://sales?endpoint=http://{address}&credentials={file}")), heads)
+}
+
+#[tokio::test]
+async fn only_s3_itself_can_say_that_an_object_is_missing() {
+    for body in ["404 page not found", "", "<Error><Code>NoSuchBucket</Code></Error>"] {
+        let store = bucket_that_answers(404, body).0;
+        assert!(store.get("a", Part::Last(1)).await.unwrap_err().is_transient(), "{body}");
+        assert!(store.delete("a").await.unwrap_err().is_transient(), "{body}");
+    }
+    let store = bucket_that_answers(404, "<Error><Code>NoSuchKey</Code></Error>").0;
+    assert_eq!(store.get("a", Part::Last(1)).await, Err(Error::Missing { object: "a".into() }));
+}
+
+#[tokio::test]
+async fn a_listing_counts_only_if_it_says_that_it_is_complete() {
+    for body in [
+        "<Error><Code>InternalError</Code></Error>",
+        "<html><body>Back soon</body></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+        "<ListBucketResult><IsTruncated>false</IsTruncated>",
+    ] {
+        assert!(
+            bucket_that_answers(200, body).0.list().await.unwrap_err().is_transient(),
+            "{body}"
+        );
+    }
+    let empty = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+    assert_eq!(bucket_that_answers(200, empty).0.list().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_put_names_the_hash_of_its_body() {
+    let (store, heads) = bucket_that_answers(200, "");
+    store.put("a", "abc".into()).await.unwrap();
+    let head = heads.recv().unwrap();
+    assert!(head.contains("x-amz-content-sha256: ba7816bf8f01cfea414140de5dae2223"), "{head}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,7 +15,7 @@ use std::time::Duration;
 use epochwright_cluster::{Purpose, RestorePoint};
 use epochwright_engine::testing::RandomApplication;
 use epochwright_engine::{Epoch, kind};
-use epochwright_snapshot::backup::{Backup, BackupError, Backups, Reuse};
+use epochwright_snapshot::backup::{Backup, BackupError, Backups};
 use epochwright_snapshot::{Error, InlineSpawner, MemoryStore, ObjectStore};
 use futures::future::{join, join3};
 
@@ -82,7 +82,7 @@ impl Operator<'_> {
         // It goes on even if the pin is late, since it must then fail rather than be wrong.
         command.lease(Purpose::Pin(checkpoint.clone())).await;
         let source = world.snapshots(Node::Coordinator(0), &Rc::default());
-        match self.backups.take(&source, &checkpoint, point, Reuse::Listed, 0).await {
+        match self.backups.take(&source, &checkpoint, point, 0).await {
             Ok(_) => world.count("backups"),
             Err(BackupError::Store(Error::Unavailable { .. } | Error::Missing { .. })) => {
                 world.count("backups that died");

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use epochwright_cluster::RestorePoint;
-use epochwright_snapshot::backup::{Backup, BackupError, Backups, Progress, Pruned, Reuse};
+use epochwright_snapshot::backup::{Backup, BackupError, Backups, Progress, Pruned};
 use epochwright_snapshot::{Error, Snapshots, TokioSpawner};
 use tokio::runtime::Runtime;
 use tokio::time::sleep;
@@ -39,8 +39,8 @@ pub(crate) struct Args {
     /// Read at most this many MB a second from the cluster's store; 0 is no limit
     #[arg(long, value_name = "MB", default_value_t = TUNING.backup.megabytes_per_second)]
     max_rate: u32,
-    /// Also read the files that earlier backups have stored, and copy damaged ones again
-    #[arg(long)]
+    /// Has no effect, since every backup checks the files that it shares, and copies damaged ones again
+    #[arg(long, hide = true)]
     repair: bool,
 }
 
@@ -77,15 +77,14 @@ impl Source {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
-    let Args { command, cluster, to, keep, max_rate, repair } = args;
+    let Args { command, cluster, to, keep, max_rate, repair: _ } = args;
     match command {
         Some(Command::List { from }) => block_on(list(&from)),
         Some(Command::Verify(source)) => block_on(verify(&source)),
         None => cluster.run(async |cluster| {
             let to = to.expect("it is required without a subcommand");
-            let (backups, reuse) =
-                (to.open()?, if repair { Reuse::Verified } else { Reuse::Listed });
-            let taking = take(cluster, &backups, max_rate, reuse);
+            let backups = to.open()?;
+            let taking = take(cluster, &backups, max_rate);
             let backup = taking.await.with_context(|| format!("cannot back up to {to}"))?;
             if let Some(keep) = keep {
                 let pruned = backups.prune(keep).await;
@@ -99,12 +98,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-async fn take(
-    cluster: &Cluster,
-    backups: &Backups,
-    max_rate: u32,
-    reuse: Reuse,
-) -> anyhow::Result<Backup> {
+async fn take(cluster: &Cluster, backups: &Backups, max_rate: u32) -> anyhow::Result<Backup> {
     cluster.snapshots().await?;
     let rate = if max_rate == 0 { f64::INFINITY } else { f64::from(max_rate) * 1e6 };
     let store = PacedStore::new(open_with_retries(&cluster.store)?, rate, Duration::MAX);
@@ -114,7 +108,7 @@ async fn take(
         let Pinned { checkpoint, control, lease } = cluster.pin_checkpoint().await?;
         let point = RestorePoint::of(&control).expect("it has a checkpoint");
         eprintln!("Backing up the state at epoch {}.", checkpoint.epoch);
-        let taking = backups.take(&source, &checkpoint, point, reuse, rand::random());
+        let taking = backups.take(&source, &checkpoint, point, rand::random());
         let taken = with_progress(backups, taking).await;
         lease.release().await;
         attempts += 1;

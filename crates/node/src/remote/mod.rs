@@ -14,7 +14,7 @@ use epochwright_cluster::{Checkpoint, ControlLog, Purpose};
 use epochwright_engine::{Engine, Epoch, Position};
 use epochwright_link::{Credentials, Links};
 use epochwright_local::{Manifest, Process, Role};
-use epochwright_log::{Log, LogAddress, LogError, Stream};
+use epochwright_log::{Log, LogAddress, LogError};
 use epochwright_snapshot::{Snapshots, StoreAddress, TokioSpawner};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -165,9 +165,10 @@ impl Cluster {
     pub(crate) async fn fresh_checkpoint(&self) -> anyhow::Result<(Checkpoint, HeldLease)> {
         let lease = HeldLease::new(Arc::clone(&self.log), Purpose::Checkpoints);
         let taking = async {
-            // No reply leaves before its epoch's cut is in the log.
-            let end = until_available(|| self.log.bounds(Stream::Control)).await?.end;
-            let control = self.wait_for(|control| control.next_offset() >= end).await;
+            // No reply leaves before its epoch's cut is in the log, so a new record follows all those
+            // cuts. Asking where the log ends would not do: a deposed leader gives an old answer.
+            let ours = lease.repeat().await?;
+            let control = self.wait_for(|control| control.next_offset() > ours).await;
             anyhow::Ok(self.checkpoint_from(control.last_cut().map_or(0, |cut| cut.epoch)).await)
         };
         let taken = timeout(TUNING.remote.outage_timeout, self.reporting_stalls(taking)).await;
@@ -264,5 +265,66 @@ where
             }
             outcome => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use bytes::Bytes;
+    use epochwright_cluster::{RestorePoint, View};
+    use epochwright_engine::{Placement, Secret};
+    use epochwright_log::{Offset, Record, Roll, Stream, Topics};
+    use futures::future::BoxFuture;
+    use futures::stream::BoxStream;
+    use futures::{FutureExt, StreamExt};
+
+    use super::*;
+
+    /// A broker that still answers from its own copy, but can no longer commit a record.
+    struct Deposed;
+
+    #[async_trait::async_trait]
+    impl Log for Deposed {
+        fn shards(&self) -> u16 {
+            1
+        }
+
+        fn append(&self, _: Stream, _: Bytes) -> BoxFuture<'static, Result<Offset, LogError>> {
+            std::future::pending().boxed()
+        }
+
+        fn read(&self, _: Stream, _: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+            futures::stream::pending().boxed()
+        }
+
+        async fn bounds(&self, _: Stream) -> Result<Range<Offset>, LogError> {
+            Ok(0..1)
+        }
+
+        async fn trim(&self, _: Stream, _: Offset) -> Result<(), LogError> {
+            unreachable!()
+        }
+
+        fn topics(&self) -> Arc<dyn Topics> {
+            unreachable!()
+        }
+
+        async fn roll(&self, _: Stream) -> Result<Roll, LogError> {
+            unreachable!()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deposed_leader_cannot_pass_an_old_checkpoint_off_as_fresh() {
+        let placement = Placement::even(1, 1);
+        let view = View { number: 1, members: Vec::new(), placement, secret: Secret::PUBLIC };
+        let point = RestorePoint::new(&Checkpoint { epoch: 5, view }, 0, Default::default());
+        let mut control = ControlLog::default();
+        assert!(control.accept(0, &point.first_record(1)) && control.checkpoint().is_some());
+        let (_follower, control) = watch::channel(control);
+        let cluster = Cluster { log: Arc::new(Deposed), control, store: "/store".parse().unwrap() };
+        assert!(cluster.fresh_checkpoint().await.is_err());
     }
 }

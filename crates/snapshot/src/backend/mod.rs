@@ -9,6 +9,8 @@ mod failover;
 mod folder;
 #[cfg(feature = "s3")]
 mod s3;
+#[cfg(feature = "s3")]
+mod s3_answers;
 
 use std::sync::Arc;
 

@@ -13,6 +13,7 @@ use object_store::prefix::PrefixStore;
 use super::adapter::Adapter;
 use super::address::Bucket;
 use super::failover::{Endpoint, Failover, ListPages};
+use super::s3_answers::CheckingConnector;
 use crate::{Error, Listed, ObjectStore};
 
 pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
@@ -20,13 +21,14 @@ pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
         Some(file) => with_keys(file).map_err(|reason| format!("{}: {reason}", file.display()))?,
         None => AmazonS3Builder::from_env(),
     };
-    // `Failover` handles retries and timeouts. Blocks have their own checksums, so hashing each
-    // body again for its signature would only cost time.
+    // `Failover` handles retries and timeouts. The signature covers a PUT's body, so the service refuses
+    // one that was damaged on its way.
     let builder = builder
         .with_bucket_name(&bucket.name)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
-        .with_unsigned_payload(true)
+        .with_unsigned_payload(false)
+        .with_http_connector(CheckingConnector)
         .with_disable_bulk_delete(true);
 
     let gateway = |builder: AmazonS3Builder| -> Result<Endpoint, String> {

@@ -51,16 +51,26 @@ impl Backups {
         name: &str,
         contents: Contents,
     ) -> Result<Bytes, Error> {
+        let bytes = self.read_bytes(store, name, contents.bytes).await?;
+        let check = move || (Contents::of(&bytes) == contents).then_some(bytes);
+        self.spawner.run(check).await.ok_or_else(|| Error::corrupt(name, "it fails its checksum"))
+    }
+
+    /// Returns up to `bytes` from the start of an object, unchecked.
+    pub(super) async fn read_bytes(
+        &self,
+        store: &dyn ObjectStore,
+        name: &str,
+        bytes: u64,
+    ) -> Result<Bytes, Error> {
         let step = self.tuning.slice_bytes;
-        let part = |start: u64| Part::Range(start..contents.bytes.min(start + step));
-        let requests =
-            (0..contents.bytes).step_by(step as usize).map(|at| store.get(name, part(at)));
+        let part = |start: u64| Part::Range(start..bytes.min(start + step));
+        let requests = (0..bytes).step_by(step as usize).map(|at| store.get(name, part(at)));
         let mut parts: Vec<Bytes> =
             stream::iter(requests).buffered(self.tuning.batches_ahead).try_collect().await?;
-        let check = move || {
-            let bytes = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
-            (Contents::of(&bytes) == contents).then_some(bytes)
-        };
-        self.spawner.run(check).await.ok_or_else(|| Error::corrupt(name, "it fails its checksum"))
+        Ok(match parts.len() {
+            1 => parts.remove(0),
+            _ => self.spawner.run(move || parts.concat().into()).await,
+        })
     }
 }

@@ -25,6 +25,11 @@ pub enum BackupError {
     IsStore { object: String },
     #[error("backup {} was removed while it ran, because a later one had finished", .0.number)]
     Overtaken(BackupName),
+    #[error(
+        "another `backup --keep` is removing files that this backup needs; run this one again when that \
+         has ended, or if it has died, delete {notice}"
+    )]
+    BeingPruned { notice: String },
     #[error("the store has the object {object}; a restore needs an empty store")]
     StoreInUse { object: String },
 }

@@ -13,7 +13,7 @@
 //! Invariants:
 //!
 //! - An object's name in a backup includes its checksum. A restored cluster and its original give the
-//!   same names to different objects, and this tells them apart. So a backup skips what is already
+//!   same names to different objects, and this tells them apart. So a backup only checks what is already
 //!   there, and yet depends on no other backup.
 //! - That checksum comes from the worker that wrote the object, and every copy is checked against it.
 //! - An index gets its final name last. Until then the backup cannot be restored.
@@ -38,7 +38,6 @@ pub use self::error::BackupError;
 use self::index::stored_name;
 pub use self::index::{Backup, BackupName};
 pub use self::prune::Pruned;
-pub use self::take::Reuse;
 use crate::{Error, ObjectStore, Spawner, Tuning};
 
 /// The backups of one cluster, in one folder or under one prefix of a bucket.
@@ -119,5 +118,13 @@ impl Backups {
 
     async fn sizes(&self) -> Result<Sizes, BackupError> {
         sizes(&*self.store).await.map_err(BackupError::unavailable)
+    }
+
+    /// A listing takes time, so a backup that ends during it may appear neither as partial nor as
+    /// complete. That can happen in only one of two listings, so this returns the files of both.
+    async fn sizes_listed_twice(&self) -> Result<Sizes, BackupError> {
+        let mut sizes = self.sizes().await?;
+        sizes.extend(self.sizes().await?);
+        Ok(sizes)
     }
 }

@@ -3,15 +3,22 @@
 //! Indexes go first, so a prune that dies leaves unused objects, but never a damaged backup. It takes no
 //! lock, which could outlive its holder. A backup that is running has a partial index, which keeps its
 //! objects. That index is removed only once a later backup is complete, and the earlier one then fails.
+//!
+//! A backup that begins during a prune may need an object that no other backup does, as the first one of
+//! a restored cluster can. So the prune stores a *notice* of what it will delete, and then reads the
+//! indexes again. A backup stores its partial index, and then reads the notices. At least one of the two
+//! sees the other: either the prune spares the object, or the backup fails.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::index::{is_stored_name, stored_name};
-use super::{BackupError, BackupName, Backups, backup_names};
+use super::index::{self, is_stored_name, stored_name};
+use super::{Backup, BackupError, BackupName, Backups, Sizes, backup_names};
 use crate::name::without_put_number;
+use crate::{Error, Part};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pruned {
@@ -26,8 +33,10 @@ impl Backups {
         let before = self.sizes().await?;
         let names = backup_names(&before);
         let complete = Vec::from_iter(names.iter().filter(|name| name.is_complete));
-        let Some(newest) = complete.last() else { return Ok(Pruned::default()) };
+        let Some(&newest) = complete.last() else { return Ok(Pruned::default()) };
         let oldest_kept = complete[complete.len().saturating_sub(keep.get())];
+        // An index is there for a moment even if its backup fails, so it is not proof enough.
+        self.read_index(*newest, &before).await?.check_sizes(&self.sizes().await?)?;
         let is_old = |name: &BackupName| name < if name.is_complete { oldest_kept } else { newest };
         let old = Vec::from_iter(names.iter().filter(|name| is_old(name)));
         for name in &old {
@@ -38,30 +47,79 @@ impl Backups {
         }
 
         // Objects that arrive from now on are not in the first listing, and so are safe.
-        let (sizes, mut used) = (self.sizes().await?, BTreeSet::new());
+        let mut unused = before.clone();
+        unused.retain(|file, _| {
+            let name = without_put_number(file);
+            match (BackupName::parse(name), author_of_notice(name)) {
+                (Some(index), _) => name != *file && index < *oldest_kept,
+                (_, Some(author)) => author < *newest,
+                _ => is_stored_name(name),
+            }
+        });
+        self.spare_what_is_used(&mut unused).await?;
+        if !unused.is_empty() {
+            let files = index::encode(&BTreeSet::from_iter(unused.keys()));
+            let notice = format!("{newest}{NOTICE}{:016x}", xxh3_64(&files));
+            self.put(&notice, files).await?;
+            self.spare_what_is_used(&mut unused).await?;
+            let deletes = stream::iter(unused.keys()).map(|file| self.delete(file));
+            deletes.buffer_unordered(self.tuning.parallel_requests).try_collect::<()>().await?;
+            self.delete(&notice).await?;
+        }
+        Ok(Pruned { backups: old.len(), bytes: unused.values().sum() })
+    }
+
+    /// Takes the objects of every backup, complete or not, out of `files`.
+    async fn spare_what_is_used(&self, files: &mut Sizes) -> Result<(), BackupError> {
+        let sizes = self.sizes_listed_twice().await?;
+        let mut used = BTreeSet::new();
         for name in backup_names(&sizes) {
             let backup = match self.read_index(name, &sizes).await {
-                // It may have been completed since the listing.
-                Err(error) if !name.is_complete => {
-                    let sizes = self.sizes().await?;
-                    if !sizes.contains_key(&name.completed().to_string()) {
-                        return Err(error);
+                Ok(backup) => backup,
+                // It may have been completed or removed since the listing.
+                Err(error) => {
+                    let sizes = self.sizes_listed_twice().await?;
+                    let is_same = |now: &BackupName| now.completed() == name.completed();
+                    match backup_names(&sizes).into_iter().find(is_same) {
+                        Some(now) if now == name => return Err(error),
+                        Some(now) => self.read_index(now, &sizes).await?,
+                        None => continue,
                     }
-                    self.read_index(name.completed(), &sizes).await?
                 }
-                backup => backup?,
             };
             used.extend(backup.objects().map(|(object, contents)| stored_name(object, contents)));
         }
-        let unused = Vec::from_iter(before.iter().filter(|(file, _)| {
-            let name = without_put_number(file);
-            match BackupName::parse(name) {
-                Some(index) => name != *file && index < *oldest_kept,
-                None => is_stored_name(name) && !used.contains(name),
-            }
-        }));
-        let deletes = stream::iter(&unused).map(|(file, _)| self.delete(file));
-        deletes.buffer_unordered(self.tuning.parallel_requests).try_collect::<()>().await?;
-        Ok(Pruned { backups: old.len(), bytes: unused.iter().map(|(_, bytes)| **bytes).sum() })
+        files.retain(|file, _| !used.contains(without_put_number(file)));
+        Ok(())
     }
+
+    /// Fails if a prune may still delete one of `backup`'s objects. `sizes` must have been listed after
+    /// its partial index was stored.
+    pub(super) async fn check_notices(
+        &self,
+        backup: &Backup,
+        sizes: &Sizes,
+    ) -> Result<(), BackupError> {
+        for (notice, &bytes) in sizes.iter().filter(|(name, _)| author_of_notice(name).is_some()) {
+            let read = self.store.get(notice, Part::Last(bytes.max(1))).await;
+            let files: BTreeSet<String> = match read.and_then(|it| index::decode(notice, &it)) {
+                // That prune has ended, so the backup's last listing shows what it deleted.
+                Err(Error::Missing { .. }) => continue,
+                files => files.map_err(BackupError::unavailable)?,
+            };
+            if backup.objects().any(|(name, contents)| files.contains(&stored_name(name, contents)))
+            {
+                return Err(BackupError::BeingPruned { notice: notice.clone() });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A notice's name is that of the newest backup that its prune kept, this, and a hash of its contents.
+const NOTICE: &str = ".removing-";
+
+fn author_of_notice(name: &str) -> Option<BackupName> {
+    let (backup, hash) = name.split_once(NOTICE)?;
+    u64::from_str_radix(hash, 16).ok().and(BackupName::parse(backup))
 }

@@ -1,22 +1,16 @@
 //! Takes a backup.
 
+use std::collections::BTreeSet;
+
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{PartitionId, kind};
 use parking_lot::Mutex;
 
 use super::index::stored_name;
 use super::{Backup, BackupError, BackupName, Backups, backup_names, error};
-use crate::manifest::Contents;
-use crate::{Snapshots, claim};
-
-/// Which objects a backup takes over from earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reuse {
-    /// Those that have the right name and size.
-    Listed,
-    /// Only those that also pass their checksum. The others are replaced, for the earlier backups too.
-    Verified,
-}
+use crate::manifest::{Contents, Manifest};
+use crate::name::ObjectName;
+use crate::{Error, Snapshots, claim};
 
 impl Backups {
     /// Copies a checkpoint, which must stay pinned meanwhile. `point` is that checkpoint's, and
@@ -26,22 +20,71 @@ impl Backups {
         source: &Snapshots,
         checkpoint: &Checkpoint,
         point: RestorePoint,
-        reuse: Reuse,
         nonce: u32,
     ) -> Result<(Backup, u64), BackupError> {
         assert_eq!(checkpoint.epoch, point.epoch, "the point is the checkpoint's");
-        let partial = self.next_name(&point, nonce).await?;
+        let mut partial = self.next_name(&point, nonce).await?;
         let partitions = Vec::from_iter(0..point.placement.owners.len() as PartitionId);
         let mut manifest = source.inherit(checkpoint, &partitions).await?;
         // Unfinished calls are dropped. A timer among them still has its entry, and is due again.
         manifest.partitions.values_mut().for_each(|stacks| drop(stacks.remove(&kind::DEFERRED)));
         manifest.forget_unused_objects();
-        let backup = Backup { name: partial.completed(), point, manifest };
+        let mut examined = BTreeSet::new();
+        loop {
+            let backup = Backup { name: partial.completed(), point: point.clone(), manifest };
+            let damaged = match self.store_backup(source, &backup).await {
+                Err(BackupError::Store(Error::Corrupt { object, problem })) => {
+                    ObjectName::parse(&object)
+                        .filter(|name| examined.insert(*name))
+                        .ok_or(Error::Corrupt { object, problem })?
+                }
+                stored => return stored.map(|new_bytes| (backup, new_bytes)),
+            };
+            manifest = backup.manifest;
+            self.accept_dead_damage(source, &mut manifest, damaged).await?;
+            self.delete(&partial.to_string()).await?;
+            partial.nonce = partial.nonce.wrapping_add(1);
+        }
+    }
 
+    /// Gives a damaged object the checksum that it has now, if all that is live in it is intact.
+    async fn accept_dead_damage(
+        &self,
+        source: &Snapshots,
+        manifest: &mut Manifest,
+        object: ObjectName,
+    ) -> Result<(), Error> {
+        let (name, expected) = (object.to_string(), manifest.objects[&object]);
+        let bytes = self.read_bytes(&*source.store, &name, expected.bytes).await?;
+        let found = Contents::of(&bytes);
+        if found.bytes != expected.bytes {
+            return Err(Error::corrupt(name, "it is truncated"));
+        }
+        for segment in manifest.segments().filter(|segment| segment.object == object) {
+            segment.check_all_but_entries(&bytes)?;
+        }
+        let stacks = manifest.stacks().map(|(_, stack)| stack);
+        let stacks = stacks.filter(|stack| stack.iter().any(|segment| segment.object == object));
+        for mut batch in source.batches(stacks.collect(), self.tuning.slice_bytes).await? {
+            // The bytes that are checked must be those that the new checksum covers.
+            let pieces = batch.iter_mut().flat_map(|slice| &mut slice.pieces);
+            for piece in pieces.filter(|piece| piece.extent.object == object) {
+                piece.bytes =
+                    bytes.slice(piece.extent.offset as usize..piece.extent.end() as usize);
+            }
+            source.fill(batch).await?.iter().try_for_each(|slice| slice.merge(|_| Ok(())))?;
+        }
+        tracing::warn!("{name} failed its checksum, but all that is live in it is intact");
+        manifest.objects.insert(object, found);
+        Ok(())
+    }
+
+    /// Returns how many bytes were new.
+    async fn store_backup(&self, source: &Snapshots, backup: &Backup) -> Result<u64, BackupError> {
         // From here on, a prune keeps the objects that this backup needs.
-        let index = backup.encode();
+        let (partial, index) = (backup.name.partial(), backup.encode());
         self.put(&partial.to_string(), index.clone()).await?;
-        let new_bytes = self.copy_objects(source, &backup, reuse).await?;
+        let new_bytes = self.copy_objects(source, backup).await?;
         self.put(&backup.name.to_string(), index).await?;
 
         // A prune deletes an index before it looks for unused objects. So if the partial index is still
@@ -51,11 +94,12 @@ impl Backups {
         let outcome =
             if is_kept { backup.check_sizes(&sizes) } else { Err(BackupError::Overtaken(partial)) };
         self.delete(&if outcome.is_ok() { partial } else { backup.name }.to_string()).await?;
-        outcome.map(|()| (backup, new_bytes))
+        outcome.map(|()| new_bytes)
     }
 
     async fn next_name(&self, point: &RestorePoint, nonce: u32) -> Result<BackupName, BackupError> {
-        let (sizes, cluster) = (self.sizes().await?, BackupName::cluster_of(point.secret));
+        let (sizes, cluster) =
+            (self.sizes_listed_twice().await?, BackupName::cluster_of(point.secret));
         if sizes.contains_key(claim::OBJECT) {
             return Err(BackupError::IsStore { object: claim::OBJECT.into() });
         }
@@ -67,21 +111,12 @@ impl Backups {
         Ok(BackupName { number, epoch: point.epoch, cluster, nonce, is_complete: false })
     }
 
-    async fn copy_objects(
-        &self,
-        source: &Snapshots,
-        backup: &Backup,
-        reuse: Reuse,
-    ) -> Result<u64, BackupError> {
-        let (sizes, new_bytes) = (self.sizes().await?, Mutex::new(0));
-        let is_listed = |object, contents: Contents| {
-            sizes.get(&stored_name(object, contents)) == Some(&contents.bytes)
-        };
-        let needs_work =
-            |&(object, contents): &_| reuse == Reuse::Verified || !is_listed(object, contents);
+    async fn copy_objects(&self, source: &Snapshots, backup: &Backup) -> Result<u64, BackupError> {
+        let (sizes, new_bytes) = (self.sizes_listed_twice().await?, Mutex::new(0));
+        self.check_notices(backup, &sizes).await?;
         let copy = async |object, contents| {
             let name = stored_name(object, contents);
-            if is_listed(object, contents) {
+            if sizes.get(&name) == Some(&contents.bytes) {
                 match self.read_object(&*self.store, &name, contents).await {
                     Ok(_) => return Ok(()),
                     Err(error) => {
@@ -94,11 +129,11 @@ impl Backups {
             *new_bytes.lock() += contents.bytes;
             self.put(&name, bytes).await
         };
-        self.for_each_object(backup.objects().filter(needs_work), copy).await?;
+        self.for_each_object(backup.objects(), copy).await?;
         Ok(new_bytes.into_inner())
     }
 
-    async fn put(&self, name: &str, bytes: bytes::Bytes) -> Result<(), BackupError> {
+    pub(super) async fn put(&self, name: &str, bytes: bytes::Bytes) -> Result<(), BackupError> {
         self.store.put(name, bytes).await.map_err(BackupError::unavailable)
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{Placement, Secret, kind};
-use epochwright_snapshot::backup::{Backup, BackupError, Backups, Reuse};
+use epochwright_snapshot::backup::{Backup, BackupError, Backups};
 use epochwright_snapshot::{InlineSpawner, ObjectStore, Part, Snapshots, Tuning};
 use futures::channel::oneshot;
 use futures::executor::block_on;
@@ -40,10 +40,10 @@ impl Place {
         *self.0.outcomes.lock() = outcomes.collect();
     }
 
-    fn take(&self, cluster: &Cluster, reuse: Reuse) -> Result<(Backup, u64), BackupError> {
+    fn take(&self, cluster: &Cluster) -> Result<(Backup, u64), BackupError> {
         let checkpoint = cluster.announced.last().unwrap();
         let (backups, nonce) = (self.backups(), rand::random());
-        block_on(backups.take(&cluster.snapshots, checkpoint, point(checkpoint), reuse, nonce))
+        block_on(backups.take(&cluster.snapshots, checkpoint, point(checkpoint), nonce))
     }
 
     fn restore_into(&self, number: Option<u64>, target: &Self) -> Result<Vec<Map>, BackupError> {
@@ -91,7 +91,7 @@ fn a_backup_copies_only_what_is_new_and_survives_the_removal_of_older_ones() {
     let (mut cluster, place) = (cluster_with(8, 0), Place::default());
     let mut states = Vec::new();
     for round in 8..14 {
-        let (backup, new_bytes) = place.take(&cluster, Reuse::Listed).unwrap();
+        let (backup, new_bytes) = place.take(&cluster).unwrap();
         assert_eq!(new_bytes == backup.bytes(), round == 8);
         states.push(cluster.state.clone());
         write_round(&mut cluster, round, round);
@@ -106,9 +106,9 @@ fn a_backup_copies_only_what_is_new_and_survives_the_removal_of_older_ones() {
 
     // Nothing is left but what a first backup would have, and the file that is not ours.
     let fresh = Place::default();
-    place.take(&cluster, Reuse::Listed).unwrap();
-    fresh.take(&cluster, Reuse::Listed).unwrap();
-    assert_eq!(place.take(&cluster, Reuse::Listed).unwrap().1, 0);
+    place.take(&cluster).unwrap();
+    fresh.take(&cluster).unwrap();
+    assert_eq!(place.take(&cluster).unwrap().1, 0);
     place.prune(1).unwrap();
     assert_eq!(place.names().len(), fresh.names().len() + 1);
 }
@@ -119,7 +119,7 @@ fn unfinished_calls_are_dropped() {
     let finished = cluster.state.clone();
     cluster.write(1, vec![kind::DEFERRED], Some(vec![1]));
     cluster.checkpoint();
-    place.take(&cluster, Reuse::Listed).unwrap();
+    place.take(&cluster).unwrap();
     assert_eq!(place.restore(None).unwrap(), finished);
 }
 
@@ -128,14 +128,14 @@ fn unfinished_calls_are_dropped() {
 fn two_histories_of_one_cluster_share_no_object_and_another_cluster_is_refused() {
     let (clusters, place) = ([cluster_with(5, 1), cluster_with(5, 2)], Place::default());
     for cluster in &clusters {
-        place.take(cluster, Reuse::Listed).unwrap();
+        place.take(cluster).unwrap();
         assert_eq!(place.restore(None).unwrap(), cluster.state);
     }
     assert_eq!(place.restore(Some(1)).unwrap(), clusters[0].state);
 
     let mut stranger = cluster_with(1, 0);
     stranger.announced[0].view.secret = Secret::new(1);
-    assert!(matches!(place.take(&stranger, Reuse::Listed), Err(BackupError::OtherCluster(_))));
+    assert!(matches!(place.take(&stranger), Err(BackupError::OtherCluster(_))));
 }
 
 #[test]
@@ -159,12 +159,12 @@ fn damage_to_any_file_is_refused_by_name_and_can_be_repaired() {
     ];
     let files = {
         let place = Place::default();
-        place.take(&cluster, Reuse::Listed).unwrap();
+        place.take(&cluster).unwrap();
         place.names().len()
     };
     for (file, damage) in (0..files).flat_map(|file| damages.map(|damage| (file, damage))) {
         let place = Place::default();
-        place.take(&cluster, Reuse::Listed).unwrap();
+        place.take(&cluster).unwrap();
         let (name, store) = (place.names().into_iter().nth(file).unwrap(), &place.0.objects);
         match damage(block_on(store.get(&name, Part::Last(u64::MAX))).unwrap().to_vec()) {
             Some(bytes) => block_on(store.put(&name, bytes.into())).unwrap(),
@@ -178,7 +178,7 @@ fn damage_to_any_file_is_refused_by_name_and_can_be_repaired() {
         }
         assert!(block_on(target.snapshots().restore_point()).is_err());
 
-        place.take(&cluster, Reuse::Verified).unwrap();
+        place.take(&cluster).unwrap();
         assert_eq!(place.restore(None).unwrap(), cluster.state);
         assert_eq!(place.restore(Some(1)).is_ok(), !name.ends_with(".index"));
     }
@@ -191,7 +191,7 @@ fn a_damaged_store_is_not_backed_up() {
     let mut bytes = block_on(store.get(name, Part::Last(u64::MAX))).unwrap().to_vec();
     bytes[10] ^= 1;
     block_on(store.put(name, bytes.into())).unwrap();
-    assert!(place.take(&cluster, Reuse::Listed).unwrap_err().to_string().contains(name));
+    assert!(place.take(&cluster).unwrap_err().to_string().contains(name));
     assert!(matches!(place.restore(None), Err(BackupError::Partial(_))));
 }
 
@@ -200,9 +200,9 @@ fn a_backup_or_a_prune_that_dies_anywhere_leaves_the_last_backup_whole() {
     let (earlier, later) = (cluster_with(4, 0), cluster_with(7, 0));
     for calls in 0.. {
         let place = Place::default();
-        place.take(&earlier, Reuse::Listed).unwrap();
+        place.take(&earlier).unwrap();
         place.fail_after(calls);
-        let outcome = place.take(&later, Reuse::Listed).and_then(|_| place.prune(1));
+        let outcome = place.take(&later).and_then(|_| place.prune(1));
         place.0.outcomes.lock().clear();
         for listed in block_on(place.backups().list()).unwrap() {
             assert!(matches!(listed, Ok(_) | Err(BackupError::Partial(_))), "{listed:?}");
@@ -210,7 +210,7 @@ fn a_backup_or_a_prune_that_dies_anywhere_leaves_the_last_backup_whole() {
         let restored = place.restore(None).unwrap();
         assert!(restored == later.state || outcome.is_err() && restored == earlier.state);
 
-        place.take(&later, Reuse::Listed).unwrap();
+        place.take(&later).unwrap();
         place.prune(1).unwrap();
         assert_eq!(place.names().iter().filter(|name| name.starts_with("backup")).count(), 1);
         if outcome.is_ok() {
@@ -224,18 +224,17 @@ fn a_backup_or_a_prune_that_dies_anywhere_leaves_the_last_backup_whole() {
 fn a_prune_spares_a_running_backup_unless_a_later_one_is_complete() {
     for is_overtaken in [false, true] {
         let (slow, other, place) = (cluster_with(5, 1), cluster_with(5, 2), Place::default());
-        place.take(&slow, Reuse::Listed).unwrap();
-        place.take(&other, Reuse::Listed).unwrap();
+        place.take(&slow).unwrap();
+        place.take(&other).unwrap();
         let (open, gate) = oneshot::channel();
         *place.0.gate.lock() = Some(gate);
         let (backups, checkpoint) = (place.backups(), slow.announced.last().unwrap());
-        let running =
-            backups.take(&slow.snapshots, checkpoint, point(checkpoint), Reuse::Verified, 0);
+        let running = backups.take(&slow.snapshots, checkpoint, point(checkpoint), 0);
         pin_mut!(running);
         assert!((&mut running).now_or_never().is_none());
 
         if is_overtaken {
-            place.take(&other, Reuse::Listed).unwrap();
+            place.take(&other).unwrap();
         }
         place.prune(1).unwrap();
         open.send(()).unwrap();
@@ -252,7 +251,7 @@ fn a_prune_spares_a_running_backup_unless_a_later_one_is_complete() {
 #[test]
 fn a_restore_that_dies_anywhere_starts_no_cluster_and_can_be_run_again() {
     let (cluster, place) = (cluster_with(5, 0), Place::default());
-    place.take(&cluster, Reuse::Listed).unwrap();
+    place.take(&cluster).unwrap();
     let backups = place.backups();
     let backup = block_on(backups.open(None)).unwrap();
     for calls in 1.. {
@@ -273,7 +272,7 @@ fn a_restore_that_dies_anywhere_starts_no_cluster_and_can_be_run_again() {
 #[test]
 fn a_restore_writes_nothing_to_a_store_that_a_cluster_has_used() {
     let (cluster, place, restored) = (cluster_with(2, 0), Place::default(), Place::default());
-    place.take(&cluster, Reuse::Listed).unwrap();
+    place.take(&cluster).unwrap();
     place.restore_into(None, &restored).unwrap();
     block_on(restored.0.put("v000003-w000-e000000001001.checkpoint", Bytes::new())).unwrap();
     for target in [Place(cluster.store.clone()), restored] {
@@ -281,5 +280,77 @@ fn a_restore_writes_nothing_to_a_store_that_a_cluster_has_used() {
         let (names, outcome) = (target.names(), place.restore_into(None, &target));
         assert!(matches!(outcome, Err(BackupError::StoreInUse { .. })), "{outcome:?}");
         assert_eq!((target.names(), target.0.traffic.lock().written), (names, written));
+    }
+}
+
+/// A listing can miss a backup that ends while it is made.
+#[test]
+fn no_single_listing_that_leaves_something_out_harms_a_backup() {
+    let clusters = [1, 2, 3].map(|value| cluster_with(5, value));
+    for omitted in ["", "backup", "backup-000002", "backup-000003", "v"] {
+        for listings in 0.. {
+            let place = Place::default();
+            clusters[..2].iter().for_each(|cluster| drop(place.take(cluster).unwrap()));
+            *place.0.omissions.lock() = repeat_n(None, listings).chain([Some(omitted)]).collect();
+            let is_taken = place.take(&clusters[2]).is_ok();
+            if is_taken {
+                _ = place.prune(2);
+            }
+            if place.0.omissions.lock().drain(..).count() > 0 {
+                break;
+            }
+            let case = format!("listing {listings} without `{omitted}`");
+            assert_eq!(place.restore(Some(2)).as_ref(), Ok(&clusters[1].state), "{case}");
+            let newest = &clusters[1 + usize::from(is_taken)].state;
+            assert_eq!(place.restore(None).as_ref(), Ok(newest), "{case}");
+        }
+    }
+}
+
+/// The last backup needs just the objects that are being deleted, as that of a restored cluster can.
+#[test]
+fn a_backup_that_succeeds_during_a_prune_is_whole_afterwards() {
+    let (old, new, place) = (cluster_with(5, 1), cluster_with(5, 2), Place::default());
+    place.take(&old).unwrap();
+    place.take(&new).unwrap();
+    let (open, gate) = oneshot::channel();
+    *place.0.delete_gate.lock() = Some(gate);
+    let backups = place.backups();
+    let pruning = backups.prune(NonZeroUsize::MIN);
+    pin_mut!(pruning);
+    assert!((&mut pruning).now_or_never().is_none());
+
+    let is_taken = place.take(&old).is_ok();
+    open.send(()).unwrap();
+    block_on(pruning).unwrap();
+    assert_eq!(place.restore(None).as_ref(), Ok(if is_taken { &old.state } else { &new.state }));
+    place.take(&old).unwrap();
+    assert_eq!(place.restore(None).unwrap(), old.state);
+}
+
+#[test]
+fn damage_to_a_large_value_ends_when_it_is_overwritten_or_deleted() {
+    for replacement in [Some(vec![9; 300]), None] {
+        let mut cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 1));
+        (0..3).for_each(|n| cluster.write(0, vec![kind::FIELD, n], Some(vec![n; 300])));
+        cluster.checkpoint();
+        cluster.flip_a_bit_in(&[1; 300]);
+        let place = Place::default();
+        assert!(place.take(&cluster).is_err());
+
+        cluster.write(0, vec![kind::FIELD, 1], replacement);
+        cluster.checkpoint();
+        place.take(&cluster).unwrap();
+        assert_eq!(place.restore(None).unwrap(), cluster.state);
+
+        let through = cluster.epoch;
+        cluster.writers[0].purge(through);
+        for _ in 0..3 {
+            cluster.compact();
+            cluster.checkpoint();
+        }
+        let newest = cluster.announced.last().unwrap();
+        assert_eq!(block_on(cluster.snapshots.unpurged_bytes(newest, through)), Ok(0));
+        assert_eq!(cluster.load_newest().unwrap(), cluster.state);
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Changes, Epoch, Malformed, PartitionId, Placement, Secret};
 use epochwright_snapshot::{
-    Error, InlineSpawner, ObjectStore, Sink, Snapshots, Staged, Tuning, Writer,
+    Error, InlineSpawner, Listed, ObjectStore, Part, Sink, Snapshots, Staged, Tuning, Writer,
 };
 use futures::executor::block_on;
 
@@ -145,6 +145,18 @@ impl Cluster {
 
     pub(crate) fn load_newest(&self) -> Result<Vec<Map>, Error> {
         self.load(self.announced.last().unwrap())
+    }
+
+    /// Damages every stored copy of `value`.
+    pub(crate) fn flip_a_bit_in(&self, value: &[u8]) {
+        let store = &self.store.objects;
+        for Listed { name, bytes } in block_on(store.list()).unwrap() {
+            let mut bytes = block_on(store.get(&name, Part::Last(bytes))).unwrap().to_vec();
+            if let Some(start) = bytes.windows(value.len()).position(|it| it == value) {
+                bytes[start + value.len() / 2] ^= 1;
+                block_on(store.put(&name, bytes.into())).unwrap();
+            }
+        }
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {

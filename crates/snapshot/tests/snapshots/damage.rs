@@ -121,3 +121,32 @@ fn a_load_shows_progress_only_where_it_gets_further_than_before() {
     };
     assert_eq!([0, 2, 2, 1, 3].map(fail_after), [false, true, false, false, true]);
 }
+
+#[test]
+fn a_put_of_a_merge_that_was_given_up_may_land_late() {
+    for calls in 0.. {
+        let mut cluster = Cluster::new(Tuning::TINY, Placement::even(4, 1));
+        for round in 0..8 {
+            for (partition, kind) in (0..4).flat_map(|it| [(it, b'e'), (it, b'f')]) {
+                cluster.write(partition, vec![kind, round % 2], Some(vec![round; 300]));
+            }
+            cluster.checkpoint();
+        }
+        let outcomes = std::iter::repeat_n(CallOutcome::Succeeds, calls).chain([CallOutcome::Late]);
+        *cluster.store.outcomes.lock() = outcomes.collect();
+        let mut compaction = cluster.writers[0].compaction().unwrap();
+        loop {
+            match block_on(compaction.step()) {
+                Ok(Some(_)) => {}
+                Ok(None) => break,
+                Err(_) => compaction.skip(),
+            }
+        }
+        if cluster.store.outcomes.lock().drain(..).count() > 0 {
+            return assert!(calls > 3);
+        }
+        block_on(cluster.store.deliver_late_calls());
+        cluster.checkpoint();
+        assert_eq!(cluster.load_newest().unwrap(), cluster.state);
+    }
+}

@@ -26,6 +26,10 @@ pub(crate) struct Unreliable {
     pub traffic: Mutex<Traffic>,
     /// The next read waits for this.
     pub gate: Mutex<Option<oneshot::Receiver<()>>>,
+    /// The next delete of an object, not of an index, waits for this.
+    pub delete_gate: Mutex<Option<oneshot::Receiver<()>>>,
+    /// Each of the next listings leaves out the names that begin with one of these, or none.
+    pub omissions: Mutex<VecDeque<Option<&'static str>>>,
     late: Mutex<Vec<(String, Option<Bytes>)>>,
     checksums: Mutex<BTreeMap<String, u32>>,
 }
@@ -100,10 +104,18 @@ impl ObjectStore for Unreliable {
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
-        self.answer(self.objects.list().await)
+        let mut listed = self.answer(self.objects.list().await)?;
+        if let Some(omitted) = self.omissions.lock().pop_front().flatten() {
+            listed.retain(|object| !object.name.starts_with(omitted));
+        }
+        Ok(listed)
     }
 
     async fn delete(&self, name: &str) -> Result<(), Error> {
+        let gate = self.delete_gate.lock().take_if(|_| name.starts_with('v'));
+        if let Some(gate) = gate {
+            gate.await.ok();
+        }
         self.change(name, None).await
     }
 }

@@ -44,6 +44,18 @@ fn a_large_value_that_does_not_match_its_hash_is_refused() {
 }
 
 #[test]
+fn a_damaged_value_does_not_harm_its_neighbours() {
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    (0..5).for_each(|n| cluster.write(0, key("f", n.into()), Some(vec![n; 300])));
+    cluster.checkpoint();
+    cluster.flip_a_bit_in(&[2; 300]);
+    for n in 0..5 {
+        let fetched = block_on(cluster.writers[0].fetch_value(&absent(n.into(), &[n; 300]), true));
+        assert_eq!(fetched.is_ok(), n != 2, "{n}");
+    }
+}
+
+#[test]
 fn a_value_is_found_although_its_object_is_merged_and_deleted_during_the_read() {
     let mut cluster = Cluster::new(Tuning::TINY, Placement::even(1, 1));
     cluster.write(0, key("f", 0), Some(vec![1; 300]));

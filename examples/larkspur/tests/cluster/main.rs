@@ -8,6 +8,7 @@ mod clients;
 mod export;
 mod holds;
 mod memory;
+mod power_cuts;
 mod profiles;
 mod purge;
 mod reads;
