@@ -46,6 +46,11 @@ impl Segment {
         Ok(bases)
     }
 
+    /// Whether the file has more than a header. One that a failed roll has left never has.
+    pub(super) fn has_records(folder: &LogPath, base: Offset) -> io::Result<bool> {
+        Ok(fs::metadata(Segment::path(folder, base))?.len() > frame::HEADER_BYTES as u64)
+    }
+
     pub(super) fn create(folder: &LogPath, base: Offset) -> io::Result<Segment> {
         let path = Segment::path(folder, base);
         let file =
@@ -62,10 +67,11 @@ impl Segment {
         let file = Arc::new(File::options().read(true).write(true).open(&path)?);
         let mut contents = fs::read(&path)?;
         path.toggle_binding(&mut contents);
-        let mut rest = Bytes::from(contents);
+        let contents = Bytes::from(contents);
+        let mut rest = contents.clone();
         let header = frame::decode(&mut rest).filter(|it| it.bytes.is_empty() && it.offset >= base);
-        let header =
-            header.ok_or_else(|| damage(&path, "its header is bad, or is that of another file"))?;
+        let header = header
+            .ok_or_else(|| damage(&path, "its header is bad, or is that of another file or log"))?;
         let mut segment = Segment { file, base, positions: vec![frame::HEADER_BYTES as u64] };
         while let Some(record) = frame::decode(&mut rest).filter(|r| r.offset == segment.end()) {
             segment.push(record.bytes.len());
@@ -78,7 +84,11 @@ impl Segment {
             tracing::warn!(path = %path.display(), at = segment.end(), "truncating a torn write");
             segment.file.set_len(segment.size())?;
         }
-        // A killed server may have left whole records that are only in the page cache.
+        // A killed server may have left whole records that are only in the page cache. If it died in
+        // a sync that failed, their pages count as clean, and only writing them again saves them.
+        let unconfirmed = segment.positions[(header.offset - base) as usize];
+        let tail = &contents[unconfirmed as usize..segment.size() as usize];
+        segment.file.write_all_at(tail, unconfirmed)?;
         segment.file.sync_data()?;
         confirm(&segment.file, &path, segment.end())?;
         Ok(segment)

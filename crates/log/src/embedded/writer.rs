@@ -84,7 +84,10 @@ impl Writer {
         let _ = self.jobs.send(job(outcome)).await;
         // Deleting a large file is slow, so it is kept off the thread that appends.
         for path in receiver.await.map_err(LogError::unavailable)?? {
-            tokio::fs::remove_file(path).await.map_err(LogError::unavailable)?;
+            match tokio::fs::remove_file(path).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                removed => removed.map_err(LogError::unavailable)?,
+            }
         }
         Ok(())
     }

@@ -1,0 +1,11 @@
+# H27: a failed roll kept the embedded log from starting
+
+**How it showed.** The disk was full while the log started a new segment. After a later crash the log refused to start, and said that records were missing.
+
+**Cause.** The failed roll left an empty segment, and appends went on in the old one. A later start took the empty file for the oldest segment.
+
+**Fix.** A roll is finished before the next append, as for [L15](L15.md). A start never takes a file without records for the oldest segment, unless it is also the newest. That covers a file whose creation failed halfway, and those that earlier builds left.
+
+**Test.** `what_a_failed_roll_has_left_is_not_taken_for_the_oldest_segment`, in `crates/log/tests/log/bad_machine.rs`.
+
+**Cost.** None.
