@@ -41,6 +41,10 @@ pub(crate) struct EmbeddedTuning {
     pub(crate) max_group: usize,
     /// A trim frees whole segments, and recovery reads each into memory, so they are small.
     pub(crate) segment_bytes: u64,
+    /// How often the log stores the time for which it has run. A restart keeps events this much longer.
+    pub(crate) clock_interval: Duration,
+    /// A connection for publishing to a topic is closed after this long without use.
+    pub(crate) idle_publisher: Duration,
 }
 
 /// The Kafka client. journal/log.md has the measurements.
@@ -103,6 +107,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         append_overhead_bytes: 256,
         max_group: 4096,
         segment_bytes: 32 << 20,
+        clock_interval: Duration::from_secs(5),
+        idle_publisher: Duration::from_secs(300),
     },
     #[cfg(feature = "kafka")]
     kafka: KafkaTuning {

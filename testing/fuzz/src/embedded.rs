@@ -29,17 +29,18 @@ pub(crate) fn run(mut input: &[u8]) -> bool {
         );
     }
     file.extend(input);
-    // The log combines the first frame's checksum with that of the file's name.
     let name = format!("{}/{:020}.segment", Stream::Control, 0);
-    let mask = crc_fast::crc32_iso_hdlc(name.as_bytes()).to_be_bytes();
-    file.iter_mut().zip(mask).for_each(|(checksum, mask)| *checksum ^= mask);
 
     let dir = tempfile::tempdir().unwrap();
     Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let start = || Server::start("127.0.0.1:0", dir.path(), 1);
         start().await.unwrap().stop().await;
         let segment = dir.path().join(name);
-        assert!(segment.exists());
+        // The log combines the first frame's checksum with a mask, which its own header reveals.
+        let header = std::fs::read(&segment).unwrap();
+        let unmasked = crc_fast::crc32_iso_hdlc(&header[4..]).to_be_bytes();
+        let mask = unmasked.into_iter().zip(header).map(|(unmasked, masked)| unmasked ^ masked);
+        file.iter_mut().zip(mask).for_each(|(checksum, mask)| *checksum ^= mask);
         std::fs::write(segment, file).unwrap();
         let Ok(server) = start().await else { return false };
 

@@ -16,7 +16,10 @@ use crate::Stream;
 
 /// The format of every file in the folder. It is stored in a file of its own, whose layout never
 /// changes.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+
+/// It differs only in that its files are not bound to the log's nonce. A log keeps its format.
+const UNBOUND_FORMAT: u8 = 1;
 
 /// The values that are fixed when a log is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,24 +44,39 @@ impl Folder {
         let path = LogPath::root(path);
         let identity_path = path.child("identity");
         // The identity is written last, so a creation that was interrupted is simply done again.
-        if !identity_path.try_exists()? {
-            for stream in Stream::all(shards) {
-                StreamFiles::create(&path.child(&stream.to_string()))?;
-            }
-            sync_parent(&path.canonicalize()?)?;
-            save(&path.child("format"), &FORMAT)?;
-            save(&identity_path, &Identity { nonce: rand::random(), shards })?;
-        }
-        let format: u8 = load(&path.child("format"))?;
-        if format != FORMAT {
+        let is_new = !identity_path.try_exists()?;
+        let format_path = path.child("format");
+        let format = if is_new { load_or_save(&format_path, FORMAT) } else { load(&format_path) }?;
+        if ![UNBOUND_FORMAT, FORMAT].contains(&format) {
             let problem = format!("it has format {format}, and this version reads format {FORMAT}");
             return Err(io::Error::new(ErrorKind::InvalidData, problem));
         }
-        Ok(Folder { path, identity: load(&identity_path)?, _lock })
+        let identity = match is_new {
+            true => Identity { nonce: load_or_save(&path.child("nonce"), rand::random())?, shards },
+            false => load(&identity_path)?,
+        };
+        let path = if format == FORMAT { path.of_log(identity.nonce) } else { path };
+        if is_new {
+            for stream in Stream::all(shards) {
+                StreamFiles::create(&path.child(&stream.to_string()))?;
+            }
+            sync_parent(&identity_path)?;
+            sync_parent(&path.canonicalize()?)?;
+            save(&identity_path, &identity)?;
+        } else {
+            // The last server may have died before it had synced the identity's name.
+            sync_parent(&identity_path)?;
+        }
+        Ok(Folder { path, identity, _lock })
     }
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
         StreamFiles::recover(self.path.child(&stream.to_string()))
+    }
+
+    /// It holds the time for which the log has run.
+    pub(super) fn clock(&self) -> LogPath {
+        self.path.child("clock")
     }
 
     /// It has a folder for each topic.
@@ -106,7 +124,11 @@ pub(super) fn load<T: DeserializeOwned>(path: &LogPath) -> io::Result<T> {
     path.toggle_binding(&mut contents);
     frame::decode(&mut Bytes::from(contents))
         .and_then(|record| postcard::from_bytes(&record.bytes).ok())
-        .ok_or_else(|| damage(path, "its checksum is wrong, or is that of another file"))
+        .ok_or_else(|| damage(path, "its checksum is wrong, or is that of another file or log"))
+}
+
+fn load_or_save<T: Serialize + DeserializeOwned>(path: &LogPath, value: T) -> io::Result<T> {
+    if path.try_exists()? { load(path) } else { save(path, &value).map(|()| value) }
 }
 
 /// Makes the name `path` durable, which syncing the file itself does not.

@@ -123,6 +123,15 @@ async fn a_file_of_another_stream_is_refused_by_name() {
     }
 }
 
+#[tokio::test]
+async fn a_stream_of_another_log_is_refused() {
+    let (ours, theirs) = (log_with([numbered(0)]).await, log_with([numbered(1)]).await);
+    for name in ["control/00000000000000000000.segment", "control/extent"] {
+        fs::copy(theirs.path().join(name), ours.path().join(name)).unwrap();
+        assert!(start_error(&ours).await.contains(&format!("{name} is damaged")));
+    }
+}
+
 /// Its header confirms records up to the newer one's start, so the rest looks like a torn write.
 #[tokio::test]
 async fn a_segment_is_not_taken_for_the_next_one() {

@@ -1,5 +1,6 @@
 //! Tests both logs against the same guarantees, and each against its own faults.
 
+mod bad_machine;
 mod conformance;
 mod embedded;
 mod embedded_process;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,8 +22,8 @@ use crate::{LogError, Message, Offset, TopicRecords, Topics};
 pub(in crate::embedded) struct TopicClient {
     server: Remote,
     identity: Identity,
-    /// By topic, the connection on which it was last published to.
-    idle: Mutex<BTreeMap<String, (Incoming, Outgoing)>>,
+    /// By topic, the connection on which it was last published to, and when.
+    idle: Mutex<BTreeMap<String, (Incoming, Outgoing, Instant)>>,
 }
 
 impl TopicClient {
@@ -46,12 +47,14 @@ impl Topics for TopicClient {
         let exchange = async {
             let request = self.request(TopicRequest::Publish(topic.into()));
             let (mut incoming, mut outgoing) = match idle {
-                Some(connection) => connection,
+                Some((incoming, outgoing, _)) => (incoming, outgoing),
                 None => wire::dial(&self.server, &request).await?,
             };
             outgoing.send(&Vec::from_iter(messages.iter().map(|message| &message.value))).await?;
             let end = incoming.answer().await?;
-            self.idle.lock().insert(topic.into(), (incoming, outgoing));
+            let mut idle = self.idle.lock();
+            idle.retain(|_, (.., used)| used.elapsed() < TUNING.embedded.idle_publisher);
+            idle.insert(topic.into(), (incoming, outgoing, Instant::now()));
             Ok(vec![end])
         };
         timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?

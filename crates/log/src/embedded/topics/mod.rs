@@ -1,7 +1,8 @@
 //! Topics on the embedded log. Each has one partition, which is a stream in the folder `topics`.
 //!
 //! The server opens a topic when it is first used, so a restart serves calls without waiting for a
-//! day of events to be checked, and damage to one topic harms nothing else.
+//! day of events to be checked, and damage to one topic harms nothing else. It closes a topic that
+//! nobody uses, so that threads and open files do not grow with the number of topics ever used.
 
 mod client;
 mod retention;

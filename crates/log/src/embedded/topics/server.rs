@@ -3,35 +3,44 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep_until};
 
 use super::TopicRequest;
-use super::retention::{self, Ages};
+use super::retention::{self, Ages, RunningTime};
 use crate::LogError;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::log_path::LogPath;
 use crate::embedded::server::send_records;
 use crate::embedded::stream_files::StreamFiles;
-use crate::embedded::wire::{Incoming, Outgoing};
+use crate::embedded::wire::{Bounds, Incoming, Outgoing};
 use crate::embedded::writer::Writer;
+use crate::tuning::TUNING;
 
 pub(in crate::embedded) type Threads = Arc<Mutex<Vec<thread::JoinHandle<()>>>>;
 
 pub(in crate::embedded) struct TopicServer {
     folder: Arc<Folder>,
-    open: Mutex<BTreeMap<String, Arc<OnceCell<Arc<Writer>>>>>,
+    slots: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Slot>>>>,
     /// Those of all writers, for the server to join when it stops.
     threads: Threads,
 }
 
+#[derive(Default)]
+struct Slot {
+    writer: Option<Arc<Writer>>,
+    /// The bounds of a topic that has been closed, so that it is opened only to drop events.
+    closed_with: Option<Bounds>,
+    was_used: bool,
+}
+
 impl TopicServer {
     pub(in crate::embedded) fn new(folder: Arc<Folder>, threads: Threads) -> Self {
-        Self { folder, open: Mutex::default(), threads }
+        Self { folder, slots: Mutex::default(), threads }
     }
 
     /// Serves one connection. An error is for the client, if it is still there.
@@ -46,15 +55,13 @@ impl TopicServer {
             TopicRequest::Names => {
                 outgoing.answer(self.names().map_err(LogError::unavailable)).await
             }
-            TopicRequest::Publish(topic) => {
+            TopicRequest::Publish(topic) => loop {
+                let records: Vec<_> = incoming.receive().await?;
                 let writer = self.open(&topic).await?;
-                loop {
-                    let records: Vec<_> = incoming.receive().await?;
-                    let count = records.len() as u64;
-                    let start = writer.enqueue(records).await.await?;
-                    outgoing.answer(Ok(start + count)).await?;
-                }
-            }
+                let count = records.len() as u64;
+                let start = writer.enqueue(records).await.await?;
+                outgoing.answer(Ok(start + count)).await?;
+            },
             TopicRequest::Read(topic, from) => {
                 let writer = self.existing(&topic).await?.ok_or_else(missing)?;
                 send_records(&writer, from, outgoing).await
@@ -70,35 +77,71 @@ impl TopicServer {
         }
     }
 
-    /// Drops each topic's events as they reach this age.
+    /// Drops each topic's events as they reach this age, and closes the topics that are not in use.
     pub(in crate::embedded) async fn expire(&self, retention: Duration) -> Infallible {
+        let (interval, mut due) = (retention::interval(retention), Instant::now());
+        let clock = RunningTime::load(self.folder.clock());
         loop {
-            for topic in self.names().unwrap_or_default() {
-                if let Err(error) = self.expire_topic(&topic, retention).await {
-                    tracing::warn!(topic, %error, "cannot drop old events for now");
+            let names = self.names().unwrap_or_default();
+            if !names.is_empty() {
+                // If this fails, a restart only keeps events for longer.
+                let clock = clock.clone();
+                let _ = spawn_blocking(move || clock.save()).await;
+            }
+            if Instant::now() >= due {
+                due = Instant::now() + interval;
+                for topic in names {
+                    if let Err(error) = self.expire_topic(&topic, &clock, retention).await {
+                        tracing::warn!(topic, %error, "cannot drop old events for now");
+                    }
+                    self.close_if_unused(&topic).await;
                 }
             }
-            tokio::time::sleep(retention::interval(retention)).await;
+            sleep_until(due.min(Instant::now() + TUNING.embedded.clock_interval)).await;
         }
     }
 
-    async fn expire_topic(&self, topic: &str, retention: Duration) -> Result<(), LogError> {
-        let (writer, file) = (self.open(topic).await?, self.path(topic)?.child("ages"));
-        let bounds = writer.confirmed.borrow().bounds();
+    async fn expire_topic(
+        &self,
+        topic: &str,
+        clock: &RunningTime,
+        retention: Duration,
+    ) -> Result<(), LogError> {
+        let (file, slot) = (self.path(topic)?.child("ages"), self.slot(topic));
+        let bounds = match &mut *slot.lock().await {
+            Slot { closed_with: Some(bounds), .. } => bounds.clone(),
+            slot => self.writer(topic, slot).await?.confirmed.borrow().bounds(),
+        };
+        let now = clock.now();
         let note = move || {
             // Without its notes, a topic only keeps its events for longer.
             let known: Ages = folder::load(&file).unwrap_or_default();
-            let (mut ages, now) = (known.clone(), SystemTime::UNIX_EPOCH.elapsed());
-            let first =
-                ages.advance(now.unwrap_or_default(), (bounds.start, bounds.end), retention);
+            let mut ages = known.clone();
+            let first = ages.advance(now, (bounds.start, bounds.end), retention);
             // A full disk takes no note, and is the one that most needs its trim.
             (first, if ages == known { Ok(()) } else { folder::save(&file, &ages) })
         };
         let (first, saved) = spawn_blocking(note).await.map_err(LogError::unavailable)?;
         if let Some(first) = first {
+            let writer = self.writer(topic, &mut *slot.lock().await).await?;
             writer.erase(first).await?;
         }
         saved.map_err(LogError::unavailable)
+    }
+
+    /// Ends the topic's thread and closes its files, unless a client has used it since the last call.
+    async fn close_if_unused(&self, topic: &str) {
+        let slot = self.slot(topic);
+        let mut slot = slot.lock().await;
+        let was_used = std::mem::take(&mut slot.was_used);
+        if let Some(writer) = slot.writer.take_if(|it| !was_used && Arc::strong_count(it) == 1) {
+            let mut confirmed = writer.confirmed.clone();
+            drop(writer);
+            // The topic must not be opened again before its last write has finished.
+            while confirmed.changed().await.is_ok() {}
+            slot.closed_with = Some(confirmed.borrow().bounds());
+        }
+        self.threads.lock().retain(|thread| !thread.is_finished());
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -123,11 +166,25 @@ impl TopicServer {
         }
     }
 
-    /// Creates the topic if it is new.
+    fn slot(&self, topic: &str) -> Arc<tokio::sync::Mutex<Slot>> {
+        self.slots.lock().entry(topic.into()).or_default().clone()
+    }
+
+    /// Opens the topic for a client, and creates it if it is new.
     async fn open(&self, topic: &str) -> Result<Arc<Writer>, LogError> {
+        self.path(topic)?;
+        let slot = self.slot(topic);
+        let mut slot = slot.lock().await;
+        slot.was_used = true;
+        self.writer(topic, &mut slot).await
+    }
+
+    async fn writer(&self, topic: &str, slot: &mut Slot) -> Result<Arc<Writer>, LogError> {
+        if let Some(writer) = &slot.writer {
+            return Ok(writer.clone());
+        }
         let (path, folder, threads) =
             (self.path(topic)?, self.folder.clone(), self.threads.clone());
-        let cell = self.open.lock().entry(topic.into()).or_default().clone();
         let name = format!("topic-{topic}");
         let start = move || {
             StreamFiles::create(&path)?;
@@ -136,10 +193,12 @@ impl TopicServer {
             threads.lock().push(thread);
             io::Result::Ok(Arc::new(writer))
         };
-        let opened = cell.get_or_try_init(async || spawn_blocking(start).await?).await;
-        opened.cloned().map_err(|error| match error.kind() {
+        let opened = spawn_blocking(start).await.map_err(LogError::unavailable)?;
+        let writer = opened.map_err(|error| match error.kind() {
             io::ErrorKind::InvalidData => LogError::Corrupt(error.to_string()),
             _ => LogError::unavailable(error),
-        })
+        })?;
+        slot.closed_with = None;
+        Ok(slot.writer.insert(writer).clone())
     }
 }
