@@ -13,16 +13,16 @@ from typing import Any, ClassVar
 import msgspec
 from msgspec import inspect as kinds
 
-from . import _native, _schema
+from . import _native, _schema, _stored
 from ._collisions import careful_decoder
 from ._entity import Entity
-from ._hashing import all_parts, check_sets
+from ._hashing import check_sets
 from ._reference import reference_type
 from ._sorted_map import SortedMap, Storage
 from ._watch import watch
 
 to_json = msgspec.json.Encoder().encode
-_to_stored = msgspec.msgpack.Encoder().encode
+_to_stored = _stored.encode
 #: A type may have its own `delete` and the like. The runtime's is then `Entity.delete(self)`.
 _TAKEN_NAMES = {"key", "now", "random"}
 _IMMUTABLE_KINDS = (
@@ -123,20 +123,18 @@ def _field(
     if not hasattr(entity, name):
         raise TypeError(f"{where} needs a default: every key exists from the start")
     try:
-        decode = msgspec.msgpack.Decoder(hint).decode
-        default = _to_stored(getattr(entity, name))
+        codec = _stored.Codec(hint)
+        default, read = codec.store(getattr(entity, name))
         # This also prepares the classes of its records, before any function has run.
-        watch(decode(default))
-    except (TypeError, msgspec.ValidationError) as error:
+        watch(read)
+    except _stored.ERRORS as error:
         raise TypeError(f"{where} cannot be stored with this type and default: {error}") from None
     check_sets(where, hint)
     return _native.Field(
         schema=to_json(schema),
         default=default,
-        encode=_to_stored,
-        decode=decode,
+        codec=codec,
         watch=None if _is_immutable(kinds.type_info(hint)) else watch,
-        has_set=any(isinstance(k, kinds.SetType | kinds.FrozenSetType) for k in all_parts(hint)),
         converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
         check_parts=_schema.refuse_lost_parts,
     )

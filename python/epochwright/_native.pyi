@@ -35,6 +35,15 @@ class AuditHook:
     def __init__(self, events: frozenset[str], handler: Callable[[str, Any], None]) -> None: ...
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None: ...
 
+class Comparer:
+    def __init__(
+        self,
+        splitters: dict[type, Callable[[Any], Any] | None],
+        is_same_number: Callable[[Any, Any], bool],
+    ) -> None: ...
+    def check(self, written: object, read: object) -> None: ...
+    def is_identical(self, value: object, read: object) -> bool: ...
+
 class Field:
     ids: list[int]
     default: bytes
@@ -43,10 +52,8 @@ class Field:
         *,
         schema: bytes,
         default: bytes,
-        encode: Callable[[Any], bytes],
-        decode: Callable[[bytes], Any],
+        codec: object,
         watch: Callable[[Any], tuple[Any, list[None]]] | None,
-        has_set: bool,
         converters: list[Callable[[bytes, bool], bytes]],
         check_parts: Callable[[bytes, Any], None],
     ) -> None: ...

@@ -6,14 +6,14 @@ read is a copy, so a change to it would be lost. That is why only immutable valu
 
 import dataclasses
 import typing
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from datetime import datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
 
 import msgspec
 from msgspec import inspect as kinds
 
-from . import _native, _schema
+from . import _native, _schema, _stored
 from ._entity import START_OF_TIME
 
 K = TypeVar("K")
@@ -31,7 +31,7 @@ _PART_TYPES: dict[type, type] = {
 _CODEC_ERRORS = (TypeError, ValueError, OverflowError, msgspec.MsgspecError)
 #: The engine refuses this limit, as it does any over its own.
 _UNBOUNDED = 2**32 - 1
-_encode = msgspec.msgpack.Encoder().encode
+_encode = _stored.encode
 
 
 class SortedMap(Generic[K, V]):
@@ -194,7 +194,8 @@ class Storage:
                 f"{where}: a key is an int, a str, a bool, bytes, a datetime, or a tuple of these"
             )
         self._parts = [_PART_TYPES[type(part)] for part in parts]
-        self._decode: Callable[[bytes], Any] = msgspec.msgpack.Decoder(self.value_type).decode
+        self._codec = _stored.Codec(self.value_type)
+        self._decode = self._codec.decode
         self._converters = [_schema.converter(convert[n:], _encode) for n in range(len(convert))]
         self._version = bytes([len(convert)])
         self.native = _native.MapField(
@@ -227,9 +228,8 @@ class Storage:
 
     def encode_value(self, value: Any) -> bytes:
         try:
-            encoded = _encode(value)
-            # A value of the wrong type must stop this call, and not every later one.
-            self._decode(encoded)
+            # A value that would not read back as it is must stop this call, and no later one.
+            encoded, _ = self._codec.store(value)
         except _CODEC_ERRORS as error:
             self._refuse(error)
         return self._version + encoded

@@ -96,6 +96,7 @@ def _watched(kind: Any) -> type:
     # A copy is a plain one, and so is what it prints.
     members["__reduce_ex__"] = lambda self, _: (kind, (kind(self),))
     members["__repr__"] = lambda self: repr(kind(self))
+    members["_stands_for"] = kind
     return type(kind.__name__, (kind,), {"__slots__": ("_changes",), **members})
 
 

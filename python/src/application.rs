@@ -1,6 +1,7 @@
 //! A set of Python functions, in the form that the engine runs.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -82,6 +83,14 @@ pub(crate) fn bad_json(error: serde_json::Error) -> PyErr {
     PyValueError::new_err(error.to_string())
 }
 
+/// A replay might have enough memory, so a `MemoryError` must not become a call's outcome.
+pub(crate) fn exit_if_out_of_memory(py: Python<'_>, error: &PyErr, culprit: impl Display) {
+    if error.is_instance_of::<PyMemoryError>(py) {
+        eprintln!("{culprit} ran out of memory");
+        std::process::abort();
+    }
+}
+
 impl Functions {
     pub(crate) fn id_of(&self, function: &Bound<'_, Function>) -> Result<FunctionId, Stop> {
         self.ids.get(&function.as_ptr().addr()).copied().ok_or_else(|| {
@@ -102,11 +111,7 @@ impl Functions {
     fn abort_for(&self, py: Python<'_>, function: usize, error: PyErr) -> Stop {
         let Self { identities, explain, report, .. } = self;
         let (entity, name) = (&identities[function].entity, &identities[function].name);
-        if error.is_instance_of::<PyMemoryError>(py) {
-            // A replay might have enough memory, so this must not become the call's outcome.
-            eprintln!("{entity}.{name} ran out of memory");
-            std::process::abort();
-        }
+        exit_if_out_of_memory(py, &error, format_args!("{entity}.{name}"));
         let error = error.into_value(py);
         let explained = explain.call1(py, (&error,)).and_then(|answer| answer.extract(py));
         let (code, message, is_mistake): (String, String, bool) =

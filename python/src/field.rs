@@ -1,7 +1,8 @@
 //! An entity's fields: decoded on first use, and written if they were assigned or changed.
 //!
 //! Python does not say when a list is changed in place, so a mutable value that was handed out is
-//! encoded again at each save and compared with what is stored. A default is also watched, since
+//! compared at each save with a second copy of what was read. Comparing encodings would not do: equal
+//! values can have different ones, and different values the same. A default is also watched, since
 //! any change to it must be stored, even one that leaves it equal.
 
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
 use smallvec::SmallVec;
 
-use crate::application::bad_json;
+use crate::application::{bad_json, exit_if_out_of_memory};
 use crate::frame::Frame;
 use crate::recursion::check_limit;
 
@@ -30,32 +31,42 @@ pub(crate) struct Field {
     default: Py<PyBytes>,
     /// `None` if its type allows no change in place, however deep.
     watch: Option<Py<PyAny>>,
-    has_set: bool,
     /// Raises if a decoded value lacks a part of the stored one.
     check_parts: Py<PyAny>,
-    encode: Py<PyAny>,
+    /// These three are the methods of a `Codec`, in `_stored.py`.
+    store: Py<PyAny>,
     decode: Py<PyAny>,
+    is_unchanged: Py<PyAny>,
 }
 
 #[pymethods]
 impl Field {
     #[new]
-    #[pyo3(signature = (*, schema, default, encode, decode, watch, has_set, converters, check_parts))]
-    #[allow(clippy::too_many_arguments)]
+    #[pyo3(signature = (*, schema, default, codec, watch, converters, check_parts))]
     fn new(
         schema: &[u8],
         default: Py<PyBytes>,
-        encode: Py<PyAny>,
-        decode: Py<PyAny>,
+        codec: &Bound<'_, PyAny>,
         watch: Option<Py<PyAny>>,
-        has_set: bool,
         converters: Vec<Py<PyAny>>,
         check_parts: Py<PyAny>,
     ) -> PyResult<Self> {
         let schema: FieldSchema = serde_json::from_slice(schema).map_err(bad_json)?;
         let ids = Vec::from_iter(schema.ids().map(|id| id.0));
         let (name, id) = (schema.name, FieldId(ids[converters.len()]));
-        Ok(Self { name, id, ids, converters, default, watch, has_set, check_parts, encode, decode })
+        let method = |name: &str| codec.getattr(name).map(Bound::unbind);
+        Ok(Self {
+            name,
+            id,
+            ids,
+            converters,
+            default,
+            watch,
+            check_parts,
+            store: method("store")?,
+            decode: method("decode")?,
+            is_unchanged: method("is_unchanged")?,
+        })
     }
 
     /// On the class itself, it is the default, as it was before this took its place.
@@ -135,11 +146,13 @@ impl Field {
             field: this.clone().unbind(),
             value,
             stored: Some(stored),
+            as_read: None,
             stored_as,
             set: false,
             changes,
         };
         let unreadable = |error: PyErr| {
+            exit_if_out_of_memory(py, &error, &field.name);
             let message = format!(
                 "the stored field `{}` does not fit its type in this version of the application \
                  ({}); restore the old type, or give the field a conversion",
@@ -190,6 +203,7 @@ impl Field {
     }
 
     fn unfit(&self, py: Python<'_>, error: &PyErr) -> Stop {
+        exit_if_out_of_memory(py, error, &self.name);
         let message = format!("the field `{}` cannot hold this: {}", self.name, error.value(py));
         Stop::abort("bad_field", message)
     }
@@ -216,6 +230,8 @@ struct Slot {
     value: Py<PyAny>,
     /// What the engine has, unless the field was assigned without being read.
     stored: Option<Py<PyBytes>>,
+    /// What `stored` decodes to, once that was needed. The function never gets this copy.
+    as_read: Option<Py<PyAny>>,
     /// The ID under which the engine has it, unless it is the default.
     stored_as: Option<FieldId>,
     /// It was assigned since the last save.
@@ -225,31 +241,22 @@ struct Slot {
 }
 
 impl Slot {
-    /// The value's encoding, if it was assigned or changed.
-    fn change(&self, py: Python<'_>) -> Result<Option<Py<PyBytes>>, Stop> {
+    /// Whether the value was assigned or changed since the last save.
+    fn has_changed(&mut self, py: Python<'_>) -> Result<bool, Stop> {
         let field = self.field.get();
-        if field.is_immutable() && !self.set {
-            return Ok(None);
+        if self.set || field.is_immutable() {
+            return Ok(self.set);
         }
-        let encode = || Ok(field.encode.bind(py).call1((&self.value,))?.cast_into::<PyBytes>()?);
-        let bytes = encode().map_err(|error| field.unfit(py, &error))?;
         let touched = self.changes.as_ref().is_some_and(|changes| !changes.bind(py).is_empty());
-        let same = || self.is_as_read(py, bytes.as_bytes()).map_err(|e| field.unfit(py, &e));
-        Ok((self.set || touched || !same()?).then(|| bytes.unbind()))
-    }
-
-    /// Decoding may reorder a set, so other bytes of the same length need not be a change.
-    fn is_as_read(&self, py: Python<'_>, bytes: &[u8]) -> PyResult<bool> {
-        let Some(stored) = &self.stored else { return Ok(false) };
-        let (field, old) = (self.field.get(), stored.as_bytes(py));
-        if old == bytes || old.len() != bytes.len() || !field.has_set {
-            return Ok(old == bytes);
-        }
-        let mut read = field.decode.call1(py, (stored,))?;
-        if self.changes.is_some() {
-            (read, _) = field.watch_default(py, read)?;
-        }
-        Ok(field.encode.bind(py).call1((read,))?.cast::<PyBytes>()?.as_bytes() == bytes)
+        let (Some(stored), false) = (&self.stored, touched) else { return Ok(true) };
+        let mut is_unchanged = || {
+            let read = match &self.as_read {
+                Some(read) => read,
+                None => self.as_read.insert(field.decode.call1(py, (stored,))?),
+            };
+            field.is_unchanged.bind(py).call1((&self.value, read, stored))?.is_truthy()
+        };
+        Ok(!is_unchanged().map_err(|error| field.unfit(py, &error))?)
     }
 }
 
@@ -280,6 +287,7 @@ impl Fields {
                     field: field.clone().unbind(),
                     value,
                     stored: None,
+                    as_read: None,
                     stored_as: None,
                     set: true,
                     changes: None,
@@ -289,8 +297,8 @@ impl Fields {
     }
 
     pub(crate) fn save(&mut self, py: Python<'_>, scope: &mut dyn Scope) -> Result<(), Stop> {
-        for slot in &self.outdated {
-            if slot.change(py)?.is_some() {
+        for slot in &mut self.outdated {
+            if slot.has_changed(py)? {
                 let message = format!(
                     "a call came back and changed `{0}`, and then its old value was changed too; \
                      make the call first, and read `self.{0}` after it",
@@ -300,13 +308,16 @@ impl Fields {
             }
         }
         for slot in &mut self.current {
-            if let Some(bytes) = slot.change(py)? {
+            if slot.has_changed(py)? {
                 let field = slot.field.get();
-                // A value of the wrong type must stop this call, and not every later one.
-                field.decode.call1(py, (&bytes,)).map_err(|error| field.unfit(py, &error))?;
+                // A value that would not read back as it is must stop this call, and no later one.
+                let store = || field.store.bind(py).call1((&slot.value,))?.extract();
+                let (bytes, read): (Py<PyBytes>, Py<PyAny>) =
+                    store().map_err(|error| field.unfit(py, &error))?;
                 check_limit()?;
                 scope.write(field.id, bytes.as_bytes(py));
                 (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);
+                slot.as_read = Some(read);
             }
             slot.set = false;
         }

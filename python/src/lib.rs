@@ -20,6 +20,7 @@
 mod application;
 mod client;
 mod collisions;
+mod compare;
 mod events;
 mod export;
 mod field;
@@ -84,6 +85,7 @@ mod _native {
         application::Application,
         client::Connection,
         collisions::{collides, json_entries},
+        compare::Comparer,
         events::EventReader,
         field::Field,
         frame::{

@@ -67,7 +67,7 @@ class Cart(Entity):
         return given, [item.part.number for item in self.items]
 
     def store_nans(self) -> None:
-        self.untyped = {(n, NAN) for n in range(50)}
+        self.untyped = [n for n, _ in {(n, NAN) for n in range(50)}]
 
     def address(self) -> int:
         return id(Cart)

@@ -1,0 +1,151 @@
+"""How a field or a sorted map's value is stored, and the check that it reads back as it is.
+
+An encoder takes more than a type can give back: a subclass, a set for a frozenset, an attribute
+that `__post_init__` overwrites. So every write is decoded again and compared with its original.
+Only a number that stays exact may change its type on the way, such as an `int` in a `float`.
+"""
+
+import copy
+import dataclasses
+import enum
+import functools
+import weakref
+from collections.abc import Callable
+from datetime import datetime, time
+from decimal import Decimal
+from typing import Any
+
+import msgspec
+from msgspec import inspect as kinds
+
+from . import _native
+from ._hashing import all_parts
+
+ERRORS = (TypeError, ValueError, OverflowError, msgspec.MsgspecError)
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Codec:
+    """Stores the values of one type."""
+
+    def __init__(self, hint: Any) -> None:
+        self.decode: Callable[[bytes], Any] = msgspec.msgpack.Decoder(hint).decode
+        self._has_datetime = any(isinstance(kind, kinds.DateTimeType) for kind in all_parts(hint))
+
+    def store(self, value: Any) -> tuple[bytes, Any]:
+        """The value's encoding, and what that decodes to. Raises if that is not the same."""
+        try:
+            _comparer.check(value, read := self.decode(stored := _encode(value)))
+            return stored, read
+        except ERRORS:
+            if not self._has_datetime:
+                raise
+        # Looking for offsets is slow, and most datetimes are in UTC.
+        _comparer.check(value, read := self.decode(stored := encode(value)))
+        return stored, read
+
+    def is_unchanged(self, value: Any, read: Any, stored: bytes) -> bool:
+        """Whether storing `value` would change nothing. `read` is what `stored` decodes to."""
+        if _comparer.is_identical(value, read):
+            return True
+        # After a function has stored an `int` as a `float`, it still holds the `int`.
+        try:
+            return encode(value) == stored and self.store(value)[0] == stored
+        except ERRORS:
+            return False
+
+
+def encode(value: Any) -> bytes:
+    """MessagePack. Its timestamps have no offset, so a datetime that has one is stored as text."""
+    return _encode(_with_offsets(value))
+
+
+def _with_offsets(value: Any) -> Any:
+    """The value itself, or a copy with the same encoding except for those datetimes."""
+    if isinstance(value, datetime):
+        if value.tzinfo is not None and value.tzinfo.utcoffset(None) is None:
+            raise ValueError(
+                f"a datetime's offset is stored, but not a time zone such as `{value.tzinfo}`; "
+                "store `time.astimezone(UTC)`, and the zone's name beside it"
+            )
+        return value.isoformat() if value.utcoffset() else value
+    if isinstance(value, list | tuple | set | frozenset):
+        items = tuple(map(_with_offsets, value))
+        return value if _are_same(items, value) else items
+    if isinstance(value, dict):
+        keys, values = [*map(_with_offsets, value)], [*map(_with_offsets, value.values())]
+        is_same = _are_same(keys, value) and _are_same(values, value.values())
+        return value if is_same else dict(zip(keys, values, strict=True))
+    copied = value
+    for name in _member_names(type(value)):
+        part = getattr(value, name, None)
+        if (new := _with_offsets(part)) is not part:
+            copied = copy.copy(value) if copied is value else copied
+            is_struct = isinstance(value, msgspec.Struct)
+            (msgspec.structs.force_setattr if is_struct else object.__setattr__)(copied, name, new)
+    return copied
+
+
+def _are_same(items: Any, others: Any) -> bool:
+    return all(item is other for item, other in zip(items, others, strict=True))
+
+
+def _member_names(kind: Any) -> list[str]:
+    """Those of a struct, a dataclass or an `attrs` class. Other types have none."""
+    if dataclasses.is_dataclass(kind):
+        return [member.name for member in dataclasses.fields(kind)]
+    attributes = getattr(kind, "__attrs_attrs__", ())
+    return [*getattr(kind, "__struct_fields__", ()), *(member.name for member in attributes)]
+
+
+class _Splitters(dict[type, Callable[[Any], Any] | None]):
+    """By type: a function from a value to all that it holds, or `None` if `==` compares that."""
+
+    def __missing__(self, kind: Any) -> Callable[[Any], Any] | None:
+        names = _member_names(kind)
+        split: Callable[[Any], Any] | None = None
+        if issubclass(kind, msgspec.Struct) and not kind.__struct_config__.dict:
+            split = msgspec.structs.astuple
+        elif issubclass(kind, enum.Enum):
+            split = None
+        elif issubclass(kind, datetime | time):
+            split = _clock_and_zone
+        elif issubclass(kind, Decimal):
+            split = Decimal.as_tuple
+        elif issubclass(kind, weakref.ref):
+            split = type
+        elif names or dataclasses.is_dataclass(kind) or kind.__eq__ is object.__eq__:
+            split = functools.partial(_attributes, names)
+        self[kind] = split
+        return split
+
+
+def _clock_and_zone(value: datetime | time) -> tuple[object, ...]:
+    if (zone := value.tzinfo) is None:
+        return value.isoformat(), value.fold
+    return value.isoformat(), zone.utcoffset(None), zone.tzname(None)
+
+
+def _attributes(names: list[str], value: Any) -> dict[str, Any]:
+    """Its members, and the attributes that are not members and so are not stored."""
+    state: Any = object.__getstate__(value)
+    found: dict[str, Any] = {}
+    for part in state if isinstance(state, tuple) else (state,):
+        found |= part or {}
+    found |= {name: getattr(value, name) for name in names if hasattr(value, name)}
+    # A call of `Box[int]` leaves this behind.
+    found.pop("__orig_class__", None)
+    kind = type(value)
+    return {
+        name: found[name]
+        for name in sorted(found)
+        if not isinstance(getattr(kind, name, None), functools.cached_property)
+    }
+
+
+def _is_same_number(written: Any, read: Any) -> bool:
+    is_wider = type(written) in (int, float) and type(read) in (float, Decimal)
+    return is_wider and bool(written == read)
+
+
+_comparer = _native.Comparer(_Splitters(), _is_same_number)
