@@ -125,7 +125,7 @@ impl Execution<'_, '_> {
         match self.mode {
             _ if !self.run.is_too_large() => Ok(()),
             RunMode::Optimistic => Err(self.keep(Stop::Pending)),
-            _ => Err(self.keep(too_large("transaction", self.run.size))),
+            _ => Err(self.keep(super::transaction_too_large())),
         }
     }
 
