@@ -200,6 +200,7 @@ impl Arena {
 
 /// The [`VisitHeader::allowance`] that a run can give.
 pub(super) fn allowance(run: &Run) -> u8 {
-    let each = (limits::TRANSACTION_BYTES - run.size) / run.touches.len();
+    // A function may go on writing after an abort, and so pass the limit.
+    let each = limits::TRANSACTION_BYTES.saturating_sub(run.size) / run.touches.len();
     (each + 1).ilog2() as u8
 }
