@@ -56,6 +56,7 @@ pub(super) fn run(
         calls: 0,
         map_reads: 0,
         guesses: 0,
+        stops: 0,
         stop: None,
     };
     let returned = match transaction.order.is_timer() {
@@ -91,6 +92,8 @@ struct Execution<'a, 'b> {
     map_reads: u32,
     /// For calls and for reads of maps together.
     guesses: u32,
+    /// How often a function has been given a stop.
+    stops: u32,
     /// The first stop in program order, which decides the outcome.
     stop: Option<Stop>,
 }
@@ -115,7 +118,12 @@ impl Execution<'_, '_> {
 
     /// Keeps a stop that is about to be given to a function, which might swallow it.
     fn keep(&mut self, stop: Stop) -> Stop {
-        self.stop.get_or_insert(stop).clone()
+        let kept = self.stop.get_or_insert(stop).clone();
+        self.stops = self.stops.saturating_add(1);
+        // `all` and `gather` go on past a pending call, and end only at an abort. The run's outcome
+        // is still pending, whatever the function makes of this one.
+        let is_past_limits = self.run.is_too_large() || self.calls.max(self.stops) >= limits::CALLS;
+        if kept == Stop::Pending && is_past_limits { super::transaction_too_large() } else { kept }
     }
 
     /// Adds to the transaction's size. An optimistic run has not seen the whole transaction, so it

@@ -36,7 +36,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a run that guessed an entry finishes",
-        edits: &[("engine/src/run/execution/scope.rs", "self.guess_entries()?;", "")],
+        edits: &[("engine/src/run/execution/scope.rs", "if has_gap { self.guess_entries() } else { Ok(()) }", "Ok::<(), Stop>(())")],
     },
     Mutant {
         bug: "a visit that reads a range goes in a group, and so misses phantoms",

@@ -82,10 +82,9 @@ impl Scope for Execution<'_, '_> {
         let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
         self.map_reads += 1;
         // The gap comes first, or an abort for size would depend on how much the excerpt has.
-        if has_gap {
-            self.guess_entries()?;
-        }
+        let guessed = if has_gap { self.guess_entries() } else { Ok(()) };
         self.grow(maps::weigh(span, &entries))?;
+        guessed?;
         match span.is_one_key() {
             true if has_gap => entries = self.runner.guesses.lookup(function, span),
             true => self.runner.guesses.note_lookup(function, span.field, &entries),
@@ -136,6 +135,12 @@ impl Scope for Execution<'_, '_> {
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         match &self.stop {
             Some(Stop::Pending) if self.mode != RunMode::NoGuessing => {}
+            Some(Stop::Pending) => {
+                self.grow(
+                    limits::ENTITY_BYTES + invocation.key.len() + invocation.arguments.len(),
+                )?;
+                return Err(self.keep(Stop::Pending));
+            }
             Some(stop) => return Err(stop.clone()),
             None => self.record(self.current, &TraceEntry::Call(invocation)),
         }
