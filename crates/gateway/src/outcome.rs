@@ -105,6 +105,12 @@ impl Refusal {
         "this call emits an event, and the log does not take that topic's events now, or too many \
          topics are in use; send it again later, with the same ID",
     );
+    const OTHER_VERSION: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        "the workers run another version than this gateway, which lacks this function or does not \
+         take these arguments; send it again after the upgrade, with the same ID",
+    );
     const ID_REUSED: Self = Self::fixed(
         StatusCode::UNPROCESSABLE_ENTITY,
         "id_reused",
@@ -182,6 +188,7 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),
         Answer::TopicBlocked => Refusal::TOPIC_BLOCKED.write(id, out),
+        Answer::OtherVersion => Refusal::OTHER_VERSION.write(id, out),
         Answer::Quarantined => Refusal::QUARANTINED.write(id, out),
         Answer::Shed | Answer::Overloaded(_) => Refusal::OVERLOADED.write(id, out),
     }

@@ -145,6 +145,7 @@ impl World {
                 Answer::Overloaded(_) => "replies: overloaded",
                 Answer::ShortOfMemory => "replies: short of memory",
                 Answer::TopicBlocked => "replies: topic blocked",
+                Answer::OtherVersion => "replies: other version",
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
             });

@@ -20,7 +20,7 @@ use crate::run::{CopyRequest, Footprint, Outcome, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::directives::Directive;
 use crate::tuning::TUNING;
-use crate::{FunctionId, RequestHash};
+use crate::{Answer, FunctionId, RequestHash};
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Status {
@@ -45,6 +45,8 @@ pub(crate) struct Attempt {
     pub(crate) events: Emissions,
     /// If it was shed, that is because of a topic.
     pub(crate) is_blocked: bool,
+    /// If it was shed for another cause than a topic or overload, the answer that says so.
+    pub(crate) refusal: Option<Answer<'static>>,
     /// The entities that it touched, if the next epoch or the plan may need them.
     pub(crate) footprint: Footprint,
     /// It finished in the epoch that this one replays.
@@ -128,6 +130,7 @@ impl Attempt {
             status,
             events: Emissions::default(),
             is_blocked: false,
+            refusal: None,
             footprint: Footprint::default(),
             must_finish,
             is_suspect,
@@ -184,6 +187,11 @@ impl Attempt {
             true => Status::Ready,
             false => cx.policy.decide(&mut self.transaction, reason, cx.lent),
         };
+    }
+
+    /// Sheds it with this answer.
+    pub(crate) fn refuse(&mut self, answer: Answer<'static>) {
+        (self.status, self.refusal) = (Status::Shed, Some(answer));
     }
 
     /// Runs it once.

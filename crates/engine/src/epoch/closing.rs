@@ -77,6 +77,11 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         let Transaction { order, request, history, .. } = attempt.transaction;
         if order.is_timer() {
             report_if_failed(epoch, attempt, &mut outbox, cx);
+        } else if is_free
+            && let Status::Finished(Err(abort)) = &attempt.status
+            && cx.runner.is_for_other_version(&attempt.transaction, abort)
+        {
+            attempt.refuse(Answer::OtherVersion);
         }
         let disposition = match (answer(epoch, attempt), &attempt.status) {
             (Some(answer), _) => {
@@ -94,7 +99,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
                 Disposition::Deferred(lane, history)
             }
             (None, _) if attempt.is_blocked => Disposition::TopicBlocked,
-            (None, _) => Disposition::Shed,
+            (None, _) => Disposition::Shed(attempt.refusal.unwrap_or(Answer::Shed)),
         };
         outbox.send(cx.state.owner(request.short()), &Message::Disposition(order, disposition));
         if !attempt.events.is_empty() && matches!(attempt.status, Status::Finished(Ok(_))) {

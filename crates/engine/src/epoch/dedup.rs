@@ -41,7 +41,8 @@ pub(crate) enum Disposition<'a> {
     /// An encoded [`Answer`].
     Finished(#[serde(with = "serde_bytes")] &'a [u8]),
     Deferred(Lane, DeferralHistory),
-    Shed,
+    /// With the answer that says why.
+    Shed(#[serde(borrow)] Answer<'a>),
     /// It was shed, because it emits to a topic that takes no events now.
     TopicBlocked,
 }
@@ -228,18 +229,17 @@ impl Requests {
                         others.iter().for_each(|it| self.replies.repeat(*it, id, &reply));
                     }
                 }
-                Disposition::Shed | Disposition::TopicBlocked | Disposition::Deferred(..)
+                Disposition::Shed(_) | Disposition::TopicBlocked | Disposition::Deferred(..)
                     if has_expired =>
                 {
                     for waiter in admitted.waiters {
                         self.replies.send(waiter, &Answer::IdExpired);
                     }
                 }
-                Disposition::Shed | Disposition::TopicBlocked => {
-                    let shed = if matches!(disposition, Disposition::Shed) {
-                        Answer::Shed
-                    } else {
-                        Answer::TopicBlocked
+                Disposition::Shed(_) | Disposition::TopicBlocked => {
+                    let shed = match disposition {
+                        Disposition::Shed(answer) => answer,
+                        _ => Answer::TopicBlocked,
                     };
                     for waiter in admitted.waiters {
                         let answer = waiter.fingerprint.map_or(Answer::Unfinished, |_| shed);

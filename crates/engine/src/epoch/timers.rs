@@ -159,7 +159,7 @@ impl Timers {
                     let partition = state.partition_mut(timer.root.hash());
                     partition.deferred.push(Admitted { claim, bytes: timer.bytes });
                 }
-                Disposition::Shed => spent.shed += 1,
+                Disposition::Shed(_) => spent.shed += 1,
                 Disposition::TopicBlocked => {
                     spent.shed += 1;
                     stats.timers.topic_blocked += 1;

@@ -58,6 +58,9 @@ pub enum Answer<'a> {
     Overloaded(u32),
     /// It was dropped without effect, because it emits to a topic that takes no events now.
     TopicBlocked,
+    /// It was dropped without effect. A gateway of another version let it in, and the workers'
+    /// version lacks the function, or does not take those arguments.
+    OtherVersion,
 }
 
 /// The code of a call that hung or killed workers.

@@ -52,7 +52,7 @@ use crate::model::request::{CheckedCall, split};
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
 use crate::model::waiter::{Answers, Waiter};
-use crate::run::{Guesses, RunMode, Runner};
+use crate::run::{Catalog, Guesses, RunMode, Runner};
 use crate::state::{State, Work};
 use crate::step::directives::{Directives, ReadDirective};
 use crate::step::failure::Cause;
@@ -215,6 +215,9 @@ impl Reads {
     fn advance(&mut self, mut read: Read, cx: &mut Context) {
         let (present, directives) = self.present.as_ref().expect("reads wait for a first epoch");
         let (present, transaction) = (*present, &read.transaction);
+        if transaction.function == Catalog::MISSING {
+            return self.answer(read.waiter, &Answer::OtherVersion);
+        }
         let position = Position::after(present.epoch);
         let mode = match directives.for_read(transaction, cx.state.placement.workers) {
             ReadDirective::Run => RunMode::Exact,
@@ -261,6 +264,11 @@ impl Reads {
             (Step::Finish, Some(Ok(_))) if writes => self.answer(read.waiter, &Answer::NotReadOnly),
             (Step::Finish, Some(Ok(result))) => {
                 self.answer(read.waiter, &Answer::Committed { position, result: &result });
+            }
+            (Step::Finish, Some(Err(abort)))
+                if cx.runner.is_for_other_version(&read.transaction, &abort) =>
+            {
+                self.answer(read.waiter, &Answer::OtherVersion);
             }
             (Step::Finish, Some(Err(abort))) => {
                 let (code, message) = (&*abort.code, &*abort.message);

@@ -108,7 +108,7 @@ impl Guesses {
 
     /// How many guesses a transaction of this function may make after `real_calls`.
     pub(super) fn limit(&self, function: FunctionId, real_calls: u32) -> u32 {
-        let usual = self.functions[usize::from(function.0)].calls as u32;
+        let usual = self.functions.get(usize::from(function.0)).map_or(0, |it| it.calls as u32);
         ((1 + real_calls) * TUNING.run.guesses_per_call).max(2 * usual)
     }
 

@@ -114,13 +114,13 @@ fn up_goes_back_if_the_new_workers_do_not_start() {
 }
 
 #[test]
-fn calls_that_waited_for_functions_that_have_changed_are_aborted() {
+fn calls_that_waited_for_functions_that_have_changed_are_rejected() {
     let rig = Rig::start();
     let _drain = rig.hold();
     let calls = [
         ("retired", "unknown_function"),
         ("hidden", "unknown_function"),
-        ("changed", "unreadable_arguments"),
+        ("changed", "bad_request"),
     ];
     for (function, _) in calls {
         assert_eq!(rig.client.attempt(function, "ada", function, &json!({})), None);
@@ -129,7 +129,7 @@ fn calls_that_waited_for_functions_that_have_changed_are_aborted() {
     rig.begin("second", "upgrade").finish().unwrap();
     for (function, code) in calls {
         let reply = rig.client.call(function, "ada", function, &json!({}));
-        assert!(reply["outcome"] == "aborted" && reply.to_string().contains(code), "{reply}");
+        assert!(reply["outcome"] == "rejected" && reply["error"]["code"] == code, "{reply}");
     }
 }
 
