@@ -66,6 +66,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         per_entity: Duration::from_millis(6),
         per_function: Duration::from_millis(24),
         max_backlog: Duration::from_millis(250),
+        max_bytes: crate::limits::TRANSACTION_BYTES,
     },
     run: Run {
         max_accesses: 16,
@@ -249,6 +250,8 @@ pub(crate) struct Budget {
     pub(crate) per_function: Duration,
     /// Calls are shed once this much work waits for one account, which bounds their latency.
     pub(crate) max_backlog: Duration,
+    /// An account is exhausted after this much output, however few calls produced it.
+    pub(crate) max_bytes: usize,
 }
 
 /// Running application code.

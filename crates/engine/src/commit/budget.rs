@@ -48,6 +48,8 @@ struct Account {
     /// has been charged.
     first: Option<Order>,
     spent: Duration,
+    /// Unlike time, these are never due to a thread that was preempted.
+    bytes: usize,
     /// The largest single charge.
     longest: Duration,
     charged: u32,
@@ -63,6 +65,7 @@ impl Account {
 
     fn is_spent(&self, budget: Duration) -> bool {
         self.spent > if self.is_expensive() { budget } else { TUNING.budget.max_backlog }
+            || self.bytes > TUNING.budget.max_bytes
     }
 }
 
@@ -109,6 +112,7 @@ impl Budget {
                 let account = self.accounts.entry(name).or_default();
                 account.first.get_or_insert(budget_key.order);
                 account.spent += cost;
+                account.bytes += bytes as usize;
                 account.longest = account.longest.max(cost);
                 account.charged += 1;
             } else if let Some(account) = self.accounts.get_mut(&name) {

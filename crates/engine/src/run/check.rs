@@ -153,6 +153,11 @@ impl<'a> Check<'a> {
         Ok(result)
     }
 
+    fn count_removal(&mut self, only: Option<FieldId>) {
+        let bytes = self.copy.weigh_removal(self.key, only);
+        (self.size, self.output) = (self.size + bytes, self.output + bytes);
+    }
+
     /// Runs the functions that the trace enters, up to the answer to the running function's call.
     fn until_answer(&mut self) -> Option<Json> {
         loop {
@@ -208,6 +213,7 @@ impl Scope for Check<'_> {
 
     fn delete(&mut self) {
         if self.verdict.is_none() {
+            self.count_removal(None);
             self.copy.delete();
         }
     }
@@ -226,8 +232,9 @@ impl Scope for Check<'_> {
     }
 
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
-        self.output += key.len() + value.map_or(0, <[u8]>::len);
-        self.use_map(|copy| Ok(((), copy.put_entry(field, key, value)?)))
+        let entity = self.key;
+        self.output += entity.name().len() + key.len() + value.map_or(0, <[u8]>::len);
+        self.use_map(|copy| Ok(((), copy.put_entry((entity, field), key, value)?)))
     }
 
     fn schedule(
@@ -240,6 +247,9 @@ impl Scope for Check<'_> {
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        if self.verdict.is_none() {
+            self.count_removal(Some(field));
+        }
         self.use_map(|copy| Ok(((), copy.edit_maps(|maps| maps.replace(field, Tree::default())))))
     }
 

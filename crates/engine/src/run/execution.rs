@@ -15,7 +15,7 @@ use crate::model::key::EntityKey;
 use crate::model::map::Spans;
 use crate::model::row::Row;
 use crate::model::transaction::Transaction;
-use crate::{Application, FunctionId, Invocation, Json, RequestHash, Scope, Stop};
+use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop};
 
 /// Where a run finds its entities.
 type Source<'a> = dyn FnMut(&EntityKey) -> Option<Row> + 'a;
@@ -278,6 +278,27 @@ impl Execution<'_, '_> {
             Stop::Pending if self.mode != RunMode::NoGuessing => self.take_guess(),
             stop => Err(stop),
         }
+    }
+
+    /// Adds to the transaction's size the entries of one map, or of every map, which are about to be
+    /// removed. That needs their number, as counting a map does.
+    fn count_removal(&mut self, only: Option<FieldId>) -> Result<(), Stop> {
+        let entity = self.run.touches.key(self.current).clone();
+        let TouchedEntity { copy, accesses, map_reads, .. } = &mut self.run.touches[self.current];
+        let (copy, mut has_gap) = (copy.as_ref().expect("a running entity"), false);
+        accesses.give_up();
+        for field in copy.map_fields(only) {
+            for key in copy.row.maps().blind_writes(field) {
+                self.runner.guesses.note_count(field);
+                map_reads.note_key(field, key);
+                (map_reads.has_gap, has_gap) = (true, true);
+            }
+        }
+        let bytes = copy.weigh_removal(&entity, only);
+        if has_gap {
+            self.guess_entries()?;
+        }
+        self.produce(bytes)
     }
 
     /// Ends the running function with an abort of the engine's own.

@@ -10,6 +10,7 @@
 use super::entity::WorkingCopy;
 use super::limits;
 use crate::model::encoding::append;
+use crate::model::key::EntityKey;
 use crate::model::map::{Maps, Scan, SpanRequest, Spans};
 use crate::tuning::TUNING;
 use crate::{Entries, FieldId, Span, Stop};
@@ -33,7 +34,7 @@ impl WorkingCopy {
     /// Returns what it adds to the transaction's size.
     pub(super) fn put_entry(
         &mut self,
-        field: FieldId,
+        (entity, field): (&EntityKey, FieldId),
         key: &[u8],
         value: Option<&[u8]>,
     ) -> Result<usize, Stop> {
@@ -43,7 +44,22 @@ impl WorkingCopy {
             let message = format!("a sorted map's value may have {limit} bytes, not {bytes}");
             return Err(Stop::abort("entry_too_large", message));
         }
-        Ok(self.edit_maps(|maps| maps.put(field, key, value)) + key.len() + bytes)
+        Ok(self.edit_maps(|maps| maps.put(field, key, value))
+            + entity.name().len()
+            + key.len()
+            + bytes)
+    }
+
+    /// What removing all the entries of one map, or of every map, adds to the transaction's size.
+    /// The owner notes each entry under its entity's key, for a checkpoint and for a rollback.
+    pub(super) fn weigh_removal(&self, entity: &EntityKey, only: Option<FieldId>) -> usize {
+        let (maps, each) = (self.row.maps(), limits::MAP_OPERATION_BYTES + entity.name().len());
+        self.map_fields(only).map(|field| maps.len(field) * each + maps.weight(field)).sum()
+    }
+
+    pub(super) fn map_fields(&self, only: Option<FieldId>) -> impl Iterator<Item = FieldId> {
+        let fields = self.row.maps().trees().map(|(field, _)| field);
+        fields.filter(move |field| only.is_none_or(|only| only == *field))
     }
 
     /// The same for any other write.

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use super::intervals::{Interval, Intervals};
+use super::tree::weight;
 use super::{Change, Map, Maps, Span, SpanRequest, Spans, Tree, diff, entries, visit_span};
 use crate::FieldId;
 use crate::model::encoding::{append, read_all};
@@ -30,6 +31,8 @@ pub(super) struct Excerpt {
     known: Arc<Intervals>,
     /// How many of the owner's entries are outside those intervals.
     pub(super) unseen: usize,
+    /// The sum of those entries' [weights](weight).
+    pub(super) unseen_weight: usize,
     /// The keys outside them that have been written here.
     pub(super) blind_writes: Tree,
 }
@@ -47,15 +50,15 @@ pub(crate) struct PackedMap {
 enum Form {
     /// The contents are all the entries.
     Whole,
-    /// They are the entries in these intervals, and there are so many others.
-    Excerpt(Intervals, usize),
+    /// They are the entries in these intervals, and there are so many others, of this weight.
+    Excerpt(Intervals, usize, usize),
     /// They are keys, each with its new value if it has one.
     Writes,
 }
 
 impl PackedMap {
     pub(crate) fn bytes(&self) -> usize {
-        let Form::Excerpt(known, _) = &self.form else { return self.contents.len() };
+        let Form::Excerpt(known, ..) = &self.form else { return self.contents.len() };
         let bounds = known.iter().map(|it| it.low.len() + it.high.as_ref().map_or(0, Vec::len));
         self.contents.len() + bounds.sum::<usize>()
     }
@@ -112,17 +115,20 @@ impl Maps {
             let alike = requests.chunk_by(|a, b| a.span == b.span);
             let alike = alike.filter(|alike| alike[0].span.field == field);
             let known = Intervals::union_of(alike.filter_map(|it| cover(tree, it, &mut room)));
-            let (mut contents, mut unseen) = (Vec::new(), tree.len());
+            let (mut contents, mut unseen, mut unseen_weight) =
+                (Vec::new(), tree.len(), tree.weight());
             for Interval { low, high } in known.iter() {
                 let high = high.as_deref();
                 let span = Span { field, low, high, is_descending: false, limit: u32::MAX };
                 visit_span(tree, span, |key, value| {
                     entries::pack(&mut contents, key, value);
                     unseen -= 1;
+                    unseen_weight -= weight((key, value));
                     true
                 });
             }
-            let form = if unseen == 0 { Form::Whole } else { Form::Excerpt(known, unseen) };
+            let form =
+                if unseen == 0 { Form::Whole } else { Form::Excerpt(known, unseen, unseen_weight) };
             PackedMap { field, form, contents }
         };
         self.trees().map(pack).collect()
@@ -155,9 +161,10 @@ impl Maps {
     pub(crate) fn unpack(&mut self, PackedMap { field, form, contents }: &PackedMap) {
         match form {
             Form::Whole => self.replace(*field, Tree::from_packed(contents)),
-            Form::Excerpt(known, unseen) => self.edit(*field, |map| {
+            &Form::Excerpt(ref known, unseen, unseen_weight) => self.edit(*field, |map| {
                 let (known, blind_writes) = (Arc::new(known.clone()), Tree::default());
-                let excerpt = Some(Arc::new(Excerpt { known, unseen: *unseen, blind_writes }));
+                let excerpt =
+                    Some(Arc::new(Excerpt { known, unseen, unseen_weight, blind_writes }));
                 *map = Map { tree: Tree::from_packed(contents), excerpt };
             }),
             Form::Writes => {
@@ -174,6 +181,7 @@ impl Maps {
             for (key, value) in other.tree.iter().filter(|(key, _)| !excerpt.known.contains(key)) {
                 // A dry run may be given copies of two different states.
                 excerpt.unseen = excerpt.unseen.saturating_sub(1);
+                excerpt.unseen_weight = excerpt.unseen_weight.saturating_sub(weight((key, value)));
                 if excerpt.blind_writes.get(key).is_none() {
                     tree.put(key, Some(value));
                 }

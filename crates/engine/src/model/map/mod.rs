@@ -27,7 +27,7 @@ pub(crate) use excerpt::PackedMap;
 use smallvec::SmallVec;
 pub use span::Span;
 pub(crate) use span::{SpanRequest, Spans};
-pub(crate) use tree::Tree;
+pub(crate) use tree::{COPIED_VALUE_BYTES, SharedValue, Tree};
 
 use crate::FieldId;
 
@@ -100,6 +100,13 @@ impl Maps {
     pub(crate) fn len(&self, field: FieldId) -> usize {
         self.get(field)
             .map_or(0, |map| map.tree.len() + map.excerpt.as_ref().map_or(0, |it| it.unseen))
+    }
+
+    /// The bytes of keys and values that removing all the entries would copy. It is a guess in the
+    /// same case.
+    pub(crate) fn weight(&self, field: FieldId) -> usize {
+        let unseen = |map: &Map| map.excerpt.as_ref().map_or(0, |it| it.unseen_weight);
+        self.get(field).map_or(0, |map| map.tree.weight() + unseen(map))
     }
 
     /// The keys that were written in an excerpt which cannot tell whether the owner has them.

@@ -7,7 +7,7 @@
 //! Invariants: no node is empty, and all leaves are at the same depth. The shape depends on the order
 //! of the writes, so nothing that an epoch produces may depend on it.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -20,6 +20,32 @@ pub(crate) struct Tree {
     pub(super) root: Option<Node>,
     len: usize,
     bytes: usize,
+    /// The sum of its entries' [weights](weight).
+    weight: usize,
+}
+
+/// A longer value is not copied when its entry is removed or replaced: see [`Tree::share`].
+pub(crate) const COPIED_VALUE_BYTES: usize = 256;
+
+/// The bytes of an entry that are copied when it is removed.
+pub(super) fn weight((key, value): (&[u8], &[u8])) -> usize {
+    key.len() + value.len().min(COPIED_VALUE_BYTES)
+}
+
+/// An entry's value, which keeps the leaf that it lies in.
+pub(crate) struct SharedValue {
+    leaf: Arc<[u8]>,
+    range: Range<usize>,
+}
+
+impl SharedValue {
+    pub(crate) fn value(&self) -> &[u8] {
+        &self.leaf[self.range.clone()]
+    }
+
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.leaf.len()
+    }
 }
 
 #[derive(Clone)]
@@ -49,7 +75,9 @@ impl Tree {
                 .map(|it| Node::branch(it.to_vec()))
                 .collect();
         }
-        Self { root: level.pop(), len: Unpack(packed).count(), bytes: packed.len() }
+        let (len, weight) =
+            Unpack(packed).fold((0, 0), |(len, sum), entry| (len + 1, sum + weight(entry)));
+        Self { root: level.pop(), len, bytes: packed.len(), weight }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -65,14 +93,30 @@ impl Tree {
         self.bytes
     }
 
+    pub(super) fn weight(&self) -> usize {
+        self.weight
+    }
+
     pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.find(key).map(|(_, value)| value)
+    }
+
+    /// An entry's value, without copying it.
+    pub(crate) fn share(&self, key: &[u8]) -> Option<SharedValue> {
+        let (leaf, value) = self.find(key)?;
+        let start = value.as_ptr().addr() - leaf.as_ptr().addr();
+        Some(SharedValue { leaf: leaf.clone(), range: start..start + value.len() })
+    }
+
+    /// An entry's leaf and value.
+    fn find(&self, key: &[u8]) -> Option<(&Arc<[u8]>, &[u8])> {
         let mut node = self.root.as_ref()?;
         loop {
             match node {
                 Node::Branch(branch) => node = &branch.children[branch.child_for(key)],
                 Node::Leaf(leaf) => {
                     let (found, value) = Unpack(leaf).find(|(found, _)| *found >= key)?;
-                    return (found == key).then_some(value);
+                    return (found == key).then_some((leaf, value));
                 }
             }
         }
@@ -84,7 +128,9 @@ impl Tree {
         if old == value {
             return;
         }
-        self.len = self.len + usize::from(value.is_some()) - usize::from(old.is_some());
+        let [removed, added] = [old, value].map(|it| it.map(|value| weight((key, value))));
+        self.len = self.len + usize::from(added.is_some()) - usize::from(removed.is_some());
+        self.weight = self.weight + added.unwrap_or(0) - removed.unwrap_or(0);
         let root = self.root.take().unwrap_or_else(|| Node::Leaf(Arc::default()));
         let mut nodes = root.put(key, value, true, &mut self.bytes);
         self.root =

@@ -65,7 +65,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn delete(&mut self) {
-        self.run.touches[self.current].accesses.give_up();
+        self.count_removal(None).ok();
         self.copy().delete();
     }
 
@@ -109,7 +109,11 @@ impl Scope for Execution<'_, '_> {
 
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
         self.run.touches[self.current].accesses.give_up();
-        let bytes = self.copy().put_entry(field, key, value).map_err(|abort| self.fail(abort))?;
+        let entity = self.run.touches.key(self.current).clone();
+        let bytes = self
+            .copy()
+            .put_entry((&entity, field), key, value)
+            .map_err(|abort| self.fail(abort))?;
         if self.runner.guesses.is_counted(field) {
             self.run.touches[self.current].map_reads.note_key(field, key);
         }
@@ -127,7 +131,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
-        self.run.touches[self.current].accesses.give_up();
+        self.count_removal(Some(field))?;
         let bytes = self.copy().edit_maps(|maps| maps.replace(field, Tree::default()));
         self.produce(bytes)
     }

@@ -10,7 +10,7 @@ use super::Partition;
 use crate::model::encoding::append;
 use crate::model::key::EntityKey;
 use crate::model::kind::ENTRY;
-use crate::model::map::Change;
+use crate::model::map::{COPIED_VALUE_BYTES, Change};
 use crate::model::row::Row;
 use crate::model::timer::{TIMERS, Timer};
 use crate::{FieldId, Malformed};
@@ -70,8 +70,16 @@ impl Partition {
                 Some(value) => self.changes.put(&stored, value),
                 None => self.changes.delete(&stored),
             }
-            let undo = &mut self.undo.back_mut().expect("an installed partition").entries;
-            append(undo, &(Bytes::new(&stored[1..]), change.old.map(Bytes::new)));
+            let undo = self.undo.back_mut().expect("an installed partition");
+            let is_shared = change.old.is_some_and(|old| old.len() > COPIED_VALUE_BYTES);
+            if is_shared {
+                let shared = old.maps().tree(field).and_then(|tree| tree.share(change.key));
+                let shared = shared.expect("it had a value");
+                undo.shared_bytes += shared.held_bytes();
+                undo.shared.push(shared);
+            }
+            let copied = change.old.filter(|_| !is_shared).map(Bytes::new);
+            append(&mut undo.entries, &(Bytes::new(&stored[1..]), copied, is_shared));
             self.note_entry(entity, field, change);
         }
     }

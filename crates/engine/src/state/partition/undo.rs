@@ -5,6 +5,7 @@ use crate::model::encoding::read_all;
 use crate::model::expiry;
 use crate::model::kind::DEFERRED;
 use crate::model::large::{Cell, ValueCache};
+use crate::model::map::SharedValue;
 use crate::model::row::{LargeFields, Row};
 use crate::state::admitted::Admitted;
 use crate::state::entities::{self};
@@ -27,8 +28,12 @@ pub(super) struct Undo {
     pub(super) rows: Vec<u8>,
     /// Without sorted maps. Keeping one would keep a whole leaf for each entry that is written.
     pub(super) large: Vec<Arc<LargeFields>>,
-    /// The entries of sorted maps that have been written since, each with the value that it had.
+    /// The entries of sorted maps that have been written since, each with the value that it had,
+    /// and whether that is in `shared` instead.
     pub(super) entries: Vec<u8>,
+    /// Copying long values would take much memory for a transaction that counts as small.
+    pub(super) shared: Vec<SharedValue>,
+    pub(super) shared_bytes: usize,
     /// The large values that have been written since. The next checkpoint stores them.
     pub(super) written: Vec<Weak<Cell>>,
     /// The size of the small changes that the next checkpoint has taken to the store.
@@ -70,6 +75,8 @@ impl Partition {
             rows: Vec::new(),
             large: Vec::new(),
             entries: Vec::new(),
+            shared: Vec::new(),
+            shared_bytes: 0,
             written: Vec::new(),
             taken_bytes: 0,
             replies: self.replies.end(),
@@ -119,7 +126,11 @@ impl Partition {
 
     fn undo_writes(&mut self, undone: &[Undo]) {
         let entries = undone.iter().flat_map(|undo| read_all(&undo.entries));
-        let entries = entries.map(|(key, old)| (EntryKey::parse(key).expect("it was logged"), old));
+        let mut shared = undone.iter().flat_map(|undo| &undo.shared).map(SharedValue::value);
+        let entries = entries.map(|(key, copied, is_shared)| {
+            let old = if is_shared { shared.next() } else { copied };
+            (EntryKey::parse(key).expect("it was logged"), old)
+        });
         self.set_entries(Vec::from_iter(entries).into_iter().rev());
         let has_maps = self.map_entries > 0;
         let mut large = undone.iter().flat_map(|undo| &undo.large);
@@ -147,7 +158,8 @@ impl Partition {
 
     pub(crate) fn unsaved_bytes(&self) -> usize {
         let undo = self.undo.iter().map(|undo| {
-            undo.rows.len() + undo.entries.len() + size_of_val(&undo.written[..]) + undo.taken_bytes
+            let entries = undo.entries.len() + undo.shared_bytes;
+            undo.rows.len() + entries + size_of_val(&undo.written[..]) + undo.taken_bytes
         });
         self.changes.small_bytes() + self.unsaved_values.bytes() + undo.sum::<usize>()
     }
