@@ -1,0 +1,294 @@
+//! Transactions at the engine's limits: each gets the same reply on any placement and in a replay,
+//! and costs only itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use epochwright_engine::limits::{CALLS, ENTITY_BYTES, TRANSACTION_BYTES};
+use epochwright_engine::{
+    Action, Answer, Application, Batch, BatchWriter, Call, EpochReport, FieldId, Function,
+    FunctionId, GatewayId, Input, Invocation, Json, Lockstep, Placement, QuarantineDecision, Reply,
+    Request, RequestHash, Scope, Secret, Stop, Unmonitored,
+};
+
+const MAP: FieldId = FieldId(100);
+/// Whether `gather` has gone on far beyond the limit.
+static HAS_RUN_ON: AtomicBool = AtomicBool::new(false);
+
+/// A function takes a number. The `Callee` calls another by name, and says whether it uses the result.
+type Body = fn(&mut dyn Scope, &Callee, usize) -> Result<String, Stop>;
+type Callee<'a> = dyn Fn(&mut dyn Scope, (&str, &str, usize), bool) -> Result<Json, Stop> + 'a;
+
+struct Functions(Vec<Function>, Vec<Body>);
+
+impl Application for Functions {
+    fn version(&self) -> &str {
+        "1"
+    }
+
+    fn functions(&self) -> &[Function] {
+        &self.0
+    }
+
+    fn check_arguments(&self, _: FunctionId, arguments: &[u8]) -> Result<(), String> {
+        serde_json::from_slice::<usize>(arguments).map(drop).map_err(|error| error.to_string())
+    }
+
+    fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+        let number = serde_json::from_slice(invocation.arguments)
+            .map_err(|_| Stop::abort("unreadable_arguments", ""))?;
+        let callee: &Callee = &|scope, (key, name, number), result_used| {
+            let function = FunctionId(self.0.iter().position(|it| it.name == name).unwrap() as u16);
+            let arguments = number.to_string();
+            scope.call(Invocation { function, key, arguments: arguments.as_bytes(), result_used })
+        };
+        let result = self.1[usize::from(invocation.function.0)](scope, callee, number)?;
+        Ok(Json::from_slice(result.as_bytes()))
+    }
+}
+
+fn done(result: Result<(), Stop>) -> Result<String, Stop> {
+    result.map(|()| "0".into())
+}
+
+/// A key that makes each entry of a map count for 8 KB.
+fn long_key(number: usize) -> String {
+    "k".repeat(8000) + &number.to_string()
+}
+
+const BODIES: &[(&str, Body)] = &[
+    ("text", |_, _, length| Ok("1".repeat(length))),
+    ("write", |scope, _, length| {
+        scope.write(FieldId(0), &vec![1; length]);
+        done(Ok(()))
+    }),
+    // Comes to just under the limit, and passes it on entering that entity.
+    ("nearly", |scope, call, entity| {
+        let mut left = TRANSACTION_BYTES - 64 - (ENTITY_BYTES + "root".len() + 1) - "k0".len() - 1;
+        while left > 0 {
+            let cost = "root".len() + 7;
+            let length = if left > 4_000_000 { 2_000_000 } else { left - cost };
+            left -= cost + call(scope, ("root", "text", length), true)?.len();
+        }
+        done(call(scope, (&format!("k{entity}"), "text", 1), true).map(drop))
+    }),
+    ("abort_and_grow", |scope, call, entity| {
+        call(scope, (&format!("k{entity}"), "write", 1), false)?;
+        scope.emit("not a topic", b"0");
+        (0..5).for_each(|field| scope.write(FieldId(field), &vec![1; 15 << 20]));
+        done(Ok(()))
+    }),
+    // As `all` does it.
+    ("gather", |scope, call, _| {
+        for number in 0..=CALLS as usize / 10 {
+            if let Err(abort @ Stop::Abort(_)) = call(scope, (&long_key(number), "text", 1), true) {
+                return Err(abort);
+            }
+        }
+        HAS_RUN_ON.store(true, Relaxed);
+        Err(Stop::Pending)
+    }),
+    ("fill", |scope, _, count| {
+        done((0..count).try_for_each(|n| scope.put_entry(MAP, &n.to_be_bytes(), Some(b"value"))))
+    }),
+    ("count", |scope, _, _| Ok(scope.count_entries(MAP)?.to_string())),
+    ("delete", |scope, _, _| {
+        scope.delete();
+        done(Ok(()))
+    }),
+    ("clear", |scope, _, _| done(scope.clear_entries(MAP))),
+    ("delete_all", |scope, call, count| {
+        done((0..count).try_for_each(|n| call(scope, (&long_key(n), "delete", 0), false).map(drop)))
+    }),
+    ("clear_all", |scope, call, count| {
+        done((0..count).try_for_each(|n| call(scope, (&long_key(n), "clear", 0), true).map(drop)))
+    }),
+];
+
+struct Cluster {
+    engines: Lockstep,
+    /// Each epoch's input, with its plan, and its digest.
+    log: Vec<(Input, u64)>,
+    decisions: Vec<(RequestHash, QuarantineDecision)>,
+    calls: u64,
+}
+
+fn engines(workers: u16) -> Lockstep {
+    let function =
+        |name: &str| Function { entity: "it".into(), name: name.into(), internal: false };
+    let (functions, bodies) = BODIES.iter().map(|(name, body)| (function(name), *body)).unzip();
+    let application: Arc<dyn Application> = Arc::new(Functions(functions, bodies));
+    Lockstep::new(&application, &Placement::even(12, workers), || Box::new(Unmonitored))
+}
+
+fn batch<'a>(requests: impl IntoIterator<Item = (String, &'a str, &'a str, String)>) -> Batch {
+    let mut batch = BatchWriter::new(GatewayId(0));
+    for (ticket, (id, key, function, arguments)) in (0..).zip(requests) {
+        let call = Call { entity: "it", key, function, arguments: arguments.as_bytes() };
+        batch.push(&Request { ticket, id: &id, action: Action::Run(call) });
+    }
+    Batch::verify(batch.finish().into()).unwrap()
+}
+
+/// By ticket: a result, an abort's code, or the name of any other answer.
+fn answers(reports: &[EpochReport]) -> BTreeMap<u64, String> {
+    let frames = reports.iter().flat_map(|report| &report.replies);
+    let replies = frames.flat_map(|(_, frame)| Reply::read_all(frame)).map(Result::unwrap);
+    let text = |answer| match answer {
+        Answer::Committed { result, .. } => String::from_utf8_lossy(result).into(),
+        Answer::Aborted { code, .. } => code.into(),
+        other => format!("{other:?}"),
+    };
+    replies.map(|reply| (reply.ticket, text(reply.answer))).collect()
+}
+
+impl Cluster {
+    fn new(workers: u16) -> Self {
+        Self { engines: engines(workers), log: Vec::new(), decisions: Vec::new(), calls: 0 }
+    }
+
+    fn epoch(&mut self, batch: Option<Batch>) -> Vec<EpochReport> {
+        let (shards, decisions) = (vec![Vec::from_iter(batch)], self.decisions.clone());
+        let input = Input { shards, decisions, ..Input::default() };
+        let reports = self.engines.run(&input);
+        self.log
+            .push((Input { replay: Some(reports[0].plan.clone()), ..input }, reports[0].digest));
+        reports
+    }
+
+    /// Sends the calls together, and returns their answers and how many epochs they took.
+    fn finish(&mut self, calls: &[(&str, &str, usize)]) -> (Vec<String>, usize) {
+        let requests = (self.calls..).zip(calls);
+        let mut batch = Some(batch(requests.map(|(id, (key, function, number))| {
+            (id.to_string(), *key, *function, number.to_string())
+        })));
+        self.calls += calls.len() as u64;
+        let mut all = BTreeMap::new();
+        for epochs in 1..200 {
+            all.extend(answers(&self.epoch(batch.take())));
+            if all.len() == calls.len() {
+                return (all.into_values().collect(), epochs);
+            }
+        }
+        panic!("some call never finished")
+    }
+
+    fn call(&mut self, key: &str, function: &str, number: usize) -> String {
+        self.finish(&[(key, function, number)]).0.remove(0)
+    }
+
+    fn replay(&self, workers: u16) {
+        let mut engines = engines(workers);
+        for (input, digest) in &self.log {
+            assert_eq!(engines.run(input)[0].digest, *digest, "a replay on {workers} differs");
+        }
+    }
+}
+
+#[test]
+fn the_reply_to_a_transaction_that_is_too_large_does_not_depend_on_placement() {
+    let mut cluster = Cluster::new(3);
+    for entity in 0..3 {
+        cluster.call(&format!("k{entity}"), "write", 100);
+    }
+    let before = cluster.log.len();
+    for entity in 0..3 {
+        assert_eq!(cluster.call("root", "nearly", entity), "transaction_too_large");
+    }
+    // As a plan's hints do, these give the replay a copy that the first run lacked.
+    let (first, last) = cluster.log.split_at(before);
+    let message = |workers| {
+        let mut engines = engines(workers);
+        first.iter().for_each(|(input, _)| _ = engines.run(input));
+        let reports = last.iter().flat_map(|(input, _)| engines.run(input));
+        let frames = Vec::from_iter(reports.flat_map(|report| report.replies));
+        let replies = frames.iter().flat_map(|(_, frame)| Reply::read_all(frame));
+        Vec::from_iter(replies.map(|reply| match reply.unwrap().answer {
+            Answer::Aborted { message, .. } => message.to_owned(),
+            other => panic!("{other:?}"),
+        }))
+    };
+    for workers in [1, 2, 3] {
+        assert_eq!(message(workers), ["a transaction may touch 64 MiB"; 3]);
+        cluster.replay(workers);
+    }
+}
+
+#[test]
+fn a_transaction_that_passes_the_limit_after_its_abort_keeps_that_abort() {
+    let mut cluster = Cluster::new(3);
+    for entity in 0..3 {
+        cluster.call(&format!("k{entity}"), "write", 100);
+        assert_eq!(cluster.call("root", "abort_and_grow", entity), "bad_topic");
+    }
+    cluster.replay(2);
+}
+
+#[test]
+fn a_loop_that_goes_on_past_pending_calls_ends_at_the_limits() {
+    assert_eq!(Cluster::new(3).call("root", "gather", 0), "transaction_too_large");
+
+    let mut cluster = Cluster::new(3);
+    let suspect = RequestHash::of(&Secret::PUBLIC, "suspect");
+    cluster.decisions = vec![(suspect, QuarantineDecision::IsolatedRetry(0))];
+    cluster.epoch(Some(batch([("suspect".into(), "root", "gather", "0".into())])));
+    cluster.epoch(None);
+    assert!(!HAS_RUN_ON.load(Relaxed));
+}
+
+#[test]
+fn a_call_or_a_read_for_another_version_gets_retry_and_leaves_its_id_unused() {
+    let mut cluster = Cluster::new(3);
+    let misfits = || {
+        let calls = [("added", "1"), ("text", "[]")];
+        batch(calls.map(|(function, number)| (function.into(), "root", function, number.into())))
+    };
+    let refused = answers(&cluster.epoch(Some(misfits())));
+    assert!(refused.values().eq(["OtherVersion"; 2]), "{refused:?}");
+    for worker in 0..3 {
+        cluster.engines.engines[worker].read(&misfits(), |_| None);
+        let refused = BTreeMap::from_iter((0..4).flat_map(|_| answers(&cluster.epoch(None))));
+        assert!(refused.values().eq(["OtherVersion"; 2]), "{refused:?}");
+    }
+    let again = batch(["added", "text"].map(|id| (id.into(), "root", "text", "1".into())));
+    assert!(answers(&cluster.epoch(Some(again))).values().eq(["1"; 2]));
+    cluster.replay(2);
+}
+
+/// Gives each entity entries that count for 24 MB.
+fn fill(cluster: &mut Cluster, entities: usize) {
+    for entity in 0..entities {
+        assert_eq!(cluster.call(&long_key(entity), "fill", 3000), "0");
+    }
+}
+
+#[test]
+fn removed_entries_count_towards_the_limit() {
+    for (workers, function) in [(1, "delete_all"), (3, "delete_all"), (3, "clear_all")] {
+        let mut cluster = Cluster::new(workers);
+        fill(&mut cluster, 3);
+        assert_eq!(cluster.call("root", function, 3), "transaction_too_large");
+        assert_eq!(cluster.call(&long_key(0), "count", 0), "3000");
+        assert_eq!(cluster.call("root", function, 2), "0");
+        assert_eq!(cluster.call(&long_key(0), "count", 0), "0");
+        cluster.replay(2);
+    }
+}
+
+#[test]
+fn many_large_deletions_are_spread_over_epochs() {
+    let mut cluster = Cluster::new(1);
+    fill(&mut cluster, 8);
+    let keys = Vec::from_iter((0..8).map(long_key));
+    let (answers, epochs) =
+        cluster.finish(&Vec::from_iter(keys.iter().map(|key| (&**key, "delete", 0))));
+    assert_eq!(answers, ["0"; 8]);
+    assert!(epochs >= 3, "{epochs} epochs");
+}
+
+#[test]
+fn written_entries_count_their_entitys_key() {
+    assert_eq!(Cluster::new(1).call(&long_key(0), "fill", 9000), "transaction_too_large");
+}
