@@ -89,11 +89,18 @@ struct Entry {
 }
 
 impl Credentials {
+    /// There are none while the file cannot be read, since it may hold a revocation.
     pub fn named_tokens(&self) -> anyhow::Result<Reloaded<NamedTokens>> {
         let folder = self.clone();
-        Reloaded::watch(vec![self.file(FILE)], move || {
+        let load = move || {
             let index = |Entry { hash, allows }| Ok((hash.parse()?, Arc::new(allows)));
             folder.entries()?.into_values().map(index).collect()
+        };
+        Reloaded::watch_or(vec![self.file(FILE)], load, |error, is_news| {
+            if is_news {
+                tracing::error!("refusing every named token until this is mended: {error:#}");
+            }
+            Some(NamedTokens::new())
         })
     }
 

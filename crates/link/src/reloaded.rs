@@ -17,30 +17,48 @@ impl<T: Send + Sync + 'static> Reloaded<T> {
         files: Vec<PathBuf>,
         load: impl Fn() -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<Self> {
+        Self::watch_or(files, load, |error, is_news| {
+            if is_news {
+                tracing::warn!("keeping the old credentials: {error:#}");
+            }
+            None
+        })
+    }
+
+    /// Like `watch`, but `fallback` may give a value for the time in which loading fails. It is told
+    /// whether the last load succeeded.
+    pub(crate) fn watch_or(
+        files: Vec<PathBuf>,
+        load: impl Fn() -> anyhow::Result<T> + Send + 'static,
+        fallback: fn(anyhow::Error, bool) -> Option<T>,
+    ) -> anyhow::Result<Self> {
         // Contents are compared, because file times survive some ways of replacing a file.
-        let read =
-            |files: &[PathBuf]| Vec::from_iter(files.iter().map(|it| std::fs::read(it).ok()));
+        let read = |files: &[PathBuf]| {
+            Vec::from_iter(files.iter().map(|it| std::fs::read(it).map_err(|error| error.kind())))
+        };
         let mut loaded = read(&files);
         let value = Arc::new(ArcSwap::from_pointee(load()?));
         let watched = Arc::downgrade(&value);
-        let mut has_warned = false;
+        let mut is_failing = false;
         std::thread::Builder::new().name("credentials".into()).spawn(move || {
             loop {
                 std::thread::sleep(TUNING.reload_interval);
                 let (Some(value), contents) = (watched.upgrade(), read(&files)) else { return };
-                if contents == loaded {
+                if contents == loaded && !is_failing {
                     continue;
                 }
                 match load() {
                     Ok(new) => {
                         value.store(Arc::new(new));
-                        (loaded, has_warned) = (contents, false);
+                        (loaded, is_failing) = (contents, false);
                         tracing::info!(?files, "reloaded credentials");
                     }
-                    Err(error) if !std::mem::replace(&mut has_warned, true) => {
-                        tracing::warn!("keeping the old credentials: {error:#}");
+                    Err(error) => {
+                        let is_news = !std::mem::replace(&mut is_failing, true);
+                        if let Some(substitute) = fallback(error, is_news) {
+                            value.store(Arc::new(substitute));
+                        }
                     }
-                    Err(_) => {}
                 }
             }
         })?;

@@ -15,7 +15,7 @@ pub(crate) struct Tuning {
     pub(crate) bind_timeout: Duration,
     /// Short, because the wait adds to a restart's downtime.
     pub(crate) bind_retry_pause: Duration,
-    /// How often certificates and tokens are checked for changes, and so how soon a revocation holds.
+    /// How often certificates and tokens are checked for changes. A revocation must hold within a second.
     pub(crate) reload_interval: Duration,
     /// Without this buffer, rustls would read from the kernel 4 KiB at a time.
     pub(crate) ciphertext_buffer_bytes: usize,
@@ -30,7 +30,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     warning_interval: Duration::from_secs(10),
     bind_timeout: Duration::from_secs(15),
     bind_retry_pause: Duration::from_millis(10),
-    reload_interval: Duration::from_secs(1),
+    reload_interval: Duration::from_millis(250),
     ciphertext_buffer_bytes: 64 << 10,
     min_retransmission_timeout: Duration::from_millis(20),
 };
