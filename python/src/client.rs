@@ -23,7 +23,10 @@ type Answer = (u64, bool, String);
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Connection {
-    runtime: Runtime,
+    /// `None` only while it is dropped.
+    runtime: Option<Runtime>,
+    /// A forked process has a copy of all this, but not the threads that use it.
+    process: u32,
     client: Client,
     /// `None` once closed. The queue ends when the requests in flight have dropped their clones
     /// too.
@@ -53,7 +56,8 @@ impl Connection {
         };
         let (sender, answers) = mpsc::unbounded_channel();
         Ok(Self {
-            runtime,
+            runtime: Some(runtime),
+            process: std::process::id(),
             client,
             sender: Mutex::new(Some(sender)),
             is_closed: watch::Sender::default(),
@@ -112,8 +116,19 @@ impl Connection {
     }
 
     fn close(&self) {
-        self.sender.lock().take();
-        self.is_closed.send_replace(true);
+        if self.process == std::process::id() {
+            self.sender.lock().take();
+            self.is_closed.send_replace(true);
+        }
+    }
+}
+
+impl Drop for Connection {
+    /// In a forked process, the runtime would wait for its thread for ever.
+    fn drop(&mut self) {
+        if self.process != std::process::id() {
+            std::mem::forget((self.runtime.take(), self.client.clone()));
+        }
     }
 }
 
@@ -124,7 +139,7 @@ impl Connection {
         question: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> PyResult<()> {
         let sender = self.sender.lock().clone().ok_or_else(|| misuse("the client is closed"))?;
-        self.runtime.spawn(async move {
+        self.runtime.as_ref().expect("it is not being dropped").spawn(async move {
             sender.send(match question.await {
                 Ok(answer) => (ticket, true, serde_json::to_string(&answer).expect("it was JSON")),
                 Err(error) => (ticket, false, failure(&error).to_string()),

@@ -81,6 +81,7 @@ export class Batcher {
   readonly #queue = new Set<PendingCall>();
   #inFlight = 0;
   #isScheduled = false;
+  #slotTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(gateways: Gateways) {
     this.#gateways = gateways;
@@ -114,8 +115,10 @@ export class Batcher {
     else setTimeout(flush, TUNING.linger);
   }
 
-  #flush(): void {
-    while (this.#inFlight < TUNING.batchesInFlight) {
+  #flush(most: number = TUNING.batchesInFlight): void {
+    while (this.#inFlight < most) {
+      clearTimeout(this.#slotTimer);
+      this.#slotTimer = undefined;
       const batch = this.#takeBatch();
       if (batch.size === 0) return;
       this.#inFlight += 1;
@@ -124,6 +127,8 @@ export class Batcher {
         if (!this.#isScheduled) this.#flush();
       });
     }
+    if (this.#queue.size === 0) return;
+    this.#slotTimer ??= setTimeout(() => this.#flush(this.#inFlight + 1), TUNING.slotWait);
   }
 
   #takeBatch(): Map<string, PendingCall> {
@@ -131,7 +136,8 @@ export class Batcher {
     let characters = 0;
     for (const call of this.#queue) {
       const isFull = batch.size === TUNING.batchCalls || characters >= TUNING.batchCharacters;
-      if (isFull || batch.has(call.id)) break;
+      if (isFull) break;
+      if (batch.has(call.id) && !call.isDone) continue;
       this.#queue.delete(call);
       if (call.isDone) continue;
       batch.set(call.id, call);

@@ -57,7 +57,6 @@ export class Client<Functions = Untyped> {
   readonly #idLifetime: number | undefined;
   readonly #idPrefix: string;
   readonly #traceparent: ClientOptions["traceparent"];
-  #idCount = 0;
 
   constructor(options: ClientOptions<Functions>) {
     this.#gateways = new Gateways([options.gateways].flat(), options.token, options.fetch);
@@ -67,7 +66,7 @@ export class Client<Functions = Untyped> {
     this.#idLifetime = options.idLifetimeMs;
     this.#traceparent = options.traceparent;
     // A token that is confined to a prefix of request IDs names that prefix.
-    this.#idPrefix = (options.token?.trim().match(/^ids~(.*?)~/)?.[1] ?? "") + randomHex(12);
+    this.#idPrefix = options.token?.trim().match(/^ids~(.*?)~/)?.[1] ?? "";
   }
 
   /** Returns a typed reference. Its read-only functions are sent as reads, unless given an ID. */
@@ -125,7 +124,8 @@ export class Client<Functions = Untyped> {
 
   /** Makes a request ID, for a caller that wants to store it before making the call. */
   newId(): string {
-    const id = `${this.#idPrefix}-${(this.#idCount++).toString(36)}`;
+    // A counter would repeat in each copy of a process that was restored from a snapshot.
+    const id = this.#idPrefix + randomHex(16);
     if (this.#idLifetime === undefined) return id;
     return `until:${Math.ceil((Date.now() + this.#idLifetime) / 1000)}:${id}`;
   }

@@ -5,6 +5,8 @@ export const TUNING = {
   batchCharacters: 1 << 20,
   /** Further calls wait in the client, so that a burst does not open a connection for each batch. */
   batchesInFlight: 64,
+  /** After this long one more batch leaves all the same, so that late replies hold up no other call. */
+  slotWait: 100,
   /** How long a call waits for others to share its batch, while another batch is in flight. */
   linger: 1,
   /** A reply that is this late makes the client check the gateway's health. */

@@ -1,13 +1,18 @@
-//! Groups calls into batches, and sends each batch until all its calls are answered.
+//! Groups calls into batches, and sends each call until it is answered.
+//!
+//! A batch is sent once. Its unanswered calls pause, and then join the queue of retries for the next
+//! gateway, where they are batched with others. So calls that keep getting `retry` share a few
+//! requests, and hold nothing that a new call needs.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use futures::future::join_all;
 use reqwest::{Method, StatusCode};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::gateways::{Attempt, AttemptError, Attempts, Gateways};
+use crate::gateways::{Attempt, AttemptError, Gateways, backoff, jitter};
 use crate::tuning::TUNING;
 use crate::{Call, Error, Outcome, Reply};
 
@@ -19,11 +24,12 @@ pub(crate) struct PendingCall {
     answer: Answer,
     /// Whether an earlier attempt may have reached the cluster, and so may take effect.
     in_doubt: bool,
+    attempts: u32,
 }
 
 impl PendingCall {
     pub(crate) fn new(call: Call, answer: Answer) -> Self {
-        Self { call, answer, in_doubt: false }
+        Self { call, answer, in_doubt: false, attempts: 0 }
     }
 
     fn accepts(&self, reply: &Reply) -> bool {
@@ -51,32 +57,61 @@ impl PendingCall {
 
 /// Runs until the last clone of the client is dropped.
 pub(crate) async fn dispatch(queue: mpsc::Receiver<PendingCall>, gateways: Arc<Gateways>) {
+    let (retries, queues): (_, Vec<_>) =
+        (0..gateways.count()).map(|_| mpsc::channel(TUNING.queued_calls)).unzip();
+    let routes = Arc::new(Routes { gateways, retries });
+    let retry = |(gateway, queue)| make_batches(queue, Some(gateway), &routes);
     tokio::select! {
-        () = make_batches(queue, &gateways) => {}
-        _ = gateways.watch() => {}
+        () = make_batches(queue, None, &routes) => {}
+        _ = join_all(queues.into_iter().enumerate().map(retry)) => {}
+        _ = routes.gateways.watch() => {}
     }
 }
 
-async fn make_batches(mut queue: mpsc::Receiver<PendingCall>, gateways: &Arc<Gateways>) {
-    let slots = Arc::new(Semaphore::new(TUNING.batches_in_flight));
-    let mut left_over = None;
-    loop {
-        let backlogged = left_over.is_some();
-        let first = if backlogged { left_over.take() } else { queue.recv().await };
-        let Some(first) = first else { return };
-        if !backlogged && slots.available_permits() < TUNING.batches_in_flight {
-            sleep(TUNING.linger).await;
-        }
-        let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
+struct Routes {
+    gateways: Arc<Gateways>,
+    /// By gateway, the queue of calls to send there again.
+    retries: Vec<mpsc::Sender<PendingCall>>,
+}
 
-        let mut batch = Batch::default();
-        let mut calls = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
-        left_over = calls.find_map(|pending| batch.add(pending));
-        let gateways = gateways.clone();
+/// Serves the queue of new calls, or that of the retries for one gateway.
+async fn make_batches(
+    mut queue: mpsc::Receiver<PendingCall>,
+    retry_at: Option<usize>,
+    routes: &Arc<Routes>,
+) {
+    let most = retry_at.map_or(TUNING.batches_in_flight, |_| TUNING.retry_batches_in_flight);
+    let (slots, mut left_over) = (Arc::new(Semaphore::new(most)), VecDeque::new());
+    loop {
+        if left_over.is_empty() {
+            let Some(first) = queue.recv().await else { return };
+            left_over.push_back(first);
+            if slots.available_permits() < most {
+                sleep(TUNING.linger).await;
+            }
+        }
+        let slot = timeout(TUNING.slot_wait, slots.clone().acquire_owned()).await;
+
+        let (batch, routes) = (Batch::take(&mut left_over, &mut queue), routes.clone());
         tokio::spawn(async move {
-            batch.send_until_answered(&gateways).await;
+            let attempt = routes.gateways.attempt(retry_at);
+            let unanswered = batch.send_once(&attempt).await;
             drop(slot);
+            send_again(unanswered, &routes.retries[attempt.next_gateway()]).await;
         });
+    }
+}
+
+async fn send_again(mut calls: Vec<PendingCall>, queue: &mpsc::Sender<PendingCall>) {
+    calls.sort_by_key(|pending| pending.attempts);
+    let (now, jitter) = (Instant::now(), jitter());
+    for pending in calls {
+        let due = now + backoff(pending.attempts).mul_f64(jitter);
+        if Instant::now() < due {
+            sleep_until(due).await;
+        }
+        // The client may have been dropped.
+        let _ = queue.send(pending).await;
     }
 }
 
@@ -88,30 +123,49 @@ struct Batch {
 }
 
 impl Batch {
-    /// Adds the call, or returns it if it must go in another batch.
-    fn add(&mut self, pending: PendingCall) -> Option<PendingCall> {
-        self.bytes += pending.call.bytes();
-        let full = self.calls.len() == TUNING.batch_calls || self.bytes > TUNING.batch_bytes;
-        if (full && !self.calls.is_empty()) || self.calls.contains_key(pending.call.id()) {
-            return Some(pending);
+    /// Takes the oldest calls whose callers still wait. One whose ID is in the batch already is left
+    /// over, and does not hold up those behind it.
+    fn take(
+        left_over: &mut VecDeque<PendingCall>,
+        queue: &mut mpsc::Receiver<PendingCall>,
+    ) -> Self {
+        let (mut batch, mut twins) = (Self::default(), VecDeque::new());
+        while twins.len() < TUNING.queued_calls
+            && let Some(pending) = left_over.pop_front().or_else(|| queue.try_recv().ok())
+        {
+            if pending.answer.is_closed() {
+                continue;
+            } else if batch.calls.contains_key(pending.call.id()) {
+                twins.push_back(pending);
+                continue;
+            }
+            batch.bytes += pending.call.bytes();
+            let full = batch.calls.len() == TUNING.batch_calls || batch.bytes > TUNING.batch_bytes;
+            if full && !batch.calls.is_empty() {
+                left_over.push_front(pending);
+                break;
+            }
+            batch.calls.insert(pending.call.id().to_owned(), pending);
         }
-        self.calls.insert(pending.call.id().to_owned(), pending)
+        twins.append(left_over);
+        *left_over = twins;
+        batch
     }
 
-    async fn send_until_answered(mut self, gateways: &Gateways) {
-        let mut attempts = Attempts::new(gateways);
-        while !self.calls.is_empty() {
-            let attempt = attempts.next().await;
-            self.calls.retain(|_, pending| !pending.answer.is_closed());
-            if self.calls.is_empty() {
-                return;
-            }
-            let failure = self.send(&attempt).await.err();
-            failure.iter().for_each(|failure| attempt.failed(&failure.cause));
-            if failure.is_none_or(|failure| failure.may_have_arrived) {
-                self.calls.values_mut().for_each(|pending| pending.in_doubt = true);
-            }
+    /// Returns the calls that must be sent again.
+    async fn send_once(mut self, attempt: &Attempt<'_>) -> Vec<PendingCall> {
+        if self.calls.is_empty() {
+            return Vec::new();
         }
+        let failure = self.send(attempt).await.err();
+        failure.iter().for_each(|failure| attempt.failed(&failure.cause));
+        let may_have_arrived = failure.is_none_or(|failure| failure.may_have_arrived);
+        let again = |pending: PendingCall| PendingCall {
+            in_doubt: pending.in_doubt || may_have_arrived,
+            attempts: pending.attempts + 1,
+            ..pending
+        };
+        self.calls.into_values().map(again).collect()
     }
 
     /// Answers each call as its reply arrives, and keeps those that must be sent again.

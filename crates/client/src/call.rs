@@ -2,9 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use serde::Serialize;
 
-use crate::Error;
+use crate::{Error, Problem};
+
+const MAX_ID_BYTES: usize = 128;
 
 /// One function to run, with its request ID.
 #[derive(Clone, Debug)]
@@ -89,6 +93,16 @@ impl Call {
         &self.id
     }
 
+    /// A gateway does not repeat a very long ID, so its rejection could not be matched to the call.
+    pub(crate) fn check_id(&self) -> Result<(), Problem> {
+        let length = self.id.len();
+        let problem = || Problem {
+            code: "bad_request".into(),
+            message: format!("a request ID must have 1 to {MAX_ID_BYTES} bytes, not {length}"),
+        };
+        (1..=MAX_ID_BYTES).contains(&length).then_some(()).ok_or_else(problem)
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.id.len() + self.rest.len() + self.traceparent.as_ref().map_or(0, String::len)
     }
@@ -108,6 +122,10 @@ impl Call {
     }
 }
 
+/// Each ID comes from the kernel. A generator in this process's memory would be copied by a fork, and
+/// both copies would make the same IDs.
 fn random_id() -> String {
-    format!("{:032x}", rand::random::<u128>())
+    let mut bytes = [0; 16];
+    OsRng.try_fill_bytes(&mut bytes).expect("the system has no source of randomness");
+    format!("{:032x}", u128::from_le_bytes(bytes))
 }

@@ -118,6 +118,7 @@ impl Events {
     }
 
     async fn receive(&mut self) -> Result<(), Error> {
+        self.gateways.check_process()?;
         let gateways = self.gateways.clone();
         let (mut attempts, mut silent_since) =
             (Attempts::new(&gateways), tokio::time::Instant::now());

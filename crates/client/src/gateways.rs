@@ -20,6 +20,7 @@ pub(crate) struct Gateways {
     liveness: Liveness,
     turn: AtomicUsize,
     last_error: Mutex<String>,
+    process: u32,
 }
 
 struct Gateway {
@@ -59,7 +60,18 @@ impl Gateways {
             liveness: Liveness::new(all.len()),
             all,
             last_error: Mutex::new("no reply yet".into()),
+            process: std::process::id(),
         })
+    }
+
+    /// A forked process shares its parent's sockets, and so could be given its parent's replies.
+    pub(crate) fn check_process(&self) -> Result<(), Error> {
+        let advice = "a client does not survive a fork; make one in each process";
+        if self.process == std::process::id() { Ok(()) } else { Err(Error::Usage(advice.into())) }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.all.len()
     }
 
     pub(crate) fn last_error(&self) -> String {
@@ -72,6 +84,16 @@ impl Gateways {
             async { async { request.await?.bytes().await }.await.is_ok() }
         };
         self.liveness.watch(probe).await
+    }
+
+    /// A first attempt goes to the gateway whose turn it is, and a retry to the one that it names.
+    pub(crate) fn attempt(&self, retry_at: Option<usize>) -> Attempt<'_> {
+        let (start, silence) = match retry_at {
+            None => (self.turn.fetch_add(1, Relaxed), TUNING.first_response_timeout),
+            Some(start) => (start, TUNING.later_response_timeout),
+        };
+        let index = self.usable_from(start);
+        Attempt { gateways: self, gateway: &self.all[index], index, silence }
     }
 
     /// The first gateway from `start` on that is not silent and, if possible, has not failed
@@ -102,30 +124,34 @@ impl Gateway {
 /// The attempts of one request, which go to each gateway in turn.
 pub(crate) struct Attempts<'a> {
     gateways: &'a Gateways,
-    next: usize,
+    next: Option<usize>,
     made: u32,
 }
 
 impl<'a> Attempts<'a> {
     pub(crate) fn new(gateways: &'a Gateways) -> Self {
-        Self { gateways, next: gateways.turn.fetch_add(1, Relaxed), made: 0 }
+        Self { gateways, next: None, made: 0 }
     }
 
-    /// Returns the next attempt. Retries wait first, with exponential backoff.
+    /// Returns the next attempt. Retries wait first.
     pub(crate) async fn next(&mut self) -> Attempt<'a> {
         if self.made > 0 {
-            let pause = TUNING.first_backoff.saturating_mul(2u32.saturating_pow(self.made - 1));
-            sleep(pause.min(TUNING.max_backoff).mul_f64(rand::random_range(0.5..1.0))).await;
+            sleep(backoff(self.made).mul_f64(jitter())).await;
         }
-        let silence = if self.made == 0 {
-            TUNING.first_response_timeout
-        } else {
-            TUNING.later_response_timeout
-        };
-        let index = self.gateways.usable_from(self.next);
-        (self.next, self.made) = (index + 1, self.made + 1);
-        Attempt { gateways: self.gateways, gateway: &self.gateways.all[index], index, silence }
+        let attempt = self.gateways.attempt(self.next);
+        (self.next, self.made) = (Some(attempt.next_gateway()), self.made + 1);
+        attempt
     }
+}
+
+/// The longest pause after this many attempts, of which there was at least one.
+pub(crate) fn backoff(attempts: u32) -> Duration {
+    TUNING.first_backoff.saturating_mul(2u32.saturating_pow(attempts - 1)).min(TUNING.max_backoff)
+}
+
+/// The part of the longest pause to wait for.
+pub(crate) fn jitter() -> f64 {
+    rand::random_range(0.5..1.0)
 }
 
 /// One HTTP request, to one gateway.
@@ -149,6 +175,11 @@ impl From<String> for AttemptError {
 }
 
 impl Attempt<'_> {
+    /// Where a retry of this attempt goes.
+    pub(crate) fn next_gateway(&self) -> usize {
+        (self.index + 1) % self.gateways.count()
+    }
+
     pub(crate) async fn send(
         &self,
         method: Method,

@@ -2,8 +2,8 @@
 //!
 //! Calls wait in one queue, and a background task takes batches from it. The task sends a batch at
 //! once if none is in flight, and otherwise waits briefly for more calls. A single call therefore
-//! loses no time, while concurrent calls share HTTP requests. Each batch is sent to one gateway
-//! after another until every call in it is answered or has timed out.
+//! loses no time, while concurrent calls share HTTP requests. A call that gets no final reply
+//! goes to one gateway after another, until it is answered or has timed out.
 //!
 //! Invariants:
 //!
@@ -11,6 +11,7 @@
 //! - [`Error::Aborted`] and [`Error::Rejected`] mean that no attempt had any effect. If an attempt
 //!   may have had one, the error is [`Error::Unknown`], which contains the ID to look up.
 //! - No batch contains an ID twice, because replies are matched to calls by ID.
+//! - No call waits for another's reply.
 //!
 //! Calls that are in flight together are not ordered. To order two calls, await the first.
 
@@ -150,6 +151,11 @@ impl Client {
     ///
     /// Dropping the future stops the retries, but the call may still take effect.
     pub async fn send(&self, mut call: Call) -> Result<Reply, Error> {
+        self.gateways.check_process()?;
+        if let Err(problem) = call.check_id() {
+            let (id, outcome, error) = (Some(call.id().into()), Outcome::Rejected, Some(problem));
+            return Ok(Reply { id, outcome, error, result: None, position: None });
+        }
         call.traceparent = call.traceparent.or_else(self.traceparent);
         let (id, is_read) = (call.id().to_owned(), call.is_read);
         let (answer, answered) = oneshot::channel();
@@ -197,6 +203,7 @@ impl Client {
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.gateways.check_process()?;
         let asking = async {
             let mut attempts = Attempts::new(&self.gateways);
             loop {

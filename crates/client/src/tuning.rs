@@ -7,8 +7,13 @@ pub(crate) struct Tuning {
     pub(crate) batch_calls: usize,
     /// The most bytes in one batch, so that resending one is cheap. A larger call is sent alone.
     pub(crate) batch_bytes: usize,
-    /// Bounds the open requests. Beyond it calls queue, and batches grow.
+    /// Beyond this many open requests, new calls queue, and batches grow.
     pub(crate) batches_in_flight: usize,
+    /// The same for the retries that go to one gateway.
+    pub(crate) retry_batches_in_flight: usize,
+    /// After this long in the queue a batch leaves all the same, since the open requests may be
+    /// waiting for something that it does not need. Their timeouts bound how many this adds.
+    pub(crate) slot_wait: Duration,
     /// How long a call waits for others while an earlier batch is in flight.
     pub(crate) linger: Duration,
     /// Bounds the queue's memory. Beyond this many calls, callers wait in their own tasks.
@@ -47,6 +52,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     batch_calls: 2_000,
     batch_bytes: 1 << 20,
     batches_in_flight: 64,
+    retry_batches_in_flight: 16,
+    slot_wait: Duration::from_millis(100),
     linger: Duration::from_millis(1),
     queued_calls: 10_000,
     first_response_timeout: Duration::from_secs(2),

@@ -174,3 +174,67 @@ async fn giving_up_names_the_id_that_was_sent() {
     assert!(cause.contains("overloaded"), "{cause}");
     assert!(batches.lock().iter().all(|batch| batch[0]["id"] == id));
 }
+
+/// Starts more calls with a negative `n` than there may be batches in flight, each in a batch of its
+/// own, and then makes an ordinary call.
+async fn call_beside_waiting_ones(url: String, id: fn(u32) -> String) {
+    let options = Options { timeout: Duration::from_secs(600), ..Options::default() };
+    let client = Client::with_options([url], options).unwrap();
+    for n in 0..300 {
+        let call = Call::new("counter", "a", "echo", &json!({"n": -1})).unwrap().with_id(id(n));
+        let client = client.clone();
+        tokio::spawn(async move { client.send(call).await });
+        tokio::time::sleep(Duration::from_millis(3)).await;
+    }
+    let answer = tokio::time::timeout(Duration::from_secs(15), call(&client, 7)).await;
+    assert_eq!(answer.expect("it waited for the others"), Ok(7));
+}
+
+#[tokio::test]
+async fn calls_that_keep_getting_retry_hold_up_no_other() {
+    let (url, _) = gateway(|_, lines| {
+        let answer = |line: &Value| match line["args"]["n"] == -1 {
+            true => refuse(&line["id"], "retry", "unavailable"),
+            false => echo(line),
+        };
+        (StatusCode::OK, lines.iter().map(answer).collect())
+    })
+    .await;
+    call_beside_waiting_ones(url, |n| n.to_string()).await;
+}
+
+/// The responses never fall silent, so no attempt times out.
+#[tokio::test]
+async fn calls_whose_replies_are_late_hold_up_no_other() {
+    use futures::{StreamExt, stream};
+    let handle = async |body: String| {
+        let lines = body.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let replies: String =
+            lines.filter(|it| it["args"]["n"] != -1).map(|it| echo(&it)).collect();
+        let spaces = stream::repeat(()).then(async |()| {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            " ".to_owned()
+        });
+        let parts = stream::iter([replies]).chain(spaces);
+        axum::body::Body::from_stream(parts.map(Ok::<_, std::io::Error>))
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/v1/batch", post(handle))).into_future(),
+    );
+    call_beside_waiting_ones(url.clone(), |n| n.to_string()).await;
+    call_beside_waiting_ones(url, |_| "same".into()).await;
+}
+
+/// A gateway does not repeat a very long ID, so its rejection could not be matched to the call.
+#[tokio::test]
+async fn an_id_that_is_too_long_is_rejected_without_being_sent() {
+    let (url, batches) = gateway(echo_all).await;
+    let call = Call::new("counter", "a", "echo", &json!({})).unwrap().with_id("i".repeat(5000));
+    let reply = Client::new([url]).unwrap().send(call).await.unwrap();
+    assert!(
+        matches!(reply.into_result::<()>(), Err(Error::Rejected(p)) if p.code == "bad_request")
+    );
+    assert!(batches.lock().is_empty());
+}
