@@ -1,5 +1,6 @@
 """Turns the native client's tickets into futures."""
 
+import contextlib
 import itertools
 import os
 import threading
@@ -7,7 +8,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from datetime import timedelta
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
@@ -69,7 +70,8 @@ class Connection:
 
     def close(self) -> None:
         self.native.close()
-        self._thread.join()
+        if os.getpid() == self._process:
+            self._thread.join()
 
 
 def _deliver(native: _native.Connection, questions: _Open, room: threading.Semaphore) -> None:
@@ -77,10 +79,27 @@ def _deliver(native: _native.Connection, questions: _Open, room: threading.Semap
         room.release(len(answers))
         for ticket, succeeded, text in answers:
             future, read = questions.pop(ticket)
-            try:
-                if not succeeded:
-                    failure = msgspec.json.decode(text)
-                    raise _FAILURES.get(failure["code"], Rejected)(**failure)
-                future.set_result(read(text))
-            except Exception as error:
-                future.set_exception(error)
+            # A future runs its callbacks, and lets their `SystemExit` and the like through.
+            with contextlib.suppress(BaseException):
+                try:
+                    answer = _read(read, text) if succeeded else _fail(text)
+                except Exception as error:
+                    future.set_exception(error)
+                else:
+                    future.set_result(answer)
+
+
+def _read(read: Callable[[str], T], text: str) -> T:
+    """Decoding runs the application's code, which may raise what no future can carry."""
+    try:
+        return read(text)
+    except BaseException as error:
+        if isinstance(error, Exception) and not isinstance(error, StopIteration):
+            raise
+        problem = f"the call committed, but decoding its result raised {type(error).__name__}"
+        raise msgspec.ValidationError(problem) from error
+
+
+def _fail(text: str) -> NoReturn:
+    failure = msgspec.json.decode(text)
+    raise _FAILURES.get(failure["code"], Rejected)(**failure)

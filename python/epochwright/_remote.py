@@ -7,6 +7,7 @@ import msgspec
 
 from ._declaration import declare, to_json
 from ._entity import Entity
+from ._set_order import with_sorted_sets
 
 
 class Call(NamedTuple):
@@ -35,12 +36,19 @@ class Remote:
         entity, key, send = self._entity, self._key, self._send
         if isinstance(entity, str):
             return lambda **named: send(
-                Call(entity, key, name, to_json(named), msgspec.json.decode)
+                Call(entity, key, name, to_json(with_sorted_sets(named)), msgspec.json.decode)
             )
         function = declare(entity).get(name)
         if function is None:
             raise AttributeError(f"{entity.__name__} has no function `{name}`")
-        encode, decode = function.encode_arguments, function.decode_result
+        decode = function.decode_result
+
+        def encode(*args: Any, **named: Any) -> bytes:
+            text = function.encode_arguments(*args, **named)
+            if b"[" not in text:
+                return text
+            return to_json(with_sorted_sets(function.arguments_type(*args, **named)))
+
         return lambda *args, **named: send(
             Call(entity._name, key, name, encode(*args, **named), decode, function.read_only)
         )

@@ -1,0 +1,128 @@
+"""What a client sends and survives, whichever process it is in. The gateway is scripted."""
+
+import json
+import os
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import msgspec
+import pytest
+
+from epochwright import Abort, Client, Entity
+
+
+class Echo(BaseHTTPRequestHandler):
+    """Commits each call, with its whole line as the result."""
+
+    def do_POST(self) -> None:
+        lines = map(json.loads, self.rfile.read(int(self.headers["content-length"])).splitlines())
+        replies = ({"id": it["id"], "outcome": "committed", "result": it} for it in lines)
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write("".join(json.dumps(reply) + "\n" for reply in replies).encode())
+
+
+@pytest.fixture(scope="module")
+def gateway() -> Iterator[str]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), Echo) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def output(program: str, gateway: str, seed: int = 0) -> list[str]:
+    line = [sys.executable, "-c", program, gateway]
+    environment = {**os.environ, "PYTHONHASHSEED": str(seed)}
+    ran = subprocess.run(line, env=environment, capture_output=True, text=True, timeout=100)
+    assert ran.returncode == 0, ran.stderr
+    return ran.stdout.splitlines()
+
+
+FORKS = """
+import gc, os, signal, sys
+from epochwright import Client
+
+with Client(sys.argv[1]) as closed:
+    print(closed.entity("a", "k").f()["id"], flush=True)
+inherited = Client(sys.argv[1])
+for _ in range(3):
+    if os.fork() == 0:
+        signal.alarm(20)
+        with Client(sys.argv[1]) as own:
+            print(own.entity("a", "k").f()["id"], flush=True)
+        try:
+            inherited.entity("a", "k").f()
+        except RuntimeError:
+            inherited.close()
+            del inherited, closed
+            gc.collect()
+            sys.exit(0)
+        sys.exit(1)
+    assert os.wait()[1] == 0
+print(inherited.entity("a", "k").f()["id"])
+"""
+
+
+def test_forked_processes_make_their_own_ids_and_let_go_of_inherited_clients(gateway: str) -> None:
+    assert len(set(output(FORKS, gateway))) == 5
+
+
+SETS = """
+import sys
+from dataclasses import dataclass
+from typing import Any
+from epochwright import Client, Entity, Value
+
+class Row(Value):
+    seats: frozenset[str]
+
+@dataclass(frozen=True)
+class Block:
+    rows: list[frozenset[Row]]
+
+SEATS = frozenset("abcdefgh")
+
+class Hall(Entity):
+    def book(self, blocks: dict[int, Block], spare: frozenset[str] = SEATS) -> Any: ...
+
+blocks = {1: Block([frozenset(Row(SEATS - {seat}) for seat in SEATS)])}
+with Client(sys.argv[1]) as client:
+    print(client.entity(Hall, "k").book(blocks)["args"])
+    print(client.entity("hall", "k").book(mixed=[{*SEATS, 1, None}], plain={10, 9})["args"])
+assert type(blocks[1].rows[0]) is frozenset
+"""
+
+
+def test_a_set_is_sent_in_the_same_order_by_every_process(gateway: str) -> None:
+    first, second = (output(SETS, gateway, seed) for seed in (1, 2))
+    assert first == second
+    assert "'spare': ['a', 'b', 'c'," in first[0] and "'plain': [9, 10]" in first[1]
+
+
+@dataclass
+class Fussy:
+    key: str
+
+    def __post_init__(self) -> None:
+        raise {"abort": Abort("no"), "exit": SystemExit(), "stop": StopIteration()}[self.key]
+
+
+class Shop(Entity):
+    def fussy(self) -> Fussy:
+        return Fussy(self.key)
+
+
+@pytest.mark.parametrize("key", ["abort", "exit", "stop"])
+def test_whatever_decoding_a_result_raises_fails_only_that_call(gateway: str, key: str) -> None:
+    client = Client(gateway)
+    with pytest.raises(msgspec.ValidationError, match="committed"):
+        client.queue(Shop, key).fussy().result(20)
+    for _ in range(20):
+        client.queue("a", "k").f().add_done_callback(
+            lambda _: threading.current_thread() is threading.main_thread() or sys.exit()
+        )
+    assert client.queue("a", "after").f().result(20)["key"] == "after"
