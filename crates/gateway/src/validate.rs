@@ -7,12 +7,15 @@
 
 use std::borrow::Cow;
 use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
 use epochwright_cluster::overload::Flows;
 use epochwright_engine::{Application, FunctionId};
 use hyper::StatusCode;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
@@ -49,6 +52,12 @@ impl Catalog {
             }
         }
         Self { application, entities }
+    }
+
+    /// This runs the application's own code, on whatever a client sends.
+    fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
+        let check = AssertUnwindSafe(|| self.application.check_arguments(function, arguments));
+        catch_unwind(check).unwrap_or_else(|_| Err("decoding them panicked".into()))
     }
 
     fn find(&self, entity: &str, function: &str) -> Result<FunctionId, Refusal> {
@@ -127,7 +136,7 @@ impl<'a> Validator<'a> {
                 return Err(Refusal::too_large(what, limits::CALL_BYTES, "bytes"));
             }
             let checked = function.and_then(|function| {
-                let fits = self.catalog.application.check_arguments(function, canonical);
+                let fits = self.catalog.check_arguments(function, canonical);
                 fits.map(|()| function).map_err(|problem| {
                     Refusal::bad_request(format!("wrong arguments for {entity}.{name}: {problem}"))
                 })
@@ -177,8 +186,11 @@ pub(crate) fn check_id(id: &str) -> Result<(), Refusal> {
     Err(Refusal::bad_request(format!("a request ID must have 1 to {most} bytes, not {actual}")))
 }
 
+/// Each ID comes from the kernel, so that no copy of this process makes the same one.
 pub(crate) fn make_id() -> String {
-    format!("{:032x}", rand::random::<u128>())
+    let mut bytes = [0; 16];
+    OsRng.try_fill_bytes(&mut bytes).expect("the system has no source of randomness");
+    format!("{:032x}", u128::from_le_bytes(bytes))
 }
 
 pub(crate) fn utf8<'a>(what: &str, bytes: &'a [u8]) -> Result<&'a str, Refusal> {

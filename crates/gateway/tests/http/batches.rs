@@ -154,3 +154,16 @@ async fn a_client_that_does_not_read_holds_bounded_memory_until_it_leaves() {
     drop(unread);
     eventually(async || client.metric("unread_bytes").await == 0).await;
 }
+
+#[tokio::test]
+async fn an_argument_whose_decoding_panics_is_a_bad_request() {
+    let client = Client::new(Cluster::start().await.1);
+    let bad = r#"{"id":"bad","entity":"echo","key":"k","function":"say","args":{"panic":1}}"#;
+    let replies = client.batch(line("good", "k") + bad).await.lines();
+    let mut summaries = Vec::from_iter(replies.iter().map(crate::client::summary));
+    summaries.sort();
+    assert_eq!(summaries, ["committed", "rejected bad_request"]);
+    let single = client.call("single", "echo/k/say", r#"{"panic":1}"#).await;
+    assert_eq!(single.summary(), "400 rejected bad_request");
+    assert_eq!(client.call("after", "echo/k/say", "").await.summary(), "200 committed");
+}
