@@ -39,6 +39,9 @@ pub trait Topics: Send + Sync {
     /// Tells this log's offsets from those of any other.
     fn identity(&self) -> u64;
 
+    /// Tells a topic from any other that has had its name, or is `None` if it does not exist.
+    async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError>;
+
     /// Makes the messages durable, and creates the topic if it is new. Returns an offset for each
     /// partition, before which all of these messages are.
     ///

@@ -1,5 +1,6 @@
 //! A reader's place in a topic. It holds all that is needed to go on, so any gateway takes it.
 
+use std::io::Write;
 use std::ops::Range;
 
 use epochwright_log::Offset;
@@ -12,36 +13,56 @@ use crate::outcome::Refusal;
 pub(super) struct Cursor {
     /// Says which topic, and then which log, the offsets are of.
     tag: String,
+    /// Says which of the topics that have had this name. It is 0 if there was none yet.
+    incarnation: u32,
     /// For each partition, the first offset that has not been read. Missing ones are zero.
     pub(super) next: Vec<Offset>,
 }
 
 const TOPIC_DIGITS: usize = 4;
+const INCARNATION_DIGITS: usize = 8;
 
 impl Cursor {
     pub(super) fn new(topic: &str, log: u64, next: Vec<Offset>) -> Self {
         let tag = format!("{:04x}{:08x}", xxh3_64(topic.as_bytes()) as u16, log as u32);
-        Self { tag, next }
+        Self { tag, incarnation: 0, next }
     }
 
     pub(super) fn parse(text: &str, topic: &str, log: u64) -> Result<Self, Refusal> {
         let mut parts = text.split('-');
-        let tag = parts.next().unwrap_or_default();
+        let name = parts.next().unwrap_or_default();
         let next = parts.map(|part| part.parse().ok()).collect::<Option<_>>();
-        let cursor = next.map(|next| Self::new(topic, log, next));
-        let is_of_topic =
-            |it: &Self| tag.len() == it.tag.len() && tag.starts_with(&it.tag[..TOPIC_DIGITS]);
-        match cursor.filter(is_of_topic) {
-            Some(cursor) if cursor.tag == tag => Ok(cursor),
-            Some(_) => Err(expired("this cursor is from another cluster's log")),
-            None => {
-                Err(Refusal::bad_request("`after` must be the cursor of an event of this topic"))
-            }
+        let bad = || Refusal::bad_request("`after` must be the cursor of an event of this topic");
+        let cursor = Self::new(topic, log, next.ok_or_else(bad)?);
+        let (tag, incarnation) = name.split_at_checked(cursor.tag.len()).ok_or_else(bad)?;
+        if !tag.starts_with(&cursor.tag[..TOPIC_DIGITS]) {
+            return Err(bad());
+        } else if incarnation.is_empty() {
+            return Err(expired(
+                "this cursor is from a version whose cursors did not name the cluster",
+            ));
+        } else if incarnation.len() != INCARNATION_DIGITS {
+            return Err(bad());
+        } else if tag != cursor.tag {
+            return Err(expired("this cursor is from another cluster's log"));
         }
+        Ok(Self { incarnation: u32::from_str_radix(incarnation, 16).map_err(|_| bad())?, ..cursor })
+    }
+
+    /// Fails unless its offsets are those of the topic that has the name now, if one has. A cursor
+    /// from before the first event is bound to that topic from here on.
+    pub(super) fn bind(&mut self, incarnation: Option<u64>) -> Result<(), Refusal> {
+        let Some(incarnation) = incarnation.map(|it| (it as u32).max(1)) else { return Ok(()) };
+        if self.incarnation == 0 && self.next.iter().all(|offset| *offset == 0) {
+            self.incarnation = incarnation;
+        }
+        if self.incarnation == incarnation { Ok(()) } else { Err(deleted()) }
     }
 
     pub(super) fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(self.tag.as_bytes());
+        write!(out, "{:0INCARNATION_DIGITS$x}", self.incarnation)
+            .expect("a vector takes any write");
         for offset in &self.next {
             out.push(b'-');
             out.extend_from_slice(itoa::Buffer::new().format(*offset).as_bytes());
@@ -76,7 +97,11 @@ pub(super) fn falls_short(bounds: &[Range<Offset>], offsets: &[Offset]) -> bool 
     offsets.iter().enumerate().any(|(partition, offset)| end(partition) < *offset)
 }
 
-pub(super) fn expired(cause: &str) -> Refusal {
+pub(super) fn deleted() -> Refusal {
+    expired("the topic was deleted since this cursor was made")
+}
+
+fn expired(cause: &str) -> Refusal {
     let message = format!("{cause}; read without `after` to start from the oldest kept event");
     Refusal::new(StatusCode::GONE, "cursor_expired", message)
 }
@@ -97,6 +122,13 @@ mod tests {
         for bad in ["", "é", &text[1..], &format!("{text}-"), &format!("{text}0")] {
             assert_eq!(status(bad, "tickets", 7), StatusCode::BAD_REQUEST, "{bad}");
         }
+    }
+
+    #[test]
+    fn a_cursor_of_the_first_format_is_refused_by_name() {
+        let text = format!("{}-3", Cursor::new("tickets", 7, vec![]).tag);
+        let refusal = Cursor::parse(&text, "tickets", 7).unwrap_err();
+        assert!(refusal.status == StatusCode::GONE && refusal.message.contains("a version"));
     }
 
     #[test]

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use epochwright_cluster::{ControlLog, Cut};
 use epochwright_engine::{Action, BatchWriter, GatewayId, Request, check_topic};
-use epochwright_log::{Log, Offset, Stream};
+use epochwright_log::{Log, Offset, Stream, Topics};
 use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
 use prometheus_client::metrics::counter::Counter;
@@ -58,9 +58,20 @@ impl Events {
         TUNING.events.max_readers - self.readers.available_permits()
     }
 
-    /// `GET /v1/events/{topic}`.
-    pub(crate) async fn stream(&self, topic: &str, query: &str) -> Result<Lines, Refusal> {
+    /// `GET /v1/events/{topic}`. `marks_its_end`: a whole response can be told from a broken one.
+    pub(crate) async fn stream(
+        &self,
+        topic: &str,
+        query: &str,
+        marks_its_end: bool,
+    ) -> Result<Lines, Refusal> {
         let (log, query) = self.parse(topic, query)?;
+        if !query.follows && !marks_its_end {
+            return Err(Refusal::bad_request(
+                "follow=false needs HTTP/1.1 or later, also from a proxy; in HTTP/1.0 a stream that \
+                 breaks off looks complete",
+            ));
+        }
         let permit = self.readers.clone().try_acquire_owned().map_err(|_| {
             let message = "this gateway has as many readers of events as it takes; try another";
             Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
@@ -126,23 +137,29 @@ impl Events {
         complete: bool,
     ) -> Result<(Cursor, Vec<Range<Offset>>), Refusal> {
         let is_beyond = |bounds: &[_]| after.as_ref().is_some_and(|it| it.is_beyond(bounds));
+        let topics = log.topics();
         let find = async {
             if !complete {
-                let bounds = log.topics().bounds(topic).await.ok()?;
+                let bounds = topics.bounds(topic).await.ok()?;
                 if !is_beyond(&bounds) {
                     return Some(bounds);
                 }
             }
             self.complete_bounds(log, topic).await
         };
-        let bounds =
-            timeout(TUNING.replies.deadline, find).await.ok().flatten().ok_or(UNAVAILABLE)?;
+        let find = timeout(TUNING.replies.deadline, with_incarnation(&*topics, topic, find));
+        let (bounds, incarnation) = find.await.ok().flatten().ok_or(UNAVAILABLE)?;
         if is_beyond(&bounds) {
-            return Err(cursor::expired("the topic was deleted since this cursor was made"));
+            return Err(cursor::deleted());
         }
         let oldest = bounds.iter().map(|kept| kept.start).collect();
         let identity = self.identity(log)?;
-        let mut cursor = after.unwrap_or_else(|| Cursor::new(topic, identity, oldest));
+        let is_new = after.is_none();
+        let mut cursor = after.unwrap_or_else(|| Cursor::new(topic, identity, Vec::new()));
+        cursor.bind(incarnation)?;
+        if is_new {
+            cursor.next = oldest;
+        }
         // Any surplus is zeros, which every line of the response would repeat.
         cursor.next.truncate(bounds.len());
         cursor.check(&bounds)?;
@@ -170,6 +187,20 @@ impl Events {
     }
 }
 
+/// The topic's bounds, with an incarnation that is no newer than they are. If the topic is made again
+/// in between, the reader's next check then fails.
+async fn with_incarnation(
+    topics: &dyn Topics,
+    topic: &str,
+    bounds: impl Future<Output = Option<Vec<Range<Offset>>>>,
+) -> Option<(Vec<Range<Offset>>, Option<u64>)> {
+    let (mut incarnation, bounds) = (topics.incarnation(topic).await.ok()?, bounds.await?);
+    if incarnation.is_none() && !bounds.is_empty() {
+        incarnation = Some(topics.incarnation(topic).await.ok()??);
+    }
+    Some((bounds, incarnation))
+}
+
 fn ends(bounds: &[Range<Offset>]) -> Vec<Offset> {
     bounds.iter().map(|kept| kept.end).collect()
 }
@@ -180,18 +211,21 @@ const UNAVAILABLE: Refusal = Refusal::fixed(
     "the log does not have this topic's events ready; ask again",
 );
 
-/// Says which log a cursor is of. A restore may go into new Kafka topics with the old names, and the
-/// old offsets mean nothing there.
+/// Says which cluster and which log a cursor is of. A new cluster or a restore may use new Kafka topics
+/// with the old names, and the old offsets mean nothing there.
 fn identity(log: &dyn Log, control: &ControlLog) -> Option<u64> {
-    Some(log.topics().identity() ^ control.restored_epoch()?)
+    let cluster = control.view()?.secret.hash(b"");
+    Some(cluster ^ log.topics().identity() ^ control.restored_epoch()?)
 }
 
 /// For each partition of a topic, the first offset that a reader with this cursor has not read.
+/// `incarnation` is the topic's.
 pub fn cursor_offsets(
     cursor: &str,
-    topic: &str,
+    (topic, incarnation): (&str, u64),
     log: &dyn Log,
     control: &ControlLog,
 ) -> Option<Vec<Offset>> {
-    Cursor::parse(cursor, topic, identity(log, control)?).ok().map(|cursor| cursor.next)
+    let mut cursor = Cursor::parse(cursor, topic, identity(log, control)?).ok()?;
+    cursor.bind(Some(incarnation)).ok().map(|()| cursor.next)
 }

@@ -107,7 +107,8 @@ impl Reader {
                 return Ok(Some(lines));
             }
         }
-        Ok(None)
+        let incarnation = self.topics.incarnation(&self.topic).await.map_err(io::Error::other)?;
+        self.bind(incarnation).map(|()| None)
     }
 
     fn write(&mut self, records: TopicRecords) -> Bytes {
@@ -136,8 +137,24 @@ impl Reader {
         let _ = timeout(TUNING.events.check_interval, has_events).await;
     }
 
+    /// Fails if the topic has been made again, since the cursor's offsets mean nothing in the new one.
+    async fn bounds(&mut self) -> io::Result<Vec<Range<Offset>>> {
+        let bounds = async { self.topics.bounds(&self.topic).await.ok() };
+        let found = super::with_incarnation(&*self.topics, &self.topic, bounds).await;
+        let (bounds, incarnation) = found.ok_or(io::ErrorKind::NotConnected)?;
+        self.bind(incarnation).map(|()| bounds)
+    }
+
+    fn bind(&mut self, incarnation: Option<u64>) -> io::Result<()> {
+        self.cursor.bind(incarnation).map_err(|gone| io::Error::other(gone.message))
+    }
+
     /// Whether the topic has gained a partition, or one has had records to give for two checks.
     async fn is_stuck(&mut self, source: &mut Source) -> io::Result<bool> {
+        // Kafka's consumer goes on into a new topic of the same name. A later check will do, if the
+        // log does not say.
+        let incarnation = self.topics.incarnation(&self.topic).await;
+        self.bind(incarnation.unwrap_or_default())?;
         let next = &self.cursor.next;
         let reported = self.control.borrow().topic_ends(&self.topic).to_vec();
         let mut is_behind =
@@ -168,7 +185,7 @@ impl Reader {
     }
 
     async fn reopen(&mut self, failures: u32) -> io::Result<Source> {
-        let bounds = self.topics.bounds(&self.topic).await.map_err(io::Error::other)?;
+        let bounds = self.bounds().await?;
         self.cursor.check(&bounds).map_err(|gone| io::Error::other(gone.message))?;
         Ok(self.open(&bounds, failures))
     }

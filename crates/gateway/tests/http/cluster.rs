@@ -54,6 +54,7 @@ impl Application for Echo {
     }
 
     fn check_arguments(&self, _: FunctionId, arguments: &[u8]) -> Result<(), String> {
+        assert!(!arguments.starts_with(br#"{"panic""#), "a mistake in an argument's type");
         if arguments.starts_with(br#"{"wrong""#) { Err("drop `wrong`".into()) } else { Ok(()) }
     }
 
@@ -77,6 +78,10 @@ pub(crate) struct State {
     /// The records of the one topic, of which those from `first_event` on are kept.
     pub(crate) events: Vec<Bytes>,
     pub(crate) first_event: Offset,
+    /// How often it has been made again.
+    pub(crate) incarnation: u64,
+    /// That of the next view.
+    pub(crate) secret: u128,
     /// The end that a deposed broker gives for it.
     pub(crate) stale_end: Option<Offset>,
     /// What each cut says about events.
@@ -230,7 +235,7 @@ impl Cluster {
         self.change(|state| {
             let number = state.view.as_ref().map_or(1, |view| view.number + 1);
             let placement = Placement { workers: 2, owners: vec![0; 16] };
-            let view = View { number, members, placement, secret: Secret::PUBLIC };
+            let view = View { number, members, placement, secret: Secret::new(state.secret) };
             state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);
             state.hang_up();
@@ -342,6 +347,11 @@ impl Log for Cluster {
 impl Topics for Cluster {
     fn identity(&self) -> u64 {
         0
+    }
+
+    async fn incarnation(&self, _: &str) -> Result<Option<u64>, LogError> {
+        let State { events, incarnation, .. } = &*self.state();
+        Ok((!events.is_empty()).then_some(incarnation + 1))
     }
 
     async fn publish(&self, _: &str, _: &[Message]) -> Result<Vec<Offset>, LogError> {

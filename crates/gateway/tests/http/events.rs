@@ -125,3 +125,53 @@ async fn readers_that_have_hung_up_give_their_places_to_new_ones() {
     };
     timeout(Duration::from_secs(15), admitted).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_stream_that_ends_is_refused_where_a_broken_one_would_look_the_same() {
+    let (_cluster, gateway) = Cluster::start().await;
+    let (mut socket, mut answer) = (TcpStream::connect(gateway).await.unwrap(), String::new());
+    socket.write_all(format!("GET {ALL} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+    socket.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.0 400") && answer.contains("HTTP/1.1"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_cursor_of_another_cluster_on_the_same_log_has_expired() {
+    let mut cursors = Vec::new();
+    for secret in [1, 2] {
+        let cluster = Cluster::default();
+        cluster.change(|state| state.secret = secret);
+        let client = Client::new(cluster.start_gateway(Default::default()).await);
+        cluster.replace_worker().await;
+        publish(&cluster, 0..4);
+        cursors.push(client.get(ALL).await.lines()[1]["cursor"].as_str().unwrap().to_owned());
+        let status = client.get(&format!("{ALL}&after={}", cursors[0])).await.status;
+        assert_eq!(status, if secret == 1 { 200 } else { 410 });
+    }
+}
+
+#[tokio::test]
+async fn a_cursor_expires_when_its_topic_is_made_again() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    let start = client.get("/v1/topics/tickets").await.json()["end"].as_str().unwrap().to_owned();
+    publish(&cluster, 0..2);
+    assert_eq!(values(client, &format!("{ALL}&after={start}")).await, [0, 1]);
+    let cursor = client.get(ALL).await.lines()[1]["cursor"].as_str().unwrap().to_owned();
+    let open = client.begin("GET", &format!("/v1/events/tickets?after={cursor}"), &[], "").await;
+
+    cluster.change(|state| (state.events, state.incarnation) = (Vec::new(), 1));
+    publish(&cluster, 10..15);
+    for path in [format!("{ALL}&after={cursor}"), format!("/v1/topics/tickets?after={cursor}")] {
+        assert_eq!(client.get(&path).await.status, 410, "{path}");
+    }
+    assert_eq!(values(client, ALL).await, [10, 11, 12, 13, 14]);
+
+    let rest = tokio::spawn(open.into_body().collect());
+    eventually(async || {
+        publish(&cluster, [99]);
+        rest.is_finished()
+    })
+    .await;
+    assert!(rest.await.unwrap().is_err(), "the open stream must break off");
+}

@@ -230,3 +230,20 @@ async fn a_log_that_was_rolled_back_serves_nobody_once_a_client_has_seen_more() 
     let _server = Server::start(&listen, dir.path(), 1).await.unwrap();
     assert!(matches!(newcomer.bounds(Stream::Control).await, Err(LogError::Corrupt(_))));
 }
+
+#[tokio::test]
+async fn a_topic_keeps_its_incarnation_until_it_is_made_again() {
+    let dir = tempdir().unwrap();
+    let incarnation = async || {
+        let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
+        let log = connect(&server.address()).await.unwrap().topics();
+        topics::publish(&*log, "a", &[topics::message(0, 1)]).await;
+        let incarnation = log.incarnation("a").await.unwrap().unwrap();
+        server.stop().await;
+        incarnation
+    };
+    let first = incarnation().await;
+    assert_eq!(incarnation().await, first);
+    fs::remove_dir_all(dir.path().join("topics/a")).unwrap();
+    assert_ne!(incarnation().await, first);
+}

@@ -46,6 +46,7 @@ pub(crate) async fn check(address: &LogAddress) {
     let (topics, other) = (&*log.topics(), &*other.topics());
     assert_eq!(topics.identity(), other.identity());
     assert_eq!((topics.bounds("a.b").await, topics.names().await), (Ok(vec![]), Ok(vec![])));
+    assert_eq!(topics.incarnation("a.b").await, Ok(None));
 
     publish(topics, "a.b", &Vec::from_iter((0..3000).map(|n| message(n, 1)))).await;
     let large = Vec::from_iter((3000..3005).map(|n| message(n, 60_000)));
@@ -55,6 +56,9 @@ pub(crate) async fn check(address: &LogAddress) {
     assert_eq!(bounds, Vec::from_iter(ends.iter().map(|end| 0..*end)));
     let expected = (0..5).map(|group| (group, Vec::from_iter((group..3005).step_by(5))));
     assert_eq!(read_all(other, "a.b").await, expected.collect());
+    let incarnation = topics.incarnation("a.b").await.unwrap();
+    assert!(incarnation.is_some() && other.incarnation("a.b").await == Ok(incarnation));
+    assert_ne!(topics.incarnation("B").await, Ok(incarnation));
     let mut names = other.names().await.unwrap();
     names.sort();
     assert_eq!(names, ["B", "a.b"]);

@@ -42,6 +42,10 @@ impl Topics for TopicClient {
         self.identity.nonce
     }
 
+    async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
+        ask(&self.server, &self.request(TopicRequest::Incarnation(topic.into()))).await
+    }
+
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
         let idle = self.idle.lock().remove(topic);
         let exchange = async {

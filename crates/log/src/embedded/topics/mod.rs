@@ -27,4 +27,6 @@ pub(super) enum TopicRequest {
     Bounds(String),
     /// Answered with `()`.
     Trim(String, Offset),
+    /// Answered with a number, if it exists.
+    Incarnation(String),
 }

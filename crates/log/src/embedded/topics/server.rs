@@ -74,6 +74,13 @@ impl TopicServer {
                 let writer = self.existing(&topic).await?.ok_or_else(missing)?;
                 outgoing.answer(writer.erase(first).await).await
             }
+            TopicRequest::Incarnation(topic) => {
+                let exists = self.existing(&topic).await?.is_some();
+                let file = self.path(&topic)?.child("incarnation");
+                let load = move || exists.then(|| folder::load::<u64>(&file)).transpose();
+                let incarnation = spawn_blocking(load).await.map_err(LogError::unavailable)?;
+                outgoing.answer(incarnation.map_err(LogError::unavailable)).await
+            }
         }
     }
 
@@ -189,7 +196,9 @@ impl TopicServer {
         let start = move || {
             StreamFiles::create(&path)?;
             path.ancestors().take(2).try_for_each(folder::sync_parent)?;
-            let (writer, thread) = Writer::start(folder, name, StreamFiles::recover(path)?)?;
+            let files = StreamFiles::recover(path.clone())?;
+            name_incarnation(&path, files.subscribe().borrow().bounds().end == 0)?;
+            let (writer, thread) = Writer::start(folder, name, files)?;
             threads.lock().push(thread);
             io::Result::Ok(Arc::new(writer))
         };
@@ -201,4 +210,18 @@ impl TopicServer {
         slot.closed_with = None;
         Ok(slot.writer.insert(writer).clone())
     }
+}
+
+/// A topic gets a new number whenever it starts from nothing, or has lost its number. That only expires
+/// cursors, where an old number could make them skip events.
+fn name_incarnation(topic: &LogPath, is_new: bool) -> io::Result<()> {
+    let file = topic.child("incarnation");
+    if !is_new && file.try_exists()? {
+        // An error of the disk may pass, and is no reason to give up the number.
+        fs::read(&file)?;
+        if folder::load::<u64>(&file).is_ok() {
+            return Ok(());
+        }
+    }
+    folder::save(&file, &rand::random::<u64>())
 }

@@ -6,6 +6,7 @@
 
 mod publisher;
 mod reader;
+mod topic_id;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -59,6 +60,11 @@ impl KafkaTopics {
 impl Topics for KafkaTopics {
     fn identity(&self) -> u64 {
         self.identity
+    }
+
+    async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
+        let (admin, name) = (self.admin.clone(), self.kafka_name(topic));
+        ask_until_answered(move || admin.note(topic_id::ask(&*admin.client()?, &name))).await
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
