@@ -60,6 +60,11 @@ impl Drop for Charge {
     }
 }
 
+/// Whether so much of a limit is in use that slow clients must make way, before others are refused.
+pub(crate) fn is_nearly(used: usize, limit: usize) -> bool {
+    used >= limit / 4 * 3
+}
+
 pub(crate) struct Backpressure {
     pub(crate) backlog_calls: Budget,
     /// The part of the backlog that is reads.

@@ -7,6 +7,8 @@ use hyper::StatusCode;
 
 /// Messages are truncated to this length, because they may quote the client's input.
 const MESSAGE_BYTES: usize = 512;
+/// A longer ID is far from valid, and is not repeated.
+const REPEATED_ID_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -157,6 +159,7 @@ impl Refusal {
     }
 
     pub(crate) fn write(&self, id: Option<&str>, out: &mut Vec<u8>) -> StatusCode {
+        let id = id.filter(|id| id.len() <= REPEATED_ID_BYTES);
         write_opening(id, Outcome::of(self.status), out);
         write_error(self.code, &self.message, out);
         out.extend_from_slice(b"}\n");

@@ -61,8 +61,19 @@ pub(crate) struct HttpTuning {
     pub(crate) idle_timeout: Duration,
     /// How long a client may take to send a body. It bounds how long a slow client holds memory.
     pub(crate) body_timeout: Duration,
-    /// How long a client may take to read a chunk of replies, for the same reason.
-    pub(crate) chunk_timeout: Duration,
+    /// How long a client may take to read the next part of a response, for the same reason.
+    pub(crate) part_timeout: Duration,
+    /// The size of such a part, so that reading a byte now and then does not count.
+    pub(crate) part_bytes: usize,
+    /// How long a body or a response may wait for its client in all, while others need the room.
+    pub(crate) timeout_when_short: Duration,
+    /// How often a connection checks those limits. It is small next to them, and costs idle ones little.
+    pub(crate) delivery_check_interval: Duration,
+    /// With this many unread responses a port is short of room. Each takes a few kilobytes, however
+    /// short it is.
+    pub(crate) max_unread_responses: usize,
+    /// Each connection may have this many besides, which is more than HTTP/1.1 needs.
+    pub(crate) uncounted_responses: usize,
     /// How long a refusal waits for the rest of the refused body, so that the client sees the
     /// response and not a reset.
     pub(crate) discard_wait: Duration,
@@ -233,7 +244,12 @@ pub(crate) const TUNING: Tuning = Tuning {
         streams_per_connection: 1024,
         idle_timeout: Duration::from_secs(60),
         body_timeout: Duration::from_secs(30),
-        chunk_timeout: Duration::from_secs(30),
+        part_timeout: Duration::from_secs(30),
+        part_bytes: 16 << 10,
+        timeout_when_short: Duration::from_secs(2),
+        delivery_check_interval: Duration::from_secs(1),
+        max_unread_responses: 16_384,
+        uncounted_responses: 4,
         discard_wait: Duration::from_millis(250),
         body_reserve_factor: 32,
         usual_calls: 16,

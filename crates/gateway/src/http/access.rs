@@ -83,17 +83,27 @@ impl Access {
             }
             return Ok(Caller::default());
         }
-        match self.identify(token_hash(head)) {
+        match self.identify(token_hash(&head.headers)) {
             (permission, caller) if permission >= needed => Ok(caller),
             (Permission::Anyone, _) => Err(Refusal::UNAUTHORIZED),
             _ => Err(Refusal::NOT_AN_ADMINISTRATOR),
         }
     }
 
+    /// Whether this port has tokens, and the request has none of them.
+    pub(super) fn is_stranger(&self, headers: &HeaderMap) -> bool {
+        !self.tokens.is_empty() && self.identify(token_hash(headers)).0 == Permission::Anyone
+    }
+
+    /// A named token may have been revoked or replaced while the request's body arrived.
+    pub(super) fn check_again(&self, head: &Parts, caller: &Caller) -> Result<Caller, Refusal> {
+        if caller.0.is_some() { self.check(head, Permission::Call) } else { Ok(Caller::default()) }
+    }
+
     /// A check for a stream of events, which can outlast its token.
     pub(super) fn keeps_allowing(&self, head: &Parts, topic: String) -> impl Fn() -> bool + use<> {
-        let hash =
-            token_hash(head).filter(|hash| self.tokens.iter().all(|(token, _)| token != hash));
+        let hash = token_hash(&head.headers)
+            .filter(|hash| self.tokens.iter().all(|(token, _)| token != hash));
         let named = hash.zip(self.named_tokens.clone());
         move || {
             named.as_ref().is_none_or(|(hash, tokens)| {
@@ -115,9 +125,9 @@ impl Access {
     }
 }
 
-fn token_hash(head: &Parts) -> Option<blake3::Hash> {
+fn token_hash(headers: &HeaderMap) -> Option<blake3::Hash> {
     const SCHEME: &[u8] = b"Bearer ";
-    (head.headers.get(AUTHORIZATION))
+    (headers.get(AUTHORIZATION))
         .and_then(|header| header.as_bytes().split_at_checked(SCHEME.len()))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
         .map(|(_, secret)| blake3::hash(secret.trim_ascii()))

@@ -9,12 +9,11 @@ use std::time::Instant;
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 use hyper::body::{Frame, Incoming};
+use hyper::http::request::Parts;
 use memchr::memmem::Finder;
-use tokio::sync::mpsc;
-use tokio::time::timeout;
 
 use super::response::{Frames, NDJSON, Response, streamed, whole};
-use super::{Frontend, body};
+use super::{Frontend, body, routes};
 use crate::backpressure::{Backpressure, Charge};
 use crate::caller::Caller;
 use crate::limits;
@@ -29,12 +28,13 @@ impl Frontend {
     pub(super) async fn batch(
         &self,
         caller: &Caller,
-        parent: &Parent,
+        head: &Parts,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
         let received = Instant::now();
         self.backpressure.check()?;
         let body = body::receive(body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
+        let (caller, parent) = (&self.access.check_again(head, caller)?, &routes::parent(head));
         let lines: Vec<_> = split_lines(&body.bytes).take(limits::BATCH_LINES + 1).collect();
         let count = lines.len();
         if count > limits::BATCH_LINES {
@@ -140,28 +140,16 @@ fn split_lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     lines.filter(|line| !line.trim_ascii_start().is_empty())
 }
 
-/// Streams `count` reply lines. A separate task feeds the connection, so that it can free the
-/// replies of a client that has stopped reading. That client's response then ends in an error.
-fn relay(first: Chunk, mut chunks: Chunks, count: usize) -> Frames {
-    let (sender, receiver) = mpsc::channel(1);
-    tokio::spawn(async move {
-        let mut next = Some(first);
-        while let Some(chunk) = next
-            && let Ok(Ok(())) = timeout(TUNING.http.chunk_timeout, sender.send(chunk)).await
-        {
-            next = tokio::select! {
-                chunk = chunks.next() => chunk,
-                () = sender.closed() => None,
-            };
-        }
-    });
-    let frames = stream::try_unfold((receiver, count), async |(mut receiver, missing)| {
+/// Streams `count` reply lines. The response ends in an error if some never come.
+fn relay(first: Chunk, chunks: Chunks, count: usize) -> Frames {
+    let chunks = stream::iter([first]).chain(chunks);
+    let frames = stream::try_unfold((chunks, count), async |(mut chunks, missing)| {
         if missing == 0 {
             return Ok(None);
         }
-        let chunk: Chunk = receiver.recv().await.ok_or(io::ErrorKind::TimedOut)?;
+        let chunk: Chunk = chunks.next().await.ok_or(io::ErrorKind::UnexpectedEof)?;
         let missing = missing - chunk.lines.len();
-        Ok(Some((Frame::data(chunk.into()), (receiver, missing))))
+        Ok(Some((Frame::data(chunk.into()), (chunks, missing))))
     });
     frames.boxed()
 }

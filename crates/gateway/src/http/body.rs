@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::backpressure::{Backpressure, Charge};
+use crate::backpressure::{Backpressure, Charge, is_nearly};
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
 
@@ -51,7 +51,23 @@ pub(super) async fn receive(
         }
         Ok(Received { bytes: pieces.into(), _memory: memory })
     };
-    timeout(TUNING.http.body_timeout, read).await.unwrap_or(Err(Refusal::BODY_INCOMPLETE))
+    tokio::select! {
+        biased;
+        received = read => received,
+        () = overdue(backpressure) => Err(Refusal::BODY_INCOMPLETE),
+    }
+}
+
+/// Ends when a body has had its time, which is short if slow bodies are about to get others refused.
+async fn overdue(backpressure: &Backpressure) {
+    let mut waited = TUNING.http.timeout_when_short;
+    sleep(waited).await;
+    while waited < TUNING.http.body_timeout
+        && !is_nearly(backpressure.arriving_bytes.used(), TUNING.backlog.arriving_bytes)
+    {
+        sleep(TUNING.http.delivery_check_interval).await;
+        waited += TUNING.http.delivery_check_interval;
+    }
 }
 
 /// Reads and discards the rest of a body. Many clients send the whole body before they read

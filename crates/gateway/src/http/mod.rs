@@ -6,14 +6,15 @@ mod batcher;
 mod body;
 pub(crate) mod cors;
 mod cross_site;
+mod delivery;
 mod metrics_port;
 mod response;
 mod routes;
 
-use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::ControlLog;
@@ -25,7 +26,7 @@ use hyper_util::server::conn::auto::Builder;
 use nix::sys::resource::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -33,8 +34,9 @@ pub use access::Access;
 pub(crate) use batcher::Batcher;
 pub use metrics_port::serve_metrics;
 
+use self::delivery::Deliveries;
 use self::response::Response;
-use crate::backpressure::Backpressure;
+use crate::backpressure::{Backpressure, Budget};
 use crate::console::Console;
 use crate::events::Events;
 use crate::metrics::Metrics;
@@ -66,6 +68,11 @@ pub(crate) struct Frontend {
 pub(crate) trait Handler: Send + Sync + 'static {
     fn access(&self) -> &Access;
     fn respond(&self, request: Request<Incoming>) -> impl Future<Output = Response> + Send;
+
+    /// Whether unread responses are about to get other clients refused.
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
 }
 
 /// As many connections as the limit on open files allows, leaving some files for the log and the
@@ -78,7 +85,7 @@ pub(crate) fn max_connections() -> usize {
 /// Accepts connections and assigns them to the threads in turn.
 pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Handler>)]) {
     let (mut connections, most) = (JoinSet::new(), max_connections());
-    let mut turn = 0;
+    let (mut turn, responses) = (0, Arc::new(Budget::default()));
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
@@ -87,7 +94,8 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
                     Ok(socket) => {
                         turn = (turn + 1) % threads.len();
                         let (thread, frontend) = &threads[turn];
-                        connections.spawn_on(serve_connection(socket, frontend.clone()), thread);
+                        let serving = serve_connection(socket, frontend.clone(), responses.clone());
+                        connections.spawn_on(serving, thread);
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection; see `ulimit -n`");
@@ -99,17 +107,31 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
     }
 }
 
-/// Serves one connection, and closes it once no request has begun and no stream has moved for a
-/// long time. This one rule covers idle connections, headers that never finish, and clients that
-/// never read.
-async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handler>) {
+/// Serves one connection. It is closed once a response is overdue, or once no request has begun and no
+/// stream has moved for a long time, which covers headers that never finish. `responses` counts the
+/// port's unread responses.
+async fn serve_connection(
+    socket: std::net::TcpStream,
+    frontend: Arc<impl Handler>,
+    responses: Arc<Budget>,
+) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
-    let active = Arc::new(AtomicBool::new(false));
+    let (deliveries, unwelcome) = (Deliveries::new(&responses), Notify::new());
+    let is_crowded = || responses.used() >= TUNING.http.max_unread_responses;
     let service = service_fn(|request: Request<Incoming>| {
-        active.store(true, Relaxed);
-        let (frontend, active) = (frontend.clone(), active.clone());
+        // Requests can come much faster than the checks, and a stranger needs no time to read.
+        let is_unwelcome = deliveries.begin_request()
+            && is_crowded()
+            && frontend.access().is_stranger(request.headers());
+        if is_unwelcome {
+            unwelcome.notify_one();
+        }
+        let (frontend, deliveries) = (frontend.clone(), deliveries.clone());
         async move {
+            if is_unwelcome {
+                return Err("too many responses are unread");
+            }
             let origin = frontend.access().allowed_origin(request.headers()).cloned();
             let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
                 true => cors::preflight(),
@@ -118,7 +140,7 @@ async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handle
             if let Some(origin) = origin {
                 cors::share(&mut response, origin);
             }
-            Ok::<_, Infallible>(response::noting_frames(response, active))
+            Ok(deliveries.follow(response))
         }
     });
     let mut builder = Builder::new(TokioExecutor::new());
@@ -126,11 +148,21 @@ async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handle
     builder.http1().half_close(true);
     builder.http2().max_concurrent_streams(TUNING.http.streams_per_connection);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
-    while timeout(TUNING.http.idle_timeout, &mut connection).await.is_err() {
-        if !active.swap(false, Relaxed) {
-            connection.as_mut().graceful_shutdown();
-            let _ = timeout(TUNING.replies.deadline, connection).await;
+    let mut idle = Duration::ZERO;
+    while idle < TUNING.http.idle_timeout {
+        tokio::select! {
+            _ = &mut connection => return,
+            () = unwelcome.notified() => return,
+            () = sleep(TUNING.http.delivery_check_interval) => {}
+        }
+        if deliveries.check(|| is_crowded() || frontend.is_short_of_memory()) {
             return;
         }
+        idle += TUNING.http.delivery_check_interval;
+        if deliveries.take_activity() {
+            idle = Duration::ZERO;
+        }
     }
+    connection.as_mut().graceful_shutdown();
+    let _ = timeout(TUNING.replies.deadline, connection).await;
 }

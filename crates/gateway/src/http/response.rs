@@ -1,11 +1,8 @@
 //! Responses, with the headers that go with each status.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::BoxStream;
 use http_body_util::{Either, Full, StreamBody};
 use hyper::StatusCode;
@@ -16,7 +13,7 @@ pub(super) const JSON: &str = "application/json";
 pub(super) const NDJSON: &str = "application/x-ndjson";
 
 pub(super) type Frames = BoxStream<'static, io::Result<Frame<Bytes>>>;
-type Body = Either<Full<Bytes>, StreamBody<Frames>>;
+pub(super) type Body = Either<Full<Bytes>, StreamBody<Frames>>;
 pub(crate) type Response = hyper::Response<Body>;
 
 pub(super) fn whole(status: StatusCode, kind: &'static str, text: impl Into<Bytes>) -> Response {
@@ -36,16 +33,6 @@ pub(super) fn readiness(is_ready: bool) -> Response {
 
 pub(super) fn streamed(kind: &'static str, frames: Frames) -> Response {
     build(StatusCode::OK, kind, Either::Right(StreamBody::new(frames)))
-}
-
-/// Sets `active` whenever the connection takes a frame of a streamed body.
-pub(super) fn noting_frames(response: Response, active: Arc<AtomicBool>) -> Response {
-    response.map(|body| match body {
-        Either::Right(frames) => Either::Right(StreamBody::new(
-            frames.inspect(move |_| active.store(true, Relaxed)).boxed(),
-        )),
-        whole => whole,
-    })
 }
 
 fn build(status: StatusCode, kind: &'static str, body: Body) -> Response {

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use hyper::body::{Frame, Incoming};
 use hyper::header::{ALLOW, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{Method, Request, StatusCode};
+use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
@@ -16,6 +16,7 @@ use super::access::{Access, Permission};
 use super::batcher::Reply;
 use super::response::{JSON, NDJSON, Response, healthy, readiness, streamed, whole};
 use super::{Frontend, Handler, body};
+use crate::backpressure::is_nearly;
 use crate::caller::Caller;
 use crate::control::Status;
 use crate::outcome::Refusal;
@@ -101,6 +102,10 @@ impl Handler for Frontend {
         &self.access
     }
 
+    fn is_short_of_memory(&self) -> bool {
+        is_nearly(self.backpressure.unread_bytes.used(), TUNING.backlog.unread_bytes)
+    }
+
     async fn respond(&self, request: Request<Incoming>) -> Response {
         let (head, mut body) = request.into_parts();
         let route = Route::parse(head.uri.path());
@@ -117,7 +122,10 @@ impl Handler for Frontend {
             Err(refusal) => refusal,
         };
 
-        Box::pin(body::discard(body)).await;
+        // HTTP/2 can refuse a body without breaking the connection, and a stranger's is worth no memory.
+        if head.version != Version::HTTP_2 || refusal.status != StatusCode::UNAUTHORIZED {
+            Box::pin(body::discard(body)).await;
+        }
         let mut text = Vec::new();
         let status = refusal.write(id.as_deref(), &mut text);
         self.metrics.replied(status, 1);
@@ -152,7 +160,7 @@ impl Frontend {
             Route::Call(path, is_read) => {
                 reply(self.call(caller, id()?, head, is_read, path, body).await?)
             }
-            Route::Batch => Box::pin(self.batch(caller, &parent(head), body)).await?,
+            Route::Batch => Box::pin(self.batch(caller, head, body)).await?,
             Route::Lookup(_) => {
                 caller.check_lookup(id()?)?;
                 reply(self.lookup(id()?).await?)
@@ -160,7 +168,8 @@ impl Frontend {
             Route::Events(topic) => {
                 let topic = decode("the topic", topic)?;
                 caller.check_topic(&topic)?;
-                let lines = Box::pin(self.events.stream(&topic, query)).await?;
+                let marks_its_end = head.version >= Version::HTTP_11;
+                let lines = Box::pin(self.events.stream(&topic, query, marks_its_end)).await?;
                 let is_allowed = self.access.keeps_allowing(head, topic.into_owned());
                 let frames = lines.map(move |lines| match is_allowed() {
                     true => lines.map(Frame::data),
@@ -224,6 +233,7 @@ impl Frontend {
         let key = &decode("the key", key)?;
         let function = &decode("the function", function)?;
         let body = body::receive(body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
+        let caller = &self.access.check_again(head, caller)?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
         let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
@@ -258,7 +268,7 @@ impl Frontend {
     }
 }
 
-fn parent(head: &Parts) -> Parent {
+pub(super) fn parent(head: &Parts) -> Parent {
     Parent::parse(head.headers.get(TRACEPARENT).and_then(|value| value.to_str().ok()))
 }
 

@@ -1,9 +1,12 @@
 //! Tokens, and pages from other sites.
 
-use epochwright_gateway::Access;
-use epochwright_link::{Insecure, SecurityArgs, Tokens};
+use std::sync::Arc;
 
-use crate::client::Client;
+use epochwright_gateway::Access;
+use epochwright_link::{Grant, Insecure, IssueArgs, SecurityArgs, Tokens, trusting};
+use tokio_rustls::TlsConnector;
+
+use crate::client::{Client, eventually, line};
 use crate::cluster::Cluster;
 
 const CALL: &str = "/v1/call/echo/k/say";
@@ -152,4 +155,51 @@ async fn only_a_listed_site_may_call_from_a_browser() {
             (if token.is_some() { 401 } else { 403 }, false)
         );
     }
+}
+
+#[tokio::test]
+async fn a_token_that_is_revoked_while_its_body_arrives_runs_nothing() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let dir = tempfile::tempdir().unwrap();
+    let issue = IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2, renew: false };
+    let credentials = issue.issue().unwrap();
+    let grant = Grant { functions: vec!["*".into()], ..Grant::default() };
+    let header = format!("Bearer {}", credentials.add_token("shop", grant).unwrap());
+    let security = SecurityArgs {
+        credentials: Some(dir.path().into()),
+        insecure: Insecure { insecure: false },
+    };
+    let tokens = Tokens { call: Some("sesame".into()), admin: None };
+    let access = Access::new("127.0.0.1:1".parse().unwrap(), &security, &tokens).unwrap();
+    let cluster = Cluster::default();
+    let gateway = cluster.start_gateway(access).await;
+    cluster.replace_worker().await;
+
+    let tls = Arc::new(trusting(Some(&credentials.authority())).unwrap());
+    let begin = async |path: &str, length: usize| {
+        let socket = tokio::net::TcpStream::connect(gateway).await.unwrap();
+        let connecting = TlsConnector::from(tls.clone());
+        let mut link = connecting.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+        let head = format!(
+            "POST {path} HTTP/1.1\r\nauthorization: {header}\r\nexpect: 100-continue\r\n\
+             content-length: {length}\r\n\r\n"
+        );
+        link.write_all(head.as_bytes()).await.unwrap();
+        let mut status = [0; 25];
+        link.read_exact(&mut status).await.unwrap();
+        (link, status.starts_with(b"HTTP/1.1 401"))
+    };
+    let mut begun = Vec::new();
+    for (path, body) in [("/v1/batch", line("late", "k")), (CALL, "{}".into())] {
+        begun.push((begin(path, body.len()).await.0, body));
+    }
+    credentials.revoke_token("shop").unwrap();
+    eventually(async || begin("/v1/batch", 0).await.1).await;
+    for (mut link, body) in begun {
+        link.write_all(body.as_bytes()).await.unwrap();
+        let mut status = [0; 12];
+        link.read_exact(&mut status).await.unwrap();
+        assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 401"));
+    }
+    assert_eq!(cluster.state().appended, 0);
 }

@@ -9,3 +9,4 @@ mod cluster;
 mod events;
 mod faults;
 mod throttling;
+mod unread;
