@@ -35,7 +35,7 @@ def gateway() -> Iterator[str]:
 
 
 def output(program: str, gateway: str, seed: int = 0) -> list[str]:
-    line = [sys.executable, "-c", program, gateway]
+    line = [sys.executable, "-P", "-c", program, gateway]
     environment = {**os.environ, "PYTHONHASHSEED": str(seed)}
     ran = subprocess.run(line, env=environment, capture_output=True, text=True, timeout=100)
     assert ran.returncode == 0, ran.stderr
