@@ -79,6 +79,17 @@ impl<'a> Damage<'a> {
             && (self.hit(Role::Worker) == 0 || can_move_partitions)
     }
 
+    /// The same, once the faults that end by themselves have ended. A replica that has lost its disk
+    /// still counts as missing then, since it has yet to catch up.
+    pub(crate) fn is_survivable_in_the_end(&self) -> bool {
+        let remains = |injection: &&Injection| {
+            let alone = Damage::of(std::slice::from_ref(injection), self.manifest);
+            injection.lasts.is_none() || injection.loses_data() && alone.touches_replicas()
+        };
+        let remaining = Vec::from_iter(self.injections.iter().filter(remains).cloned());
+        Damage::of(&remaining, self.manifest).is_survivable()
+    }
+
     /// Whether the log has no majority, so that nothing may commit.
     pub(crate) fn stops_the_log(&self) -> bool {
         let gone = self.count(Role::Log, |injection| !injection.leaves_a_follower());
@@ -139,6 +150,32 @@ impl fmt::Display for Injection {
                 };
                 write!(f, "cut {nodes} {arrow} {}", list(peers))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down() {
+        let process = |role: &str, n| serde_json::json!({"name": format!("{role}-{n}"), "role": role, "pid": 1, "command": [], "data_dir": null, "log_file": ""});
+        let roles = ["worker", "coordinator", "gateway", "log", "store"];
+        let processes =
+            Vec::from_iter(roles.iter().flat_map(|it| [0, 1, 2].map(|n| process(it, n))));
+        let manifest = serde_json::json!({"gateways": [], "processes": processes});
+        let manifest: Manifest = serde_json::from_value(manifest).unwrap();
+        let kill = |nodes: &[&str], lasts| {
+            let nodes = nodes.iter().map(|it| it.to_string()).collect();
+            Injection { action: Action::Kill(Disk::Own), nodes, after: Duration::ZERO, lasts }
+        };
+        for outage in [Some(Duration::from_secs(60)), None] {
+            let injections =
+                [kill(&["store-0", "store-1", "store-2"], outage), kill(&["worker-0"], None)];
+            let damage = Damage::of(&injections, &manifest);
+            assert!(!damage.is_survivable());
+            assert_eq!(damage.is_survivable_in_the_end(), outage.is_some());
         }
     }
 }

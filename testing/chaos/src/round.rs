@@ -26,6 +26,8 @@ pub(crate) struct Round {
     pub stops_the_log: bool,
     pub first_harm: Moment,
     pub last_harm: Moment,
+    /// When the last timed step began, if it left enough of the cluster for commits to resume.
+    pub enough_since: Option<Moment>,
     pub healing: Moment,
     /// The status before the first fault, and before the healing.
     pub status_before: Status,
@@ -52,6 +54,7 @@ impl Round {
         injections.sort_by_key(|injection| injection.after);
         let damage = Damage::of(&injections, testbed.manifest());
         let (is_survivable, stops_the_log) = (damage.is_survivable(), damage.stops_the_log());
+        let leaves_enough = damage.is_survivable_in_the_end();
         let (status_before, start) = (testbed.observer.status(), Instant::now());
         let mut steps: Vec<_> =
             injections.iter().map(|injection| (injection.after, false, injection)).collect();
@@ -61,16 +64,22 @@ impl Round {
             }),
         );
         steps.sort_by_key(|&(at, heals, _)| (at, heals));
-        let mut moments = Vec::new();
+        let (mut moments, mut last_step) = (Vec::new(), None);
         for (at, heals, injection) in steps {
             testbed.sleep(at.saturating_sub(start.elapsed()))?;
-            if heals { testbed.heal(injection)? } else { moments.push(testbed.inject(injection)?) }
+            let before = SystemTime::now();
+            if heals {
+                testbed.heal(injection)?
+            } else {
+                moments.push(testbed.inject(injection)?)
+            }
+            last_step = Some(Moment { before, after: SystemTime::now() });
         }
         let now = Moment { before: SystemTime::now(), after: SystemTime::now() };
         let [first_harm, last_harm] = [moments.first(), moments.last()].map(|m| *m.unwrap_or(&now));
 
         testbed.sleep(hold)?;
-        if is_survivable {
+        if leaves_enough {
             await_commits(testbed, load, PROMISED.saturating_sub(hold))?;
         }
         let (status_during, before) = (testbed.observer.status(), SystemTime::now());
@@ -88,6 +97,7 @@ impl Round {
             stops_the_log,
             first_harm,
             last_harm,
+            enough_since: last_step.filter(|_| leaves_enough),
             healing,
             status_before,
             status_during,
@@ -138,7 +148,9 @@ impl Round {
     pub(crate) fn worst_wait(&self, report: &Report) -> Option<Duration> {
         let after_healing = resumed(report, self.healing)?;
         if !self.is_survivable {
-            return Some(after_healing);
+            let after_enough =
+                self.enough_since.map_or(Some(Duration::ZERO), |it| resumed(report, it));
+            return Some(after_healing.max(after_enough?));
         }
         let gap = report.longest_gap_between(self.first_harm.before, self.healing.after);
         Some(after_healing.max(resumed(report, self.last_harm)?).max(gap))

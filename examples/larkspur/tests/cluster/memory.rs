@@ -124,8 +124,8 @@ fn a_worker_whose_partitions_do_not_fit_stays_within_its_limit_and_the_gateway_s
 
 #[test]
 #[ignore = "slow: writes 1.5 GB, and reads it back"]
-fn values_three_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill() {
-    const LIMIT_MIB: u64 = 448;
+fn values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill() {
+    const LIMIT_MIB: u64 = 320;
     let dir = tempfile::tempdir().unwrap();
     let up = ["--workers", "2", "--partitions", "16", "--no-restart"];
     let limit = [("EPOCHWRIGHT_MEMORY_LIMIT", &*LIMIT_MIB.to_string())];
