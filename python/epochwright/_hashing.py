@@ -2,13 +2,15 @@
 
 A set is iterated, and so encoded, in the order of its members' hashes. `PYTHONHASHSEED` fixes those
 of strings, bytes and dates. Some others depend on an address: that of a NaN, of a msgspec struct,
-of an object that compares by identity and, before Python 3.12, of `None` and of an empty `Flag`.
+of an object that compares by identity, such as `UNSET`, and, before Python 3.12, of `None` and of
+an empty `Flag`.
 
 `Value` has a hash that avoids all of these. A set of anything else that may reach one is refused.
 """
 
 import enum
 import sys
+import typing
 from collections.abc import Iterator
 from decimal import Decimal
 from types import FunctionType
@@ -18,6 +20,7 @@ import msgspec
 from msgspec import inspect as kinds
 
 _NONE_HASHES_BY_ADDRESS = sys.version_info < (3, 12)
+_RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType)
 _PLAIN = frozenset((str, int, bytes, bool))
 
 
@@ -29,7 +32,8 @@ def _without_addresses(part: Any) -> Any:
     """A substitute that hashes by content. Equal parts get equal substitutes."""
     if type(part) in _PLAIN:
         return part
-    if part is None:
+    method: object = type(part).__hash__
+    if part is None or method is object.__hash__:
         return 0
     if isinstance(part, tuple):
         return tuple(map(_without_addresses, part))
@@ -60,12 +64,15 @@ def _address_hashes(
     seen.add((id(kind), in_value))
     wrap = "make its members `Value`s"
     match kind:
-        case kinds.AnyType() if not in_value:
+        case kinds.AnyType() | kinds.CustomType() if not in_value:
             yield "anything", "declare the type of its members"
         case kinds.FloatType() | kinds.DecimalType() if not in_value:
             yield "a NaN", wrap
         case kinds.NoneType() if _NONE_HASHES_BY_ADDRESS and not in_value:
             yield "None", wrap
+        case kinds.LiteralType(values=values) if _NONE_HASHES_BY_ADDRESS and not in_value:
+            if None in values:
+                yield "None", wrap
         case kinds.EnumType(cls=cls) if _NONE_HASHES_BY_ADDRESS and not in_value:
             if issubclass(cls, enum.Flag) and not issubclass(cls, int):
                 yield f"an empty {cls.__name__}", "derive it from `IntFlag`"
@@ -75,8 +82,26 @@ def _address_hashes(
             if not isinstance(method, FunctionType):
                 yield cls.__name__, "derive it from `Value`"
             in_value = method is hash_value
+    if not in_value and isinstance(kind, _RECORDS):
+        # Neither shows in a member's type: `UnsetType` is left out, and a default is not checked.
+        if any(
+            map(
+                _may_be_unset,
+                typing.get_type_hints(typing.get_origin(kind.cls) or kind.cls).values(),
+            )
+        ):
+            yield "UNSET", wrap
+        for default in (it.default for it in kind.fields if it.default is not msgspec.NODEFAULT):
+            if default is None and not _NONE_HASHES_BY_ADDRESS:
+                continue
+            if not isinstance(default, enum.Flag) and _without_addresses(default) != default:
+                yield f"the default {default!r}", wrap
     for part in _parts(kind):
         yield from _address_hashes(part, in_value, seen)
+
+
+def _may_be_unset(hint: Any) -> bool:
+    return hint is msgspec.UnsetType or any(map(_may_be_unset, typing.get_args(hint)))
 
 
 def all_parts(hint: Any) -> Iterator[kinds.Type]:

@@ -6,7 +6,7 @@ import sys
 from dataclasses import dataclass
 from datetime import date, datetime, timedelta
 from decimal import Decimal
-from typing import Annotated, Any, NamedTuple, TypedDict
+from typing import Annotated, Any, Literal, NamedTuple, TypedDict
 from uuid import UUID
 
 import msgspec
@@ -43,6 +43,7 @@ class Item(Value):
     access: Access = Access(0)
     weight: float = 0.0
     price: Decimal = Decimal(0)
+    side: str | msgspec.UnsetType = msgspec.UNSET
 
 
 @dataclass(frozen=True)
@@ -131,7 +132,19 @@ class Tree(TypedDict):
     sizes: Annotated[set[float], msgspec.Meta(title="sizes")]
 
 
+@dataclass(frozen=True)
+class Sparse:
+    side: str | msgspec.UnsetType = msgspec.UNSET
+
+
+class Careless(NamedTuple):
+    number: int = NAN  # type: ignore[assignment]
+
+
 REFUSED: list[Any] = [
+    set[object],
+    set[Sparse],
+    set[Careless],
     set,
     set[float],
     set[Decimal],
@@ -142,6 +155,7 @@ REFUSED: list[Any] = [
 ]
 if sys.version_info < (3, 12):
     REFUSED += [frozenset[str | None], dict[str, set[Pair]], set[Access]]
+    REFUSED += [set[tuple[int, Literal["aisle", None]]]]
 
 
 @pytest.mark.parametrize("hint", REFUSED, ids=str)
