@@ -67,10 +67,12 @@ def careful_decoder(hint: Any) -> Callable[[bytes], Any]:
                 walk(bytes(part), [inner for kind in found for inner in _types_at(kind, place)])
         for kind in found:
             if is_array and isinstance(kind, _SETS):
-                _check(_members(kind.item_type, (item for _, item in parts)), is_set=True)
+                items = [item for _, item in parts]
+                _check(_members(kind.item_type, items), items, is_set=True)
             elif not is_array and isinstance(kind, (kinds.DictType, *_UNTYPED)):
                 key_type = getattr(kind, "key_type", kind)
-                _check(_keys(key_type, (key for key, _ in parts)), is_set=False)
+                texts = [key for key, _ in parts]
+                _check(_keys(key_type, texts), texts, is_set=False)
 
     def check_and_decode(json: bytes) -> Any:
         if len(json) >= _MIN_BYTES:
@@ -80,12 +82,12 @@ def careful_decoder(hint: Any) -> Callable[[bytes], Any]:
     return check_and_decode
 
 
-def _check(members: Iterable[Any], is_set: bool) -> None:
+def _check(members: Iterable[Any], texts: list[Any], is_set: bool) -> None:
     # The real decoder gets as far as the first bad member, and will report it.
     good: list[Any] = []
     with contextlib.suppress(Exception):
         good.extend(members)
-    if _native.collides(good, is_set, MAX_STEPS_PER_MEMBER * len(good)):
+    if _native.collides(good, [*map(len, texts)], is_set, MAX_STEPS_PER_MEMBER * len(good)):
         what = "members of a set" if is_set else "keys of a dict"
         raise ValueError(f"too many {what} collide in Python's hash table")
 

@@ -17,32 +17,57 @@ use crate::application::bad_json;
 const LINEAR_PROBES: usize = 9;
 /// Comparing two members that turn out to differ counts as this many steps.
 const STEPS_TO_COMPARE: usize = 8;
+/// Steps are earned by any member, however small, and comparing large members takes longer. So such
+/// comparisons also have a limit of their own, in bytes: this many, and `BYTES_PER_BYTE` for each
+/// byte of the members.
+const MIN_COMPARED_BYTES: usize = 1 << 20;
+const BYTES_PER_BYTE: usize = 12;
+/// A member may hold a small set that collides and was never checked, so the cost of comparing it
+/// grows with the square of its size between these two sizes.
+const QUADRATIC_BYTES: (usize, usize) = (32, 1024);
 
-/// Whether inserting `members` into an empty set or dict takes more than `max_steps`.
+/// Whether inserting `members` into an empty set or dict takes more than `max_steps`, or compares
+/// too much. `sizes` are the lengths of their JSON.
 #[pyfunction]
-pub(crate) fn collides(members: Vec<Bound<'_, PyAny>>, is_set: bool, max_steps: usize) -> bool {
+pub(crate) fn collides(
+    members: Vec<Bound<'_, PyAny>>,
+    sizes: Vec<usize>,
+    is_set: bool,
+    max_steps: usize,
+) -> bool {
     // The interpreter would stop at the first member that has no hash.
     let hashes = Vec::from_iter(members.iter().map_while(|it| Some(it.hash().ok()? as usize)));
     let (slots, steps_left) = (vec![None; 8], max_steps);
-    let mut table = Table { members: &members, hashes: &hashes, is_set, slots, steps_left };
+    let bytes_left = MIN_COMPARED_BYTES + BYTES_PER_BYTE * sizes.iter().sum::<usize>();
+    let mut table = Table {
+        members: &members,
+        hashes: &hashes,
+        sizes: &sizes,
+        is_set,
+        slots,
+        steps_left,
+        bytes_left,
+    };
     table.fill().is_none()
 }
 
-/// Its methods return `None` once the steps are used up.
+/// Its methods return `None` once the steps or the bytes are used up.
 struct Table<'a, 'py> {
     members: &'a [Bound<'py, PyAny>],
     hashes: &'a [usize],
+    sizes: &'a [usize],
     is_set: bool,
     /// Indexes into `members`.
     slots: Vec<Option<u32>>,
     steps_left: usize,
+    bytes_left: usize,
 }
 
 impl Table<'_, '_> {
     fn fill(&mut self) -> Option<()> {
         let mut added = Vec::new();
         for member in 0..self.hashes.len() as u32 {
-            let Some(slot) = self.vacancy(member)? else { continue };
+            let Some(slot) = self.vacancy(member, true)? else { continue };
             self.slots[slot] = Some(member);
             added.push(member);
             let (used, size) = (added.len(), self.slots.len());
@@ -59,15 +84,16 @@ impl Table<'_, '_> {
     fn grow(&mut self, min_size: usize, members: &[u32]) -> Option<()> {
         self.slots = vec![None; min_size.next_power_of_two()];
         for &member in members {
-            if let Some(slot) = self.vacancy(member)? {
+            if let Some(slot) = self.vacancy(member, false)? {
                 self.slots[slot] = Some(member);
             }
         }
         Some(())
     }
 
-    /// The slot that a member would take, unless an equal one is there already.
-    fn vacancy(&mut self, member: u32) -> Option<Option<usize>> {
+    /// The slot that a member would take, unless an equal one is there already. Those that
+    /// move to a larger table are not new, and are not compared again.
+    fn vacancy(&mut self, member: u32, is_new: bool) -> Option<Option<usize>> {
         let (hash, mask) = (self.hashes[member as usize], self.slots.len() - 1);
         let (mut first, mut perturb) = (hash & mask, hash);
         loop {
@@ -75,13 +101,17 @@ impl Table<'_, '_> {
             let is_linear = self.is_set && first + LINEAR_PROBES <= mask;
             for slot in first..=first + if is_linear { LINEAR_PROBES } else { 0 } {
                 let Some(other) = self.slots[slot] else { return Some(Some(slot)) };
-                if self.hashes[other as usize] == hash {
+                if is_new && self.hashes[other as usize] == hash {
+                    let size = self.sizes[member as usize].max(self.sizes[other as usize]);
                     let (one, other) =
                         (&self.members[member as usize], &self.members[other as usize]);
                     if one.eq(other).unwrap_or(false) {
                         return Some(None);
                     }
                     self.steps_left = self.steps_left.checked_sub(STEPS_TO_COMPARE)?;
+                    let (low, high) = QUADRATIC_BYTES;
+                    self.bytes_left =
+                        self.bytes_left.checked_sub(size * size.clamp(low, high) / low)?;
                 }
             }
             perturb >>= 5;

@@ -51,6 +51,7 @@ class Sink(Entity):
         tree: Tree | Listed | None = None,
         counts: dict[str, list[Counts]] | None = None,
         anything: Any = None,
+        groups: set[frozenset[int]] | None = None,
     ) -> None:
         pass
 
@@ -120,3 +121,10 @@ def test_ordinary_members_pass(sink: Any, step: int) -> None:
 
 def test_a_list_may_hold_anything(sink: Any) -> None:
     sink.take(pair=[ALIKE, []], tree={"type": "Listed", "listed": ALIKE}, anything=ALIKE)
+
+
+@pytest.mark.parametrize("padding", [[[]] * 20_000, [[n] for n in range(20_000)]], ids=len)
+def test_small_members_do_not_pay_for_comparing_large_ones(sink: Any, padding: Any) -> None:
+    groups = [[*ALIKE[:40], last] for last in ALIKE[40:140]]
+    refuse(sink, groups=padding + groups)
+    sink.take(groups=padding + [[n + group for n in range(41)] for group in range(100)])
