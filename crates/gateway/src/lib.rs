@@ -67,6 +67,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+pub use canonical::canonical_arguments;
 pub use command::Args;
 pub use control::follow_control;
 pub use events::cursor_offsets;

@@ -21,7 +21,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::caller::Caller;
-use crate::canonical::{Canonicalizer, Invalid};
+use crate::canonical::Canonicalizer;
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Rejection};
@@ -127,9 +127,9 @@ impl<'a> Validator<'a> {
         }
         calls.push(id, key, flows, |text| {
             let start = text.len();
-            self.canonicalizer.write(arguments, text).map_err(|Invalid { problem, at }| {
-                Refusal::bad_request(format!("at byte {at} of the arguments: {problem}"))
-            })?;
+            self.canonicalizer
+                .write(arguments, text)
+                .map_err(|invalid| Refusal::bad_request(invalid.message()))?;
             let canonical = &text.as_bytes()[start..];
             if canonical.len() > limits::CALL_BYTES {
                 let what = "the arguments, with their numbers written out,";

@@ -24,5 +24,6 @@ mod webhook;
 mod worker;
 
 pub use cli::{main, main_with};
+pub use epochwright_gateway::canonical_arguments;
 pub use extension::{NoSubcommands, Subcommands};
 pub use heap::Allocator;

@@ -9,6 +9,7 @@ use epochwright_engine::{
     FunctionId, GatewayId, Input, Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
     Topic, Unpublished,
 };
+use epochwright_node::canonical_arguments;
 
 use super::{Outcome, Refusal};
 use crate::client::Event;
@@ -73,7 +74,8 @@ impl Cluster {
     /// Returns the call's ticket, unless a gateway would reject it. A function that says that it only
     /// reads is sent as a read, as clients do.
     pub fn submit(&mut self, call: Call<'_>) -> Outcome<usize> {
-        admit(&*self.application, &call)?;
+        let arguments = admit(&*self.application, &call)?;
+        let call = Call { arguments: arguments.as_bytes(), ..call };
         let ticket = self.replies.len();
         self.replies.push(None);
         let id = &ticket.to_string();
@@ -208,8 +210,8 @@ fn on_engine_thread(run: impl FnOnce() + Send) {
     .unwrap_or_else(|payload| panic::resume_unwind(payload));
 }
 
-/// The checks that a gateway makes against the application.
-fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<()> {
+/// The checks that a gateway makes against the application. Returns the arguments as it passes them on.
+fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<String> {
     let refuse = |code: &str, message| Refusal { code: code.into(), message };
     let Call { entity, function, .. } = *call;
     let mut functions = application.functions().iter();
@@ -217,9 +219,13 @@ fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<()> {
     else {
         return Err(refuse("unknown_function", format!("clients cannot call {entity}.{function}")));
     };
+    let bad_request = |problem| refuse("bad_request", problem);
+    let arguments =
+        canonical_arguments(&String::from_utf8_lossy(call.arguments)).map_err(bad_request)?;
     application
-        .check_arguments(FunctionId(id as u16), call.arguments)
-        .map_err(|problem| refuse("bad_request", problem))
+        .check_arguments(FunctionId(id as u16), arguments.as_bytes())
+        .map_err(bad_request)?;
+    Ok(arguments)
 }
 
 fn finished(answer: Answer<'_>, epoch: u64) -> Finished {
