@@ -38,13 +38,14 @@ def watch(value: Any) -> tuple[Any, Changes]:
 
 
 def _watch(value: Any, changes: Changes) -> Any:
-    kind = type(value)
+    kind: Any = type(value)
     if kind in _WATCHED:
         if kind is dict:
             value = {key: _watch(item, changes) for key, item in value.items()}
         elif kind is list:
             value = [_watch(item, changes) for item in value]
-        value = _WATCHED[kind](value)
+        items, value = value, kind.__new__(_WATCHED[kind])
+        value.__init__(items)
         value._changes = changes
     elif kind is bytearray and value:
         raise TypeError("changes to a `bytearray` cannot be watched; make it empty, or use `bytes`")
@@ -93,7 +94,8 @@ def _watched(kind: Any) -> type:
     members = {
         name: noting(getattr(kind, name)) for name in _CHANGING_METHODS if hasattr(kind, name)
     }
-    # A copy is a plain one, and so is what it prints.
+    # A copy is a plain one, also if `type(value)(items)` makes it. So is what it prints.
+    members["__new__"] = lambda _, /, *args, **kwargs: kind(*args, **kwargs)
     members["__reduce_ex__"] = lambda self, _: (kind, (kind(self),))
     members["__repr__"] = lambda self: repr(kind(self))
     members["_stands_for"] = kind
