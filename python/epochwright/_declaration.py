@@ -3,10 +3,11 @@
 This happens when the class is first needed, so that its hints may name what is defined after it.
 """
 
+import copy
 import functools
 import inspect
 import typing
-from collections.abc import Callable, MutableMapping, MutableSequence, MutableSet
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, ClassVar
 
@@ -17,11 +18,12 @@ from . import _native, _schema, _stored
 from ._collisions import careful_decoder
 from ._entity import Entity
 from ._hashing import check_sets
+from ._json import to_json as to_json
 from ._reference import reference_type
+from ._sharing import check_records, is_mutable
 from ._sorted_map import SortedMap, Storage
 from ._watch import watch
 
-to_json = msgspec.json.Encoder().encode
 _to_stored = _stored.encode
 #: A type may have its own `delete` and the like. The runtime's is then `Entity.delete(self)`.
 _TAKEN_NAMES = {"key", "now", "random"}
@@ -78,8 +80,7 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     for name in members.keys() - hints.keys():
         if isinstance(members[name], SortedMap):
             raise TypeError(f"{entity.__name__}.{name} needs a hint, such as `SortedMap[int, str]`")
-        is_mutable = isinstance(members[name], MutableSequence | MutableMapping | MutableSet)
-        if is_mutable and not name.startswith("__"):
+        if not name.startswith("__") and is_mutable(members[name]):
             raise TypeError(
                 f"{entity.__name__}.{name} needs a type hint to be a field. Without one it is not "
                 "stored, and all keys share it. If it is a constant, give it the hint `ClassVar`"
@@ -130,6 +131,7 @@ def _field(
     except _stored.ERRORS as error:
         raise TypeError(f"{where} cannot be stored with this type and default: {error}") from None
     check_sets(where, hint)
+    check_records(where, hint)
     return _native.Field(
         schema=to_json(schema),
         default=default,
@@ -155,6 +157,7 @@ def _sorted_map(
             "immutable; use a `Value`, a tuple or a frozenset"
         )
     check_sets(where, value)
+    check_records(where, value)
     return Storage(where, instance, schema, (key, value), convert).new_map()
 
 
@@ -183,7 +186,7 @@ def _function(instance: Entity, name: str) -> Function:
     for parameter in inspect.signature(method).parameters.values():
         if parameter.kind is not parameter.POSITIONAL_OR_KEYWORD:
             raise TypeError(f"{where}: make `{parameter}` a plain parameter, without * or /")
-        default = () if parameter.default is parameter.empty else (parameter.default,)
+        default = () if parameter.default is parameter.empty else (_own_copy(parameter.default),)
         parameters.append((parameter.name, hints.get(parameter.name, Any), *default))
     arguments = msgspec.defstruct(
         f"{instance._name}.{name}", parameters, forbid_unknown_fields=True
@@ -198,6 +201,7 @@ def _function(instance: Entity, name: str) -> Function:
     result = hints.get("return", Any)
     decode_result = msgspec.json.Decoder(result).decode
     check_sets(where, tuple[arguments, result])  # type: ignore[valid-type]
+    check_records(where, tuple[arguments, result])  # type: ignore[valid-type]
     native = _native.Function(
         entity=instance._name,
         name=name,
@@ -214,3 +218,13 @@ def _function(instance: Entity, name: str) -> Function:
     return Function(
         name, doc, arguments, result, encode_arguments, decode_result, native, read_only
     )
+
+
+def _own_copy(default: Any) -> Any:
+    """Gives each call a mutable default of its own."""
+    if not is_mutable(default):
+        return default
+    if type(default) in (list, dict, set, bytearray) and not default:
+        # msgspec copies these itself, and shows them in the OpenAPI document.
+        return default
+    return msgspec.field(default_factory=functools.partial(copy.deepcopy, copy.deepcopy(default)))

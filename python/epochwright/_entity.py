@@ -10,6 +10,7 @@ import msgspec
 
 from . import _native
 from ._hashing import hash_value
+from ._json import to_json
 from ._schema import FieldOptions, names
 from ._timer import Timer
 
@@ -171,7 +172,7 @@ class Entity(metaclass=_EntityType):
         A bad name for a topic aborts the call with `bad_topic`, and a value over 512 KiB with
         `event_too_large`. `docs/guide/events.md` describes how events are read.
         """
-        _native.emit(topic, msgspec.json.encode(value))
+        _native.emit(topic, to_json(value))
 
     def delete(self) -> None:
         """Deletes this entity. From here on its fields have their defaults, so read them first.

@@ -1,0 +1,46 @@
+"""Finds mutable objects that belong to a class, and so would be shared by all keys and runs."""
+
+import dataclasses
+import inspect
+from collections.abc import MutableMapping, MutableSequence, MutableSet
+from typing import Any
+
+import msgspec
+from msgspec import inspect as kinds
+
+from ._hashing import all_parts
+
+
+def is_mutable(value: Any) -> bool:
+    """Whether it is a collection or a record that can be changed in place, at any depth."""
+    if isinstance(value, tuple | frozenset):
+        return any(map(is_mutable, value))
+    if isinstance(value, msgspec.Struct):
+        return not value.__struct_config__.frozen or is_mutable(msgspec.structs.astuple(value))
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        parts = tuple(getattr(value, part.name, None) for part in dataclasses.fields(value))
+        kind: Any = type(value)
+        return not kind.__dataclass_params__.frozen or is_mutable(parts)
+    return isinstance(value, MutableSequence | MutableMapping | MutableSet)
+
+
+def check_records(where: str, hint: Any) -> None:
+    """Raises if the instances of a record in this type would share something mutable."""
+    for kind in all_parts(hint):
+        if isinstance(kind, kinds.StructType | kinds.DataclassType | kinds.NamedTupleType):
+            for member in kind.fields:
+                if is_mutable(member.default):
+                    raise TypeError(
+                        f"{where}: all keys would share the default of {kind.cls.__name__}."
+                        f"{member.name}; give it a `default_factory`, or an immutable default"
+                    )
+        if isinstance(kind, kinds.StructType | kinds.DataclassType):
+            bases = kind.cls.__mro__
+            hinted = {name for base in bases for name in inspect.get_annotations(base)}
+            for name, value in (member for base in bases for member in vars(base).items()):
+                if name not in hinted and not name.startswith("__") and is_mutable(value):
+                    raise TypeError(
+                        f"{where}: {kind.cls.__name__}.{name} needs a type hint. Without one it is "
+                        "not stored, and all keys share it. If it is a constant, give it the hint "
+                        "`ClassVar`"
+                    )
