@@ -10,6 +10,7 @@ import concurrent.futures
 import datetime
 import functools
 import gc
+import importlib
 import inspect
 import io
 import os
@@ -69,10 +70,11 @@ _EXEMPT_MODULES = frozenset(
     """.split()
 )
 
+#: By module. Which of them exist depends on Python's version.
+_CACHING_FUNCTIONS = {"re": "_compile _compile_repl _compile_template", "_strptime": "_strptime"}
+
 #: By the `id` of the original.
 _guards: dict[int, "_Guard"] = {}
-#: The thread that is collecting garbage. The finalizers that it runs may be anybody's.
-_collector: int | None = None
 
 
 class NotDeterministic(BaseException):
@@ -115,9 +117,8 @@ def _refuse(problem: str) -> None:
     while frame := frame.f_back if frame else None:
         if frame.f_globals.get("__name__") in _EXEMPT_MODULES:
             return
-    if _collector != threading.get_ident():
-        _native.abort("not_deterministic", problem)
-        raise NotDeterministic(problem)
+    _native.abort("not_deterministic", problem)
+    raise NotDeterministic(problem)
 
 
 def guard() -> None:
@@ -133,7 +134,8 @@ def guard() -> None:
 
 @functools.cache
 def _install() -> None:
-    gc.callbacks.append(_note_collection)
+    gc.callbacks.append(_native.note_collection)
+    _set_caches_apart()
     _guard_clock()
     _guard_randomness()
     _guard_io()
@@ -142,9 +144,23 @@ def _install() -> None:
     globals()["RecursionError"] = _native.watch_recursion()
 
 
-def _note_collection(phase: str, _: object) -> None:
-    global _collector
-    _collector = threading.get_ident() if phase == "start" else None
+def _set_caches_apart() -> None:
+    """These do far more on their first use in a process, which no function may notice."""
+    # A wrapper in Python would be a frame between a module and its importer.
+    bootstrap: Any = sys.modules["_frozen_importlib"]
+    bootstrap._find_and_load = functools.partial(_native.call_apart, bootstrap._find_and_load)
+    for module_name, names in _CACHING_FUNCTIONS.items():
+        module = importlib.import_module(module_name)
+        for name in vars(module).keys() & names.split():
+            setattr(module, name, _apart(getattr(module, name)))
+
+
+def _apart(original: Any) -> Callable[..., Any]:
+    @functools.wraps(original, assigned=(*functools.WRAPPER_ASSIGNMENTS, "cache_clear"))
+    def call(*args: Any, **kwargs: Any) -> Any:
+        return _native.call_apart(original, *args, **kwargs)
+
+    return call
 
 
 def _guard_clock() -> None:

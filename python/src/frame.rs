@@ -1,19 +1,19 @@
 //! The invocation that is running on this thread, and what Python may ask of it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
 
 use epochwright_engine::{FunctionId, Invocation, Json, Scope, Stop};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
-use pyo3::types::{PyFrozenSet, PyString};
+use pyo3::types::{PyDict, PyFrozenSet, PyString, PyTuple};
 
 use crate::application::Functions;
 use crate::field::Fields;
-use crate::interpreter::in_new_context;
+use crate::interpreter::{NewContext, in_new_context, without_exception};
 use crate::output::PartialLine;
-use crate::recursion::{check_limit, with_full_limit};
+use crate::recursion::{OwnLimit, check_limit, with_full_limit};
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
 create_exception!(epochwright, Aborting, PyBaseException, "Ends a run whose transaction aborts.");
@@ -41,6 +41,8 @@ enum Running {
 
 thread_local! {
     static RUNNING: Cell<Running> = const { Cell::new(Running::Nothing) };
+    /// Set while garbage is collected in the middle of a function.
+    static COLLECTING: RefCell<Option<(NewContext, OwnLimit, Restore)>> = const { RefCell::new(None) };
 }
 
 /// Puts back what was running before, on return and on unwinding alike.
@@ -53,10 +55,44 @@ impl Drop for Restore {
 }
 
 /// Every way from the runtime into application code goes through here. That code has the same
-/// recursion limit, context variables and guards wherever it runs, and whatever called it.
+/// recursion limit, context variables and guards wherever it runs, and whatever called it. It does
+/// not see the exception that its caller is handling.
 pub(crate) fn isolated<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     let _outer = Restore(RUNNING.replace(Running::Frameless));
-    with_full_limit(py, || in_new_context(py, run))
+    with_full_limit(py, || in_new_context(py, || without_exception(py, run)))
+}
+
+/// Calls a function as if no entity's function were running. It is for work that only the first call
+/// in a process has to do, such as an import, and that must leave that call just like the others.
+#[pyfunction]
+#[pyo3(signature = (function, /, *args, **kwargs))]
+pub(crate) fn call_apart<'py>(
+    function: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    if !is_running() {
+        return function.call(args, kwargs);
+    }
+    let _own = OwnLimit::begin(1);
+    isolated(function.py(), || {
+        RUNNING.set(Running::Nothing);
+        function.call(args, kwargs)
+    })
+}
+
+/// For `gc.callbacks`. The finalizers that a collection runs may be those of any earlier run, so
+/// they get neither the running function's frame nor its context variables.
+#[pyfunction]
+#[allow(unsafe_code)]
+pub(crate) fn note_collection(py: Python<'_>, phase: &str, _info: &Bound<'_, PyAny>) {
+    if phase != "start" {
+        drop(COLLECTING.try_with(RefCell::take));
+    } else if is_running() {
+        let outer = Restore(RUNNING.replace(Running::Nothing));
+        // SAFETY: the collector calls this again when it stops, on the same thread and at the same depth.
+        COLLECTING.set(Some((unsafe { NewContext::enter(py) }, OwnLimit::begin(1), outer)));
+    }
 }
 
 impl Frame<'_> {

@@ -1,7 +1,10 @@
 //! Operations on the interpreter for which pyo3 has no safe API.
 
 use std::ffi::c_int;
+use std::sync::OnceLock;
+use std::{ptr, thread};
 
+use pyo3::exceptions::PyImportError;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::PyType;
@@ -56,27 +59,115 @@ unsafe extern "C" {
     fn PyContext_Exit(context: *mut ffi::PyObject) -> c_int;
 }
 
-/// Runs `run` with empty context variables, such as `decimal`'s precision.
+/// While this lives, its thread has empty context variables, such as `decimal`'s precision.
+pub(crate) struct NewContext(*mut ffi::PyObject);
+
+#[allow(unsafe_code)]
+impl NewContext {
+    /// # Safety
+    /// The result must be dropped while the thread is attached, and before any that was made earlier.
+    pub(crate) unsafe fn enter(_: Python<'_>) -> Self {
+        // SAFETY: the thread is attached. Entering fails only for a context that is entered already.
+        unsafe {
+            let context = PyContext_New();
+            if context.is_null() {
+                // A replay might have enough memory, so this must not become the call's outcome.
+                eprintln!("cannot allocate a function's context");
+                std::process::abort()
+            }
+            PyContext_Enter(context);
+            Self(context)
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+impl Drop for NewContext {
+    fn drop(&mut self) {
+        // SAFETY: the thread is attached, and whatever it entered since has been left.
+        unsafe {
+            PyContext_Exit(self.0);
+            ffi::Py_DecRef(self.0);
+        }
+    }
+}
+
+/// Runs `run` with empty context variables.
 #[allow(unsafe_code)]
 pub(crate) fn in_new_context<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
-    struct Entered<'py>(Bound<'py, PyAny>);
+    // SAFETY: it ends with this function, for all of which the thread is attached.
+    let _entered = unsafe { NewContext::enter(py) };
+    run()
+}
 
-    impl Drop for Entered<'_> {
+/// The interpreter's `_PyErr_StackItem`. A thread has one, and each running generator adds one.
+#[repr(C)]
+struct Handled {
+    exception: *mut ffi::PyObject,
+    previous: *mut Handled,
+}
+
+/// Where the thread state, seen as pointers, has the pointer to its newest `Handled`.
+static EXCEPTION_STACK: OnceLock<usize> = OnceLock::new();
+
+/// Must be called while the module is imported. As with the counters in `recursion.rs`, the place
+/// differs between versions, and is found by changing it through the stable ABI.
+#[allow(unsafe_code)]
+pub(crate) fn find_exception_stack(py: Python<'_>) -> PyResult<()> {
+    /// Every version's thread state is larger than this many pointers, and has that one among them.
+    const SEARCHED: usize = 20;
+    /// On a thread that runs no generator, it points into the thread state, at most this far.
+    const MAX_OFFSET: usize = 512;
+
+    let search = |py: Python<'_>| {
+        let marker = PyImportError::new_err(()).into_value(py);
+        // SAFETY: the thread is attached. Only pointers into its own state are followed.
+        unsafe {
+            let state = ffi::PyThreadState_Get().cast::<*mut Handled>();
+            ffi::PyErr_SetExcInfo(
+                ptr::null_mut(),
+                marker.clone_ref(py).into_ptr(),
+                ptr::null_mut(),
+            );
+            let found = (0..SEARCHED).find(|&index| {
+                let item = *state.add(index);
+                let is_inside = item.addr().wrapping_sub(state.addr()) < MAX_OFFSET;
+                is_inside && item.is_aligned() && (*item).exception == marker.as_ptr()
+            });
+            ffi::PyErr_SetExcInfo(ptr::null_mut(), ptr::null_mut(), ptr::null_mut());
+            found
+        }
+    };
+    let found = py.detach(|| thread::spawn(move || Python::attach(search)).join());
+    let unsupported = || PyImportError::new_err("epochwright does not support this Python version");
+    let index = found.ok().flatten().ok_or_else(unsupported)?;
+    EXCEPTION_STACK.get_or_init(|| index);
+    Ok(())
+}
+
+/// Runs `run` as if no exception were being handled. Clearing the exception would not do, because
+/// the interpreter looks past a generator that handles none, to whatever runs that generator.
+#[allow(unsafe_code)]
+pub(crate) fn without_exception<T>(_: Python<'_>, run: impl FnOnce() -> T) -> T {
+    struct Restore {
+        place: *mut *mut Handled,
+        outer: *mut Handled,
+    }
+
+    impl Drop for Restore {
         fn drop(&mut self) {
-            // SAFETY: the thread is attached, and whatever it entered since has been left.
-            unsafe { PyContext_Exit(self.0.as_ptr()) };
+            // SAFETY: the thread is attached, and the generators that it has run have all returned
+            // or yielded. So the newest item is the one below, which owns a reference or is null.
+            unsafe { ffi::Py_DecRef((*self.place.replace(self.outer)).exception) };
         }
     }
 
-    // SAFETY: the thread is attached. Entering fails only for a context that is entered already.
-    let _entered = unsafe {
-        let Some(context) = Bound::from_owned_ptr_or_opt(py, PyContext_New()) else {
-            // A replay might have enough memory, so this must not become the call's outcome.
-            eprintln!("cannot allocate a function's context");
-            std::process::abort()
-        };
-        PyContext_Enter(context.as_ptr());
-        Entered(context)
+    let mut own = Handled { exception: ptr::null_mut(), previous: ptr::null_mut() };
+    let index = *EXCEPTION_STACK.get().expect("the module is imported");
+    // SAFETY: the thread is attached, and `own` outlives the pointer to it.
+    let _restore = unsafe {
+        let place = ffi::PyThreadState_Get().cast::<*mut Handled>().add(index);
+        Restore { place, outer: place.replace(&raw mut own) }
     };
     run()
 }

@@ -10,8 +10,10 @@
 //!   values that cannot change are shared.
 //! - Changed fields are written before every call, and read again after a call that came back to
 //!   the entity and changed them.
-//! - A function inherits neither recursion depth nor context variables from its caller, since it
-//!   may also be run alone.
+//! - A function inherits no recursion depth, context variables or exception from its caller, since
+//!   it may also be run alone.
+//! - Code that only happens to run under a function, such as a finalizer or a module's top level,
+//!   cannot reach that function's frame.
 //! - The first stop is kept in the frame and is the function's outcome, whatever Python catches.
 //!
 //! Left out: the interpreter's lock is no bottleneck to design around, because a worker has one
@@ -89,8 +91,8 @@ mod _native {
         events::EventReader,
         field::Field,
         frame::{
-            Aborting, AuditHook, Pending, abort, cancel_timer, delete, emit, is_running, key, now,
-            random,
+            Aborting, AuditHook, Pending, abort, call_apart, cancel_timer, delete, emit,
+            is_running, key, note_collection, now, random,
         },
         function::Function,
         interpreter::set_class_attribute,
@@ -104,6 +106,7 @@ mod _native {
 
     #[pymodule_init]
     fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        super::interpreter::find_exception_stack(module.py())?;
         super::recursion::find_counters(module.py())
     }
 }

@@ -66,21 +66,30 @@ pub(crate) fn check_limit() -> Result<(), Stop> {
     if LIMIT.get().is_reached { Err(Stop::out_of_stack()) } else { Ok(()) }
 }
 
+/// While this lives, reaching the limit does not count against the function that was running.
+pub(crate) struct OwnLimit {
+    outer: Limit,
+}
+
+impl OwnLimit {
+    pub(crate) fn begin(factor: usize) -> Self {
+        let own = Limit { frames: MAX_FRAMES * factor as c_int, is_reached: false };
+        Self { outer: LIMIT.replace(own) }
+    }
+}
+
+impl Drop for OwnLimit {
+    fn drop(&mut self) {
+        LIMIT.set(self.outer);
+    }
+}
+
 /// Runs one function with `factor` times the usual limit, and fails if it reaches that.
 pub(crate) fn with_own_limit<T>(
     factor: usize,
     run: impl FnOnce() -> Result<T, Stop>,
 ) -> Result<T, Stop> {
-    struct Outer(Limit);
-
-    impl Drop for Outer {
-        fn drop(&mut self) {
-            LIMIT.set(self.0);
-        }
-    }
-
-    let own = Limit { frames: MAX_FRAMES * factor as c_int, is_reached: false };
-    let _outer = Outer(LIMIT.replace(own));
+    let _own = OwnLimit::begin(factor);
     let returned = run();
     check_limit().and(returned)
 }

@@ -60,11 +60,15 @@ class Cart(Entity):
 """
 
 EDGE_APP = """
-import re
+import functools
 from epochwright import Entity
 
+@functools.cache
+def prepare(pattern, frames=20):
+    return prepare(pattern, frames - 1) if frames else True
+
 def down(frames, pattern):
-    return down(frames - 1, pattern) if frames else bool(re.match(pattern, "abc"))
+    return down(frames - 1, pattern) if frames else prepare(pattern)
 
 class Diver(Entity):
     dives: int = 0
@@ -179,7 +183,7 @@ def test_other_workers_replay_sets_and_recursion(
 def test_a_replay_agrees_on_calls_at_the_recursion_limit(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Compiling a pattern takes frames, so a call fits only where the pattern is in the cache."""
+    """Preparing a pattern takes frames, so a call fits only where the pattern is in the cache."""
     (app := tmp_path / "edge.py").write_text(EDGE_APP)
     monkeypatch.setenv("EPOCHWRIGHT_CHECKPOINT_GAP", "60s")
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:

@@ -1,0 +1,13 @@
+# H19: a callee saw its caller's exception
+
+**How it showed.** A function that stored `traceback.format_exc()` gave one text under a caller's `except` block, and another when its owner ran it alone. A replay on other workers halted.
+
+**Cause.** The exception that is being handled belongs to the thread, and a callee may run on its caller's thread.
+
+**Fix.** All application code starts with an empty stack of handled exceptions. Clearing the current one is not enough, because Python looks past a running generator. So the thread's pointer to that stack is replaced. Its place is found at import, as the recursion counters' is.
+
+**Test.** `test_a_function_does_not_see_its_callers_exception` in `python/tests/test_plain_python.py`.
+
+**Cost.** None.
+
+**Still open.** A function that inspects the stack of frames, as `traceback.format_stack()` does, still sees those of a caller on the same thread.

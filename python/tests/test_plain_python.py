@@ -1,0 +1,188 @@
+"""Ordinary Python gives the answers that it gives when calls run one at a time."""
+
+import dataclasses
+import decimal
+import gc
+import math
+import pickle
+import re
+import sys
+from collections.abc import Iterator
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from epochwright import Abort, Aborted, Entity, Rejected, Value
+from epochwright.testing import Kit
+
+KEYS = [f"key-{n}" for n in range(12)]
+
+
+@dataclasses.dataclass
+class Profile:
+    tags: list[str] = dataclasses.field(default_factory=list)
+    sizes: dict[str, int] = dataclasses.field(default_factory=dict)
+
+
+PLAIN = Profile()
+
+
+def down(frames: int, code: str) -> Any:
+    return down(frames - 1, code) if frames else eval(code)
+
+
+class Fan(Entity):
+    balance: int = 0
+    profile: Profile = Profile()
+    seen: str = ""
+
+    def _with_fee(self) -> Iterator[None]:
+        try:
+            yield
+        finally:
+            decimal.setcontext(decimal.Context(prec=2))
+            self.balance -= 1
+
+    def litter(self) -> None:
+        cycle: list[Any] = [self._with_fee()]
+        cycle.append(cycle)
+        next(cycle[0])
+        raise Abort("changed_my_mind")
+
+    def collect(self) -> tuple[int, int]:
+        gc.collect()
+        return self.balance, decimal.getcontext().prec
+
+    def card(self) -> dict[str, Any]:
+        card = dataclasses.asdict(self.profile)
+        card["tags"].append("member")
+        card["sizes"]["shirt"] = 1
+        return card
+
+    def look(self) -> None:
+        self.seen += repr(sys.exception())
+
+    def get_seen(self) -> str:
+        return self.seen
+
+    def send_while_handling(self, to: str) -> str:
+        try:
+            raise KeyError
+        except KeyError:
+            Fan(to).look()
+            any(Fan(to).look() for _ in "a")  # type: ignore[func-returns-value]
+            return repr(sys.exception())
+
+    def evaluate(self, code: str, frames: int = 0) -> Any:
+        return down(frames, code)
+
+    def tag(self, profile: Profile = PLAIN) -> int:
+        profile.tags.append("seen")
+        return len(profile.tags)
+
+    def limit(self, most: float | None) -> None: ...
+
+    def show(self, notes: dict[str, Any]) -> str:
+        return repr(notes)
+
+
+def fan(key: str = "a") -> Fan:
+    return Kit(Fan, workers=1, compare_processes=False).entity(Fan, key)
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_what_an_aborted_call_leaves_behind_cannot_change_a_later_one() -> None:
+    kit = Kit(Fan, compare_processes=False)
+    gc.disable()
+    try:
+        with pytest.raises(Aborted):
+            kit.entity(Fan, "ada").litter()
+        assert kit.entity(Fan, "bo").collect() == (0, 28)
+    finally:
+        gc.enable()
+
+
+def test_a_copy_of_a_default_is_a_plain_value() -> None:
+    assert fan().card() == {"tags": ["member"], "sizes": {"shirt": 1}}
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_function_does_not_see_its_callers_exception(workers: int) -> None:
+    kit = Kit(Fan, workers=workers)
+    for key in KEYS:
+        assert kit.entity(Fan, "a").send_while_handling(key) == "KeyError()"
+        assert kit.entity(Fan, key).get_seen() == "NoneNone"
+
+
+@pytest.mark.parametrize(
+    "module",
+    [
+        "import decimal\ndecimal.getcontext().prec = 2",
+        "def f(): f()\ntry: f()\nexcept RecursionError: pass",
+    ],
+    ids=["context", "recursion"],
+)
+def test_the_first_call_to_import_a_module_is_like_the_others(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, module: str
+) -> None:
+    (tmp_path / f"{tmp_path.name}.py").write_text(module)
+    monkeypatch.syspath_prepend(tmp_path)
+    assert fan().evaluate(f"__import__('{tmp_path.name}') and decimal.getcontext().prec") == 28
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        r"bool(re.match(r'((((((\w+(-(\d+|[a-z]+))*))))))|unseen', 'row-7'))",
+        "bool(datetime.strptime('1 of 2027', '%d of %Y'))",
+    ],
+    ids=["re", "strptime"],
+)
+def test_filling_a_cache_does_not_count_towards_the_recursion_limit(code: str) -> None:
+    assert fan().evaluate(code, 988)
+    assert pickle.loads(pickle.dumps(re.compile("a"))).match("a") and datetime.min
+    re.purge()
+
+
+def test_each_call_gets_its_own_default_argument() -> None:
+    untyped = Kit(Fan, compare_processes=False).entity("fan", "a")
+    assert [untyped.tag(), untyped.tag()] == [1, 1]
+
+
+class Order(Value):
+    profile: Profile = PLAIN
+
+
+@dataclasses.dataclass
+class Basket:
+    items = []  # type: ignore[var-annotated]
+
+
+@pytest.mark.parametrize(
+    "body", ["x = Profile()", "x: Order | None = None", "x: Basket = Basket()"]
+)
+def test_an_object_that_all_keys_would_share_is_refused(body: str) -> None:
+    namespace = dict(globals())
+    exec(f"class Bad(Entity):\n {body}", namespace)
+    with pytest.raises(TypeError, match="all keys (would )?share"):
+        Kit(namespace["Bad"])
+
+
+@pytest.mark.parametrize("code", ["Fan('b').limit(math.inf)", "[None, 2**70, {'a': math.nan}]"])
+def test_a_float_that_json_lacks_does_not_become_none(code: str) -> None:
+    with pytest.raises(Aborted, match="JSON has no"):
+        fan().evaluate(code)
+    with pytest.raises(ValueError, match="JSON has no `inf`"):
+        fan().limit(math.inf)
+    assert fan().evaluate("[None, 2**70, 1.5]") == [None, 2**70, 1.5]
+
+
+def test_the_kit_passes_arguments_on_as_a_gateway_does() -> None:
+    assert fan().show({"zoe": 2.0, "ada": 1}) == "{'ada': 1, 'zoe': 2}"
+    nested: dict[str, Any] = {}
+    for _ in range(200):
+        nested = {"in": nested}
+    with pytest.raises(Rejected, match="bad_request"):
+        fan().show(nested)
