@@ -1,6 +1,7 @@
 """The `epochwright` command: loads an application, and runs one of the runtime's subcommands."""
 
 import gc
+import hashlib
 import importlib
 import io
 import logging
@@ -12,13 +13,20 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
+
 from . import _ambient, _native, _output
 from ._application import application, is_entity_type, log
 from ._entity import Entity
 from ._fingerprint import fingerprint
+from ._sources import Sources
 
 #: So that the order of a set, and local time, are the same on every worker.
 WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
+#: Follows the application's file, and names a copy of its `Sources`. `up` gives it to its nodes.
+_SOURCES_OPTION = "--sources="
+#: A worker's process ID, and the descriptor of such a copy. Both outlast the worker's own restart.
+_SOURCES_VARIABLE = "EPOCHWRIGHT_OWN_SOURCES"
 _NEED_AN_APPLICATION = {
     "up",
     "upgrade",
@@ -37,10 +45,16 @@ def main() -> NoReturn:
     # `up app.py` is for people. `app.py up` lets a cluster add any subcommand to one prefix.
     file = next((word for word in words[:2] if word.endswith(".py")), None)
     again = ["-P", "-m", "epochwright"]
+    copy = None
     if file:
         words.remove(file)
         again.append(os.path.abspath(file))
-        app, version = _load(Path(again[-1]))
+        sources = _find_sources(again[-1], words)
+        app, version = _load(sources)
+        encoded = msgspec.json.encode(sources)
+        copy = (f"{hashlib.blake2b(encoded, digest_size=8).hexdigest()}.json", encoded)
+        if "worker" in words:
+            _keep_for_restart(encoded)
         if words[:1] in (["up"], ["upgrade"]):
             _check_in_another_process(version, [sys.executable, *again])
     elif words and words[0] in _NEED_AN_APPLICATION and not {"-h", "--help"} & {*words}:
@@ -51,7 +65,7 @@ def main() -> NoReturn:
     _prepare_process()
     if "worker" in words:
         _output.divert()
-    succeeded = _native.main(app, ["epochwright", *words], sys.executable, again)
+    succeeded = _native.main(app, ["epochwright", *words], sys.executable, again, copy)
     sys.stdout.flush()
     # The runtime's threads may still be inside the interpreter, so it must not be finalized.
     os._exit(0 if succeeded else 1)
@@ -66,23 +80,55 @@ def _fix_environment() -> None:
         os.execve(sys.executable, sys.orig_argv, os.environ | WORKER_ENVIRONMENT)
 
 
-def _load(file: Path) -> tuple[_native.Application, str]:
+def _find_sources(main: str, words: list[str]) -> Sources:
+    """Those that the process was given, or else none yet. Takes their option out of `words`."""
+    given = next((word for word in words[:2] if word.startswith(_SOURCES_OPTION)), "")
+    if given:
+        words.remove(given)
+    process, _, descriptor = os.environ.get(_SOURCES_VARIABLE, "").partition(":")
+    if process == str(os.getpid()):
+        with open(int(descriptor), "rb") as kept:
+            kept.seek(0)
+            return msgspec.json.decode(kept.read(), type=Sources)
+    if given:
+        try:
+            copy = Path(given.removeprefix(_SOURCES_OPTION)).read_bytes()
+            if (sources := msgspec.json.decode(copy, type=Sources)).main == main:
+                return sources
+        except (OSError, msgspec.DecodeError) as error:
+            # The version is worked out from what is loaded, so other code cannot pass for it.
+            print(f"warning: loading {main} itself, instead of its copy: {error}", file=sys.stderr)
+    if not os.path.isfile(main):
+        sys.exit(f"error: there is no file {main}")
+    return Sources(main)
+
+
+def _keep_for_restart(encoded: bytes) -> None:
+    """A worker restarts by executing its command line again, when the files may have changed."""
+    descriptor = os.memfd_create("sources", flags=0)
+    with open(descriptor, "wb", closefd=False) as kept:
+        kept.write(encoded)
+    os.environ[_SOURCES_VARIABLE] = f"{os.getpid()}:{descriptor}"
+
+
+def _load(sources: Sources) -> tuple[_native.Application, str]:
     """Imports the file as a module, with its folder first on the path, as `python FILE` has it."""
-    if not file.is_file():
-        sys.exit(f"error: there is no file {file}")
+    file = Path(sources.main)
     sys.path.insert(0, str(file.parent))
+    sources.install()
     _ambient.guard()
     before = set(sys.modules)
     module = importlib.import_module(file.stem)
-    if not file.samefile(getattr(module, "__file__", None) or os.devnull):
+    if getattr(module, "__file__", None) != sources.main:
         sys.exit(f"error: Python already has a module named `{file.stem}`; rename {file.name}")
     entities = [entity for entity in _subclasses(Entity) if is_entity_type(entity)]
     if not entities:
         sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
 
+    sources.complete(entities)
     imported = [module for name, module in sys.modules.items() if name not in before]
     release = getattr(module, "__version__", "0")
-    code = fingerprint(file.parent, imported, entities)
+    code = fingerprint(sources, imported, entities)
     version = f"{release}+{sys.implementation.cache_tag}.{code}"
     return application(entities, version, getattr(module, "__dropped__", ())), version
 

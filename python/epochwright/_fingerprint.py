@@ -17,17 +17,21 @@ from ._declaration import declare
 from ._entity import Entity
 from ._hashing import all_parts
 from ._sorted_map import SortedMap
+from ._sources import NOT_THE_APPLICATIONS, Sources
 
 _MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
-_NOT_THE_APPLICATIONS = {*sys.stdlib_module_names, "epochwright"}
 
 
 def fingerprint(
-    folder: Path, imported: Iterable[ModuleType], entities: Sequence[type[Entity]]
+    sources: Sources, imported: Iterable[ModuleType], entities: Sequence[type[Entity]]
 ) -> str:
     """Ignores where the files are, and their layout, comments and docstrings."""
-    modules = {module for module in imported if _is_in(folder, module)}
-    parts: list[str] = []
+    modules = {
+        it for it in imported if _file(it).is_file() and sources.owns(it.__name__, _file(it))
+    }
+    parts = [f"optimize = {sys.flags.optimize}"] if sys.flags.optimize else []
+    for name, source in sources.modules.items():
+        parts.append(("" if source.path == sources.main else name) + _essence(source.code))
     for entity in entities:
         declare(entity)
         classes = list(entity.__mro__)
@@ -39,42 +43,41 @@ def fingerprint(
                 value_parts = all_parts(field._storage.value_type)
                 classes += [kind.cls for kind in value_parts if hasattr(kind, "cls")]
         names = {base.__module__ for cls in classes for base in cls.__mro__}
-        modules |= {sys.modules[n] for n in names if n.split(".")[0] not in _NOT_THE_APPLICATIONS}
+        modules |= {sys.modules[n] for n in names if n.split(".")[0] not in NOT_THE_APPLICATIONS}
 
-    files = [Path(getattr(module, "__file__", None) or "") for module in modules]
-    seen = set()
+    # What is left was not imported from `sources`: libraries, and compiled modules.
+    files = [_file(module) for module in modules]
+    seen = {Path(source.path) for source in sources.modules.values()}
     while files:
-        if (file := files.pop()) not in seen and file.suffix == ".py" and file.is_file():
+        if (file := files.pop()) not in seen and file.is_file():
             seen.add(file)
-            tree = ast.parse(file.read_bytes(), file)
-            for node in ast.walk(tree):
-                if isinstance(node, _MAY_HAVE_DOCSTRING) and ast.get_docstring(node):
-                    del node.body[0]
-                elif isinstance(node, ast.Import | ast.ImportFrom):
-                    files += _files_imported_by(node, file, folder)
-            parts.append(ast.dump(tree))
+            parts.append(_essence(code := file.read_bytes()))
+            if file.suffix == ".py":
+                files += _imported_from_own_package(ast.parse(code), file)
     return hashlib.blake2b("\n".join(sorted(parts)).encode(), digest_size=8).hexdigest()
 
 
-def _is_in(folder: Path, module: ModuleType) -> bool:
-    """Whether it is imported from the application's folder, and not from a venv that lies there."""
-    path = Path(getattr(module, "__file__", None) or "/")
-    if not path.is_relative_to(folder):
-        return False
-    top = path.relative_to(folder).parts[0]
-    return top.removesuffix(".py") == module.__name__.partition(".")[0]
+def _file(module: ModuleType) -> Path:
+    return Path(getattr(module, "__file__", None) or "")
 
 
-def _files_imported_by(
-    statement: ast.Import | ast.ImportFrom, file: Path, folder: Path
-) -> Iterator[Path]:
-    """The files that it may name in `folder` or its own package. It may run only in a function."""
-    names = [alias.name for alias in statement.names]
-    if isinstance(statement, ast.ImportFrom):
-        names = [f"{statement.module or ''}.{name}" for name in names]
-        folder = file.parents[statement.level - 1] if statement.level else folder
-    for name in names:
-        path = folder
-        for step in filter(None, name.split(".")):
-            path /= step
-            yield from (path.with_suffix(".py"), path / "__init__.py")
+def _essence(code: bytes) -> str:
+    try:
+        tree = ast.parse(code)
+    except (SyntaxError, ValueError):
+        return hashlib.blake2b(code).hexdigest()
+    for node in ast.walk(tree):
+        if isinstance(node, _MAY_HAVE_DOCSTRING) and ast.get_docstring(node):
+            del node.body[0]
+    return ast.dump(tree)
+
+
+def _imported_from_own_package(tree: ast.AST, file: Path) -> Iterator[Path]:
+    """The files that its relative imports may name."""
+    for node in ast.walk(tree):
+        if isinstance(node, ast.ImportFrom) and node.level:
+            for alias in node.names:
+                path = file.parents[node.level - 1]
+                for step in filter(None, f"{node.module or ''}.{alias.name}".split(".")):
+                    path /= step
+                    yield from (path.with_suffix(".py"), path / "__init__.py")

@@ -59,7 +59,7 @@ impl Subcommands for PackageCommand {
 }
 
 /// Runs a subcommand, and says whether it succeeded. `interpreter`, given `arguments`, must start
-/// this application again.
+/// this application again. `sources` are the name and the bytes of a copy of its code.
 #[pyfunction]
 fn main(
     py: Python<'_>,
@@ -67,8 +67,9 @@ fn main(
     command_line: Vec<OsString>,
     interpreter: String,
     arguments: Vec<String>,
+    sources: Option<(String, Vec<u8>)>,
 ) -> bool {
-    Program { path: interpreter, arguments }.set_own();
+    Program { path: interpreter, arguments }.set_own(sources);
     let application = application.0.clone();
     py.detach(|| epochwright_node::main_with::<PackageCommand>(application, command_line))
         == ExitCode::SUCCESS

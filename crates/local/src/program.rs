@@ -1,12 +1,17 @@
 //! The command that starts an application, up to its subcommand.
 
 use std::ffi::OsStr;
+use std::path::Path;
 use std::process::Command;
 use std::sync::OnceLock;
+use std::{fs, io};
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 static OWN: OnceLock<Program> = OnceLock::new();
+/// The name and the bytes of a copy of the code that the interpreter has loaded.
+static SOURCES: OnceLock<(String, Vec<u8>)> = OnceLock::new();
 
 /// The path of a binary, or of an interpreter with the arguments that name the application.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,10 +26,35 @@ impl Program {
         OWN.get().cloned().map_or_else(|| Ok(Self::from(&std::env::current_exe()?)), Ok)
     }
 
-    /// Sets the program of a process whose executable is an interpreter. Only the first call has an
-    /// effect.
-    pub fn set_own(self) {
+    /// The same, for the nodes of the cluster in `dir`. Source files get edited while those run, so
+    /// an interpreter is told to load a copy of them, which this puts there.
+    pub(crate) fn own_in(dir: &Path) -> anyhow::Result<Self> {
+        let mut program = Self::own()?;
+        if let Some((name, bytes)) = SOURCES.get() {
+            let write = || {
+                let path = dir.canonicalize()?.join("sources").join(name);
+                let unfinished = path.with_extension(std::process::id().to_string());
+                fs::create_dir_all(dir.join("sources"))?;
+                // It need not outlast a power cut, because the next `up` writes its own.
+                fs::write(&unfinished, bytes)?;
+                fs::rename(unfinished, &path)?;
+                io::Result::Ok(path)
+            };
+            let path = write().with_context(|| {
+                format!("cannot copy the application's code to {}", dir.display())
+            })?;
+            program.arguments.push(format!("--sources={}", path.display()));
+        }
+        Ok(program)
+    }
+
+    /// Sets the program of a process whose executable is an interpreter, with a name for a copy of
+    /// its code and that copy's bytes. Only the first call has an effect.
+    pub fn set_own(self, sources: Option<(String, Vec<u8>)>) {
         OWN.get_or_init(|| self);
+        if let Some(sources) = sources {
+            SOURCES.get_or_init(|| sources);
+        }
     }
 
     pub fn command(&self) -> Command {

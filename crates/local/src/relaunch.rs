@@ -22,7 +22,7 @@ use crate::{Interrupt, Process, Program, Role, folder};
 /// Asks the `up` in `dir` to switch to this process's program, whose version has this hash, and
 /// waits until it has.
 pub fn request(dir: &Path, version: u64) -> anyhow::Result<()> {
-    Request::Upgrade(Program::own()?, version).make(dir)
+    Request::Upgrade(Program::own_in(dir)?, version).make(dir)
 }
 
 pub(crate) struct Relaunch<'a, 'b> {

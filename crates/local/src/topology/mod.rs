@@ -71,7 +71,7 @@ impl<'a> Topology<'a> {
         let mut builder = TopologyBuilder {
             args,
             dir,
-            program: Program::own()?,
+            program: Program::own_in(dir)?,
             security: Security::resolve(&args.security, &args.tokens, dir)?,
             ports: Ports::from(args.port),
             processes: Vec::new(),

@@ -1,0 +1,12 @@
+# W4: a module of the application's own package was not in its version
+
+**How it showed.** After an edit to `bank/fees.py`, `upgrade` exited 0 and did nothing. The next replay ran the new code, and halted.
+
+**Cause.** A module counted only if it was imported by a name that started in the main file's folder.
+
+**Fix.** Every module that is not Python's or an installed library's counts, wherever it lies, and so does an installed package that defines an entity type.
+The hash is made from the bytes that were compiled (`_sources.py`), and covers the modules' names. Cached bytecode is ignored, since it misses an edit that keeps a file's size and second.
+
+**Test.** `test_every_source_file_is_in_the_version` and its neighbours in `python/tests/test_sources.py`.
+
+**Cost.** The version of an application with several files changes once. Its files are compiled at every start.

@@ -1,0 +1,14 @@
+# W5: edited source ran under the old version
+
+**How it showed.** A file was edited before `upgrade`. A function that imported it late ran the new code, and then neither file could recover the cluster. A worker that restarted itself came back as another version, and commits stopped.
+
+**Cause.** Files were read whenever Python got to them.
+
+**Fix.** A process reads the application's files once, and imports them from memory. After loading, a file of the application that is not among them cannot be imported.
+A worker keeps the bytes in a memory file that outlasts its own restart. `up` and `upgrade` write them to `DIR/sources`, and the nodes' commands name that copy.
+
+**Test.** `test_a_cluster_keeps_its_code_until_it_is_upgraded` and `test_a_worker_restarts_itself_with_the_code_that_it_had`, in `python/tests/test_sources.py`.
+
+**Cost.** The commands in `cluster.json` have one more word, `--sources=FILE`. A module that is imported in a way that the source does not show, such as through `exec`, is not found unless something else imports it.
+
+**Still open.** Data files, compiled modules and files that are loaded by path are not copied. A change to the last two changes the version, so a worker that restarts then waits.

@@ -1,0 +1,210 @@
+"""The application's source files: read once, and imported from memory from then on.
+
+A version must be exactly the code that runs, and people edit files while a cluster runs. So the
+bytes that are hashed are the bytes that are compiled, and a process hands them on to the processes
+that take its place. Once the application has loaded, no other file of its own can be imported.
+
+A module's top level may change anything in the process, so it must not run in whichever call is
+first to import it. The modules that functions import are therefore imported while loading.
+"""
+
+import ast
+import contextlib
+import functools
+import importlib.util
+import linecache
+import os
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator, Sequence
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from pathlib import Path
+from types import CodeType, ModuleType
+from typing import Any
+
+import msgspec
+
+from . import _native
+
+NOT_THE_APPLICATIONS = {*sys.stdlib_module_names, "epochwright"}
+_FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
+_NEVER_TRUE = {"TYPE_CHECKING", "typing.TYPE_CHECKING", "__name__ == '__main__'"}
+
+
+class Source(msgspec.Struct):
+    path: str
+    code: bytes
+
+
+class Sources(msgspec.Struct):
+    """It is also the import system's first finder."""
+
+    #: The path of the file that the command was given.
+    main: str
+    #: By module name.
+    modules: dict[str, Source] = {}
+    #: Installed packages that define entity types, and so are the application's own.
+    packages: list[str] = []
+    is_complete: bool = False
+
+    def install(self) -> None:
+        sys.meta_path.insert(0, self)
+
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        if name not in self.modules:
+            finders = (finder for finder in sys.meta_path if finder is not self)
+            spec = next(filter(None, (it.find_spec(name, path, target) for it in finders)), None)
+            if spec is None and any(other.startswith(f"{name}.") for other in self.modules):
+                # It was a folder without `__init__.py`, and is gone.
+                return ModuleSpec(name, None, is_package=True)
+            if spec is None or not _is_source(spec.origin) or not self.owns(name, spec.origin):
+                return spec
+            if self.is_complete:
+                return _library_instead(name, path)
+            self._add(name, spec.origin)
+        source = self.modules[name]
+        return importlib.util.spec_from_file_location(
+            name, source.path, loader=_Loader(name, source)
+        )
+
+    def owns(self, name: str, file: Any) -> bool:
+        """Whether this module's file is the application's, and not that of an installed library."""
+        top = name.partition(".")[0]
+        path, folder = Path(os.path.abspath(file)), Path(self.main).parent.resolve()
+        depth = name.count(".") + (path.stem == "__init__")
+        root = path.parents[min(depth, len(path.parents) - 1)]
+        return top != "epochwright" and (
+            top in self.packages
+            or root.resolve() == folder
+            or folder.is_relative_to((root / top).resolve())
+            or not _holds_libraries(root)
+        )
+
+    def complete(self, entities: Iterable[type]) -> None:
+        """Imports what the application's functions may import later."""
+        if not self.is_complete:
+            tops = {base.__module__.partition(".")[0] for it in entities for base in it.__mro__}
+            self.packages = sorted(tops - NOT_THE_APPLICATIONS)
+            for name, module in list(sys.modules.items()):
+                if name.partition(".")[0] in self.packages and name not in self.modules:
+                    self._add(name, getattr(module, "__file__", None))
+        seen: set[str] = set()
+        while names := sorted((self.modules.keys() & sys.modules.keys()) - seen):
+            seen.update(names)
+            for name in names:
+                package = sys.modules[name].__package__ or ""
+                for node in _in_functions(ast.parse(self.modules[name].code), False):
+                    self._import_early(node, package)
+        self.is_complete = True
+
+    def _import_early(self, node: ast.AST, package: str) -> None:
+        match node:
+            case ast.Import(names=aliases):
+                for alias in aliases:
+                    _try_import(alias.name, package)
+            case ast.ImportFrom(module=module, names=aliases, level=level):
+                _try_import("." * level + (module or ""), package, [it.name for it in aliases])
+            case ast.Call(
+                func=ast.Name(id="import_module" | "__import__")
+                | ast.Attribute(attr="import_module" | "__import__"),
+                args=arguments,
+            ):
+                match arguments:
+                    case [ast.Constant(value=str(name)), *_] if not name.startswith("."):
+                        _try_import(name, package)
+                    case _:
+                        self._cover(_known_start(arguments[0]) if arguments else "")
+
+    def _cover(self, start: str) -> None:
+        """Takes in every module of its own that a computed name with this start could mean."""
+        if parent := start.rpartition(".")[0]:
+            _try_import(parent, "")
+        if not self.is_complete:
+            self._add_folder(Path(self.main).parent, "", start)
+            for name in sorted(sys.modules.keys() & {*self.modules, parent}):
+                for folder in getattr(sys.modules[name], "__path__", ()):
+                    if self.owns(name, Path(folder, "__init__.py")):
+                        self._add_folder(Path(folder), f"{name}.", start)
+        # Without a start they may well be scripts or tests, which must not run unasked.
+        for name in sorted(self.modules) if start else ():
+            if name.startswith(start):
+                _try_import(name, "")
+
+    def _add_folder(self, folder: Path, package: str, start: str) -> None:
+        for path in sorted(folder.iterdir()) if folder.is_dir() else ():
+            name = package + path.name.removesuffix(".py")
+            if not path.stem.isidentifier() or path.stem.startswith("__"):
+                continue
+            if name.startswith(start) and name not in {*self.modules, *sys.modules}:
+                self._add(name, str(path / "__init__.py" if path.is_dir() else path))
+            if path.is_dir() and any(path.glob("*.py")):
+                self._add_folder(path, f"{name}.", start)
+
+    def _add(self, name: str, file: Any) -> None:
+        if _is_source(file):
+            self.modules[name] = Source(file, Path(file).read_bytes())
+
+
+class _Loader(SourceFileLoader):
+    """Ignores cached bytecode too, which misses an edit that keeps a file's size and second."""
+
+    def __init__(self, name: str, source: Source) -> None:
+        super().__init__(name, source.path)
+        self._code = source.code
+
+    def get_data(self, path: str) -> bytes:
+        return self._code if path == self.path else super().get_data(path)
+
+    def get_code(self, fullname: str) -> CodeType:
+        code = self.source_to_code(self._code, self.path)
+        lines = [f"{line}\n" for line in importlib.util.decode_source(self._code).split("\n")]
+        # An entry without a time is never read again, so tracebacks show the code that ran.
+        linecache.cache[self.path] = (len(self._code), None, lines, self.path)
+        return code
+
+
+def _is_source(file: object) -> bool:
+    return isinstance(file, str) and file.endswith(".py") and os.path.isfile(file)
+
+
+@functools.cache
+def _holds_libraries(root: Path) -> bool:
+    is_standard = root.resolve() == Path(sysconfig.get_path("stdlib")).resolve()
+    is_site = root.name in ("site-packages", "dist-packages")
+    return is_standard or is_site or any(root.glob("*.dist-info"))
+
+
+def _library_instead(name: str, path: Sequence[str] | None) -> ModuleSpec:
+    """What importing `name` would give if the file that is not in the version did not exist."""
+    roots = [root for root in sys.path if _holds_libraries(Path(root))]
+    if path is None and (spec := PathFinder.find_spec(name, roots)):
+        return spec
+    _native.warn(f"`{name}` is not in this version; name it in an `import` statement, and upgrade")
+    raise ModuleNotFoundError(f"No module named {name!r}", name=name)
+
+
+def _in_functions(node: ast.AST, is_inside: bool) -> Iterator[ast.AST]:
+    """The nodes that may run after the module has been imported."""
+    if is_inside:
+        yield node
+    is_dead = isinstance(node, ast.If) and ast.unparse(node.test) in _NEVER_TRUE
+    for child in getattr(node, "orelse", ()) if is_dead else ast.iter_child_nodes(node):
+        yield from _in_functions(child, is_inside or isinstance(node, _FUNCTIONS))
+
+
+def _known_start(name: ast.expr) -> str:
+    """How a computed name begins, such as `rules.` for `f"rules.{name}"`."""
+    match name:
+        case ast.JoinedStr(values=[first, *_]) | ast.BinOp(op=ast.Add(), left=first):
+            return _known_start(first)
+        case ast.Constant(value=str(text)) if not text.startswith("."):
+            return text
+    return ""
+
+
+def _try_import(name: str, package: str, members: Sequence[str] = ()) -> None:
+    """The function that has the import gets the error, if it ever runs."""
+    with contextlib.suppress(Exception, SystemExit):
+        __import__(importlib.util.resolve_name(name, package), fromlist=members)

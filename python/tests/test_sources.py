@@ -1,0 +1,158 @@
+"""A version is exactly the code that runs, whatever happens to the files meanwhile."""
+
+import os
+import py_compile
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import run, up, wait_until
+from epochwright import Aborted, Client
+
+APP = """
+import importlib
+from epochwright import Entity
+
+HANDLERS = []
+
+class Till(Entity):
+    def fees(self, name: str) -> list[str]:
+        import fees
+        rule = importlib.import_module(f"rules.{name}")
+        return ["old", fees.FEE, rule.FEE, importlib.import_module(name).FEE]
+
+    def handlers(self) -> list[str]:
+        return HANDLERS
+
+    def register(self) -> None:
+        import plugin
+
+    def has_extra(self) -> bool:
+        try:
+            import extra
+        except ImportError:
+            return False
+        return True
+
+    def hoard(self) -> None:
+        bytearray(2**60)
+"""
+FILES = {
+    "app.py": APP,
+    "fees.py": "FEE = 'old'",
+    "rules/flat.py": "FEE = 'old'",
+    "flat.py": "FEE = 'old'",
+    "plugin.py": "import app\napp.HANDLERS.append('plugin')",
+}
+ENTITY = "import epochwright\nclass Till(epochwright.Entity):\n def f(self): {}"
+
+
+def write(folder: Path, files: dict[str, str]) -> None:
+    for name, code in files.items():
+        (folder / name).parent.mkdir(exist_ok=True, parents=True)
+        (folder / name).write_text(code)
+
+
+def edit(folder: Path) -> None:
+    write(folder, {name: code.replace("old", "new") for name, code in FILES.items()})
+    write(folder, {"extra.py": ""})
+
+
+def version(main: Path) -> str:
+    printed = run("version", main)
+    assert printed.returncode == 0, printed.stderr
+    return printed.stdout
+
+
+def test_a_cluster_keeps_its_code_until_it_is_upgraded(tmp_path: Path) -> None:
+    write(code := tmp_path / "code", FILES)
+    with (
+        up(code / "app.py", tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        till = client.entity("till", "a")
+        assert till.handlers() == ["plugin"]
+        edit(code)
+        assert (till.fees(name="flat"), till.has_extra()) == (["old"] * 4, False)
+
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.revive(name)
+        assert (till.fees(name="flat"), till.has_extra()) == (["old"] * 4, False)
+
+        upgraded = run("upgrade", code / "app.py", "--dir", cluster.folder)
+        assert upgraded.returncode == 0, upgraded.stderr
+        assert (till.fees(name="flat"), till.has_extra()) == (["new"] * 4, True)
+
+
+@pytest.mark.slow
+def test_a_worker_restarts_itself_with_the_code_that_it_had(tmp_path: Path) -> None:
+    """This one is started from the files, as on a machine of its own."""
+    write(code := tmp_path / "code", FILES)
+    with (
+        up(code / "app.py", tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=120) as client,
+    ):
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+        line = [it for it in cluster.node("worker-0")["command"] if "--sources" not in it]
+        cluster.revived.append(worker := subprocess.Popen(line))
+        wait_until(lambda: cluster.node("worker-0")["pid"] == worker.pid)
+        till = client.entity("till", "a")
+        till.handlers()
+        edit(code)
+        (code / "rules/flat.py").unlink()
+        (code / "rules").rmdir()
+        with pytest.raises(Aborted):
+            till.hoard()
+        assert till.fees(name="flat") == ["old"] * 4
+
+
+@pytest.mark.parametrize(
+    ("main", "root", "files"),
+    [
+        ("bank/app.py", "", {"bank/app.py": "import bank.fees\n" + ENTITY.format("pass")}),
+        ("bank/app.py", "", {"bank/app.py": ENTITY.format("from bank import fees")}),
+        ("app/app.py", "", {"app/app.py": ENTITY.format("import bank.fees")}),
+        (
+            "app.py",
+            "site-packages",
+            {
+                "app.py": "import bank.till",
+                "site-packages/bank/till.py": ENTITY.format("import bank.fees"),
+            },
+        ),
+    ],
+    ids=["own package", "own package, late", "another folder", "installed"],
+)
+def test_every_source_file_is_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, main: str, root: str, files: dict[str, str]
+) -> None:
+    write(tmp_path, files)
+    write(tmp_path / root, {"bank/__init__.py": "", "bank/fees.py": "FEE = 1"})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / root))
+    before = version(tmp_path / main)
+    write(tmp_path / root, {"bank/unused.py": ""})
+    assert version(tmp_path / main) == before
+    write(tmp_path / root, {"bank/fees.py": "FEE = 10"})
+    assert version(tmp_path / main) != before
+
+
+def test_swapping_two_modules_changes_the_version(tmp_path: Path) -> None:
+    write(tmp_path, {"app.py": ENTITY.format("import a, b"), "a.py": "x = 1", "b.py": "x = 2"})
+    before = version(tmp_path / "app.py")
+    write(tmp_path, {"a.py": "x = 2", "b.py": "x = 1"})
+    assert version(tmp_path / "app.py") != before
+
+
+def test_stale_bytecode_is_not_run(tmp_path: Path) -> None:
+    source = "__version__ = '{}'\n" + ENTITY.format("pass")
+    for release in ("old", "new"):
+        (app := tmp_path / "app.py").write_text(source.format(release))
+        os.utime(app, (1, 1))
+        if release == "old":
+            py_compile.compile(str(app))
+    assert "new+" in version(app)
