@@ -5,7 +5,7 @@
 //! log, deferred, waiting for the store, or after a lost reply. A client may never learn what such
 //! a call did. So the checker is also told every outcome of an accepted epoch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,6 +21,9 @@ use crate::{Run, scenario};
 /// What a right clock says at the start of a run, in microseconds.
 pub(crate) const TRUE_CLOCK: u64 = 1 << 50;
 
+/// How much older than its calls an epoch's time may be, where all clocks are exact.
+const MAX_AGE: Duration = Duration::from_secs(1);
+
 /// An ID, with its encoded call and answer.
 pub(crate) type Outcome = (String, Vec<u8>, Vec<u8>);
 
@@ -30,6 +33,8 @@ pub(crate) struct Clocks {
     pub(crate) wrong: BTreeSet<String>,
     /// Those machines have made up half of a view, so the cluster's time may be anything.
     may_have_misled: bool,
+    /// When the last worker began each epoch that has no cut yet.
+    pub(crate) began: BTreeMap<(ViewNumber, Epoch), Duration>,
 }
 
 /// Runs one seed. `trace` prints what happens.
@@ -74,6 +79,8 @@ impl World {
         let view = log.control.view().expect("a cut was accepted");
         let hosts = BTreeSet::from_iter(view.members.iter().map(|member| member.machine()));
         let mut clocks = self.clocks.borrow_mut();
+        let began = clocks.began.remove(&(cut.view, cut.epoch)).unwrap_or_default();
+        clocks.began.retain(|epoch, _| *epoch > (cut.view, cut.epoch));
         let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
         clocks.may_have_misled |= 2 * wrong >= hosts.len();
         if clocks.may_have_misled {
@@ -86,6 +93,8 @@ impl World {
         let earlier = cut.epoch.saturating_sub(self.config.settings.unconfirmed_epochs as Epoch);
         let earliest =
             log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, accepted_at)| *accepted_at);
+        // Its last worker may have given it a call that had only just come.
+        let earliest = earliest.max(began.saturating_sub(MAX_AGE));
         let [from, to] =
             [earliest, self.scheduler.now()].map(|at| TRUE_CLOCK + at.as_micros() as u64);
         if !(from..=to).contains(&cut.stamp.time) {

@@ -25,8 +25,9 @@ pub(crate) struct Worker {
     pub(crate) min_timer_budget: Duration,
     /// The most, so that the epoch after a stall is not a long one too.
     pub(crate) max_timer_budget: Duration,
-    /// A worker gives no input to an epoch whose time may be older than this. It is half of what the
-    /// cluster's time may differ from the clocks, and longer than the gap between idle epochs.
+    /// The clocks are read again if an epoch's time may be older than this when its last worker begins it.
+    /// It is half of what the cluster's time may differ from the clocks, and longer than the gap between
+    /// idle epochs.
     pub(crate) max_stamp_age: Duration,
     /// How many previews may wait for their records, and by how many records a preview may be late.
     /// Both lists are searched linearly.

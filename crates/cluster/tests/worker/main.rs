@@ -15,6 +15,7 @@
 //! | `preview ID..`, `preview-again` | preview a record of shard 0, without appending it |
 //! | `land N` | append the Nth record that was previewed |
 //! | `read-time W` | send a worker a read of the cluster's time, which is in ms here |
+//! | `call-time ID [shard=]` | append a call that returns the cluster's time |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, `saves`, `loads`, or `W`'s control reads |
@@ -78,6 +79,9 @@ impl Runner for World {
             ("preview-again", []) => self.send_preview_again(),
             ("land", [number]) => self.land(number.parse()?),
             ("read-time", [name]) => self.read_time(name),
+            ("call-time", [id]) => {
+                self.call_time(arguments.lookup_parse("shard")?.unwrap_or(0), id)
+            }
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
             ("kill", names) => names.iter().for_each(|name| self.kill(name)),
@@ -124,6 +128,7 @@ scenarios! {
     trimmed_slow_reader
     previews
     time_of_a_read
+    time_of_a_late_call
     dead_worker
     evicted_first_worker
     failure_during_recovery

@@ -234,6 +234,10 @@ impl Driver {
             Effect::Observe(Observation::View(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }
+            Effect::Observe(Observation::Began { epoch, at }) => {
+                let view = self.worker.condition().view;
+                world.clocks.borrow_mut().began.insert((view, epoch), at);
+            }
             Effect::Observe(Observation::Load(load)) => {
                 host.process.liveness.borrow_mut().set_load(load);
             }

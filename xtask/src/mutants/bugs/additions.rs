@@ -47,6 +47,10 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/epoch/clock.rs", "median(machines.into_values().filter_map(median).collect())", "machines.into_values().filter_map(median).max()")],
     },
     Mutant {
+        bug: "a worker that begins an epoch late accepts its old time",
+        edits: &[("cluster/src/worker/epoch/running.rs", "is_late: self.membership.is_late(cx.now),", "is_late: self.membership.is_late(cx.now) && false,")],
+    },
+    Mutant {
         bug: "a deferred call outlives its ID",
         edits: &[("engine/src/epoch/dedup.rs", "Disposition::TopicBlocked | Disposition::Deferred(..)", "Disposition::TopicBlocked")],
     },

@@ -5,6 +5,10 @@
 //! median of its workers' clocks, so a machine has one vote however many workers it runs. While
 //! most machines are right, the median lies between two right clocks.
 //!
+//! A worker may begin an epoch long after the others, with calls that have come meanwhile. It says so,
+//! and the epoch then has one more step, in which all send their clocks again. No worker takes that step
+//! before all have begun. So an epoch's time is never much older than any of its calls.
+//!
 //! Of two middle values the earlier is used. A time that is behind catches up, but one that has
 //! jumped ahead has expired request IDs permanently.
 

@@ -14,7 +14,7 @@ pub type PeerFrame = Frame<PeerSummary>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerSummary {
     pub(crate) engine: StepSummary,
-    /// Empty after the first step, and in a replay.
+    /// Empty in a replay. After the first step it has at most the clocks.
     pub(crate) status: EpochStatus,
 }
 
@@ -24,6 +24,8 @@ pub(crate) struct EpochStatus {
     pub(crate) shards: Vec<u16>,
     /// Each worker's wall clock, from which [the epoch's time](super::clock) follows.
     pub(crate) clocks: Vec<(WorkerIndex, u64)>,
+    /// Some worker began the epoch long after the others may have, so all read their clocks again.
+    pub(crate) is_late: bool,
     /// From worker 0: take a checkpoint after this epoch.
     pub(crate) checkpoint: bool,
     /// From worker 0: drain from the next epoch on, so that another version can take over.
@@ -53,6 +55,7 @@ impl Merge for PeerSummary {
         let (ours, theirs) = (&mut self.status, &other.status);
         ours.shards.extend(&theirs.shards);
         ours.clocks.extend(&theirs.clocks);
+        ours.is_late |= theirs.is_late;
         ours.checkpoint |= theirs.checkpoint;
         ours.hands_over |= theirs.hands_over;
         ours.busy_permille += theirs.busy_permille;

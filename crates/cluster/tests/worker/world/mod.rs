@@ -150,6 +150,11 @@ impl World {
         self.tell(name, Event::Reads(ReadBatch { view: self.decided.view_number(), batch }));
     }
 
+    pub(crate) fn call_time(&mut self, shard: usize, id: &str) {
+        let record = self.calls_to("time", &[id], Duration::ZERO);
+        self.shards[shard].records.push(record);
+    }
+
     fn record(&mut self, ids: &[&str], age: Duration) -> Bytes {
         self.calls_to("add", ids, age)
     }
