@@ -271,3 +271,13 @@ fn short_views_shed_every_function_until_a_crash_is_reported() {
     assert_eq!(log.crash_in_each(&[], Hung).shed_functions, [None]);
     assert_eq!(log.crash_in_each(&[4], Hung).shed_functions, []);
 }
+
+#[test]
+fn a_checkpoint_keeps_the_number_of_machines() {
+    let mut log = Readers::default();
+    let member = |n| Member { address: format!("{n}:1"), ..Member::default() };
+    log.append(&ControlRecord::View(next_view(None, (0..3).map(member).collect(), 4, SECRET)));
+    log.view(&["a"]);
+    log.trim_at(&ControlRecord::decode(&log.announcement(2).encode()).unwrap());
+    assert_eq!(log.trimmed.machines(), 3);
+}

@@ -24,6 +24,9 @@ pub(crate) const TRUE_CLOCK: u64 = 1 << 50;
 /// How much older than its calls an epoch's time may be, where all clocks are exact.
 const MAX_AGE: Duration = Duration::from_secs(1);
 
+/// A little less than the time for which workers that have just started wait for absent machines.
+const ABSENCE: Duration = Duration::from_secs(9);
+
 /// An ID, with its encoded call and answer.
 pub(crate) type Outcome = (String, Vec<u8>, Vec<u8>);
 
@@ -31,7 +34,9 @@ pub(crate) type Outcome = (String, Vec<u8>, Vec<u8>);
 pub(crate) struct Clocks {
     /// The machines on which a clock has ever jumped.
     pub(crate) wrong: BTreeSet<String>,
-    /// Those machines have made up half of a view, so the cluster's time may be anything.
+    /// Those machines have made up half of a view, so the cluster's time may be behind.
+    was_outnumbered: bool,
+    /// They have made up half of the cluster, or of a view that lasted, so its time may be anything.
     may_have_misled: bool,
     /// When the last worker began each epoch that has no cut yet.
     pub(crate) began: BTreeMap<(ViewNumber, Epoch), Duration>,
@@ -82,8 +87,25 @@ impl World {
         let began = clocks.began.remove(&(cut.view, cut.epoch)).unwrap_or_default();
         clocks.began.retain(|epoch, _| *epoch > (cut.view, cut.epoch));
         let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
-        clocks.may_have_misled |= 2 * wrong >= hosts.len();
+        let now = self.scheduler.now();
+        let voters = hosts.len().max(log.control.machines().into());
+        let lacks_machines = hosts.len() < voters;
+        let may_believe_the_rest = log.cuts.len() == 1 || log.control.absence() > ABSENCE;
+        clocks.was_outnumbered |= 2 * wrong >= hosts.len();
+        clocks.may_have_misled |=
+            2 * wrong >= if may_believe_the_rest { hosts.len() } else { voters };
         if clocks.may_have_misled {
+            return;
+        }
+        if clocks.was_outnumbered {
+            self.count("epochs after a minority of clocks was left alone");
+            if cut.stamp.time > TRUE_CLOCK + (now + 2 * MAX_AGE).as_micros() as u64 {
+                self.fail(format!("a minority of clocks moved the time of epoch {}", cut.epoch));
+            }
+            return;
+        }
+        // Workers that have just started take no input until they know the time.
+        if lacks_machines && cut.inputs.is_empty() {
             return;
         }
         if wrong > 0 {
@@ -95,8 +117,7 @@ impl World {
             log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, accepted_at)| *accepted_at);
         // Its last worker may have given it a call that had only just come.
         let earliest = earliest.max(began.saturating_sub(MAX_AGE));
-        let [from, to] =
-            [earliest, self.scheduler.now()].map(|at| TRUE_CLOCK + at.as_micros() as u64);
+        let [from, to] = [earliest, now].map(|at| TRUE_CLOCK + at.as_micros() as u64);
         if !(from..=to).contains(&cut.stamp.time) {
             self.fail(format!(
                 "epoch {} has the time {}, not {from} to {to}",

@@ -35,10 +35,12 @@ pub(crate) mod restore;
 pub(crate) mod upgrade;
 pub(crate) mod view;
 
+use std::time::Duration;
+
 use epochwright_engine::{Epoch, SchemaHistory, WorkerIndex};
 
 use self::events::TopicEnds;
-use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
+use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, Voters};
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::{Intent, QuarantineDecisions, ScreenedBatch, UpgradeRefusal, View, ViewNumber};
 
@@ -123,6 +125,10 @@ impl ControlLog {
                         self.metadata.quarantine.end_view(ended, view, open);
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
+                    let before = self.view.as_ref().map_or(0, View::machines);
+                    if !(before..=self.machines()).contains(&view.machines()) {
+                        self.metadata.voters = Voters::new(self.machines().max(view.machines()));
+                    }
                     (self.view, self.intent) = (Some(view.clone()), None);
                 }
                 is_accepted
@@ -177,6 +183,9 @@ impl ControlLog {
             (self.checkpoint, self.metadata) = (cut.checkpoint.clone(), cut.metadata.clone());
             self.checkpoint_cut = offset;
         }
+        if self.machines() > 0 {
+            self.metadata.voters.shrank_at.get_or_insert(cut.stamp.time);
+        }
         self.metadata.quarantine.strikes.cut(cut.stamp.time);
         self.metadata.topic_ends.add(&cut.events, cut.stamp.time);
         self.last_cut = Some((cut.clone(), cut.hash()));
@@ -212,6 +221,18 @@ impl ControlLog {
     /// The cluster's version of the application, which is that of the last cut.
     pub fn version(&self) -> Option<u64> {
         self.last_cut().map(|cut| cut.application)
+    }
+
+    /// How many machines vote on the cluster's time, whether or not they are in the view. It is 0 for
+    /// under three.
+    pub fn machines(&self) -> u16 {
+        self.metadata.voters.machines
+    }
+
+    /// For how long epochs have run since the view last lost a machine.
+    pub fn absence(&self) -> Duration {
+        let times = self.last_cut().zip(self.metadata.voters.shrank_at);
+        Duration::from_micros(times.map_or(0, |(cut, since)| cut.stamp.time.saturating_sub(since)))
     }
 
     /// The last intent for the next view, which may have expired.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::events::{EventProgress, TopicEnds};
 use super::lease;
@@ -75,6 +75,33 @@ pub struct CheckpointMetadata {
     pub(super) topic_ends: TopicEnds,
     pub(super) restored_epoch: Epoch,
     pub(crate) releases: Vec<lease::Release>,
+    /// Older cuts end before this field, so it must stay the last of a cut.
+    #[serde(skip_serializing_if = "Voters::is_empty", deserialize_with = "Voters::or_empty")]
+    pub(crate) voters: Voters,
+}
+
+/// The machines that vote on the cluster's time, whether or not they are in the view. It is empty
+/// for under three, of which none is a minority.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Voters {
+    pub(super) machines: u16,
+    /// The time of the first cut since a view last had fewer machines than the one before.
+    pub(super) shrank_at: Option<u64>,
+}
+
+impl Voters {
+    pub(crate) fn new(machines: u16) -> Self {
+        Self { machines: if machines < 3 { 0 } else { machines }, shrank_at: None }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.machines == 0
+    }
+
+    #[allow(clippy::unnecessary_wraps, reason = "serde expects a result")]
+    fn or_empty<'a, D: Deserializer<'a>>(rest: D) -> Result<Self, D::Error> {
+        Ok(Self::deserialize(rest).ok().filter(|it| !it.is_empty()).unwrap_or_default())
+    }
 }
 
 impl CheckpointMetadata {

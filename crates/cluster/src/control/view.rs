@@ -1,5 +1,7 @@
 //! Who the workers are, and what each one owns.
 
+use std::collections::BTreeSet;
+
 use epochwright_engine::{Placement, Secret, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +61,11 @@ impl View {
     pub(crate) fn first_and_successors(&self) -> impl Iterator<Item = &Member> {
         let elsewhere = self.members.iter().find(|it| it.machine() != self.members[0].machine());
         self.members.iter().take(2).chain(elsewhere)
+    }
+
+    /// How many machines its members run on.
+    pub fn machines(&self) -> u16 {
+        BTreeSet::from_iter(self.members.iter().map(Member::machine)).len() as u16
     }
 
     pub fn index_of(&self, member: &Member) -> Option<WorkerIndex> {

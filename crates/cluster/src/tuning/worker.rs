@@ -29,6 +29,21 @@ pub(crate) struct Worker {
     /// It is half of what the cluster's time may differ from the clocks, and longer than the gap between
     /// idle epochs.
     pub(crate) max_stamp_age: Duration,
+    /// Two clocks agree if they differ by no more than this, which is half of what is promised.
+    pub(crate) clock_tolerance: Duration,
+    /// A monotonic clock may run fast by one part in this many.
+    pub(crate) clock_drift_divisor: u64,
+    /// Machines that have left the view lose their votes on the time once the others' clocks have been
+    /// right for this long.
+    pub(crate) machine_memory: Duration,
+    /// How long input waits for absent machines after all workers have started again. Commits must
+    /// resume within 30 s.
+    pub(crate) absent_clocks_timeout: Duration,
+    /// The present clocks are then believed, if they show an outage of at most this. A clock that is
+    /// wrong by so little does harm for no longer either.
+    pub(crate) max_likely_outage: Duration,
+    /// A longer outage is believed only after this long.
+    pub(crate) long_outage_timeout: Duration,
     /// How many previews may wait for their records, and by how many records a preview may be late.
     /// Both lists are searched linearly.
     pub(crate) max_previews: usize,
@@ -101,6 +116,12 @@ pub(super) const WORKER: Worker = Worker {
     min_timer_budget: Duration::from_millis(2),
     max_timer_budget: Duration::from_millis(20),
     max_stamp_age: Duration::from_secs(1),
+    clock_tolerance: Duration::from_secs(1),
+    clock_drift_divisor: 10_000,
+    machine_memory: Duration::from_secs(600),
+    absent_clocks_timeout: Duration::from_secs(10),
+    max_likely_outage: Duration::from_secs(900),
+    long_outage_timeout: Duration::from_secs(3600),
     max_previews: 64,
     load_window: Duration::from_secs(1),
     read_queue_bytes: 8 << 20,

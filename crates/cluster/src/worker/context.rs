@@ -8,6 +8,7 @@ use epochwright_engine::{Engine, Epoch, SchemaHistory};
 use super::checkpoint::history::History;
 use super::checkpoint::redo_log::RedoLogs;
 use super::control_relay::ControlRelay;
+use super::epoch::clock::Clock;
 use super::epoch::load_meter::LoadMeter;
 use super::epoch::read_queue::ReadQueue;
 use super::recovery::planned_view::PlannedView;
@@ -22,6 +23,7 @@ pub(super) struct Context {
     pub(super) application: u64,
     pub(super) settings: Settings,
     pub(super) now: Now,
+    pub(super) clock: Clock,
     pub(super) engine: Engine,
     pub(super) history: History,
     pub(super) relay: ControlRelay,
@@ -58,6 +60,7 @@ impl Context {
             redo_logs: RedoLogs::new(settings.redo_log_bytes),
             settings,
             now: Now::default(),
+            clock: Clock::default(),
             engine,
             history: History::default(),
             relay: ControlRelay::default(),

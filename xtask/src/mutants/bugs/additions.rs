@@ -44,7 +44,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the time follows the fastest machine's clock",
-        edits: &[("cluster/src/worker/epoch/clock.rs", "median(machines.into_values().filter_map(median).collect())", "machines.into_values().filter_map(median).max()")],
+        edits: &[("cluster/src/worker/epoch/clock.rs", "let present = median(walls.clone())?;", "let present = *walls.iter().max()?;")],
+    },
+    Mutant {
+        bug: "absent machines leave their votes on the time to the rest",
+        edits: &[("cluster/src/worker/epoch/clock.rs", "if absent > 0 {", "if absent > 1000 {")],
     },
     Mutant {
         bug: "a worker that begins an epoch late accepts its old time",

@@ -11,20 +11,181 @@
 //!
 //! Of two middle values the earlier is used. A time that is behind catches up, but one that has
 //! jumped ahead has expired request IDs permanently.
+//!
+//! The control log remembers how many machines the cluster usually has. Those that are not in the view
+//! must not leave their votes to the rest. So every worker *carries* the cluster's time forward on its
+//! monotonic clock, and an absent machine votes for that time, unless the present clocks are close to it.
+//!
+//! A worker that has just started knows only the time of the last cut, and not how long ago that was. It
+//! is *sure* of the time once its own clock has agreed with the cuts, or a sure worker has told it. If
+//! machines are absent and no worker is sure, a long outage looks the same as a clock that is ahead. Input
+//! then waits a while for the other machines.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use epochwright_engine::WorkerIndex;
+use epochwright_engine::{Epoch, WorkerIndex};
+use serde::{Deserialize, Serialize};
 
-use crate::Member;
+use crate::tuning::TUNING;
+use crate::worker::Now;
+use crate::{ControlLog, Member, ViewNumber};
 
-/// `clocks` are in microseconds since 1970. A replay has none.
-pub(crate) fn agreed_time(members: &[Member], clocks: &[(WorkerIndex, u64)]) -> Option<u64> {
-    let mut machines: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
-    for &(worker, clock) in clocks {
-        machines.entry(members[usize::from(worker)].machine()).or_default().push(clock);
+/// What one worker takes the time to be, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    worker: WorkerIndex,
+    wall: u64,
+    carried: u64,
+    /// Otherwise the true time may be any amount later than `carried`.
+    is_sure: bool,
+}
+
+/// One worker's knowledge of the cluster's time. It outlives views.
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// A time that the cluster had reached by this reading of the monotonic clock.
+    anchor: Option<(u64, Duration)>,
+    is_sure: bool,
+    /// The epoch and the time of the last cut.
+    last_cut: (Epoch, u64),
+    /// That cut's view, and how many machines it has.
+    view: (ViewNumber, u16),
+    /// Since when it has been unsure while machines are absent.
+    unsure_since: Option<Duration>,
+    is_in_doubt: bool,
+    /// Since when the clocks of a view that lacks machines have agreed with the cluster's time.
+    agrees_since: Option<Duration>,
+}
+
+impl Clock {
+    /// Takes note of the log's last cut.
+    pub(crate) fn follow(&mut self, log: &ControlLog, now: Now) {
+        let (Some(cut), Some(view)) = (log.last_cut(), log.view()) else { return };
+        if cut.epoch > self.last_cut.0 {
+            if self.view.0 != view.number {
+                self.view = (view.number, view.machines());
+            }
+            self.take_cut((cut.epoch, cut.stamp.time), [self.view.1, log.machines()], now);
+        }
     }
-    median(machines.into_values().filter_map(median).collect())
+
+    fn take_cut(&mut self, cut @ (_, time): (Epoch, u64), [present, usual]: [u16; 2], now: Now) {
+        // The time stands still if most clocks have gone back. It must not be carried on then.
+        let stands_still = std::mem::replace(&mut self.last_cut, cut).1 == time && present >= usual;
+        // A cut that is read late shows too early a time, so only drift can move the anchor back.
+        let is_news = self.anchor.is_none_or(|(_, at)| {
+            let drift = micros(now.elapsed - at) / TUNING.worker.clock_drift_divisor;
+            time.saturating_add(drift) > self.carried(now)
+        });
+        // Otherwise a minority's clocks could drag the time along, a little in each epoch.
+        let is_trusted = 2 * present > usual || !self.is_sure;
+        if stands_still || is_news && is_trusted {
+            self.anchor = Some((time, now.elapsed));
+        }
+        self.check(now);
+    }
+
+    fn carried(&self, now: Now) -> u64 {
+        self.anchor
+            .map_or(now.unix_micros, |(time, at)| time.saturating_add(micros(now.elapsed - at)))
+    }
+
+    /// The cuts and the wall clock are independent, so they are right if they agree.
+    fn check(&mut self, now: Now) {
+        if self.anchor.is_some() && !self.is_sure && is_close(now.unix_micros, self.carried(now)) {
+            self.believe(now.unix_micros, now);
+        }
+    }
+
+    fn believe(&mut self, time: u64, now: Now) {
+        self.anchor = Some((time.max(self.carried(now)), now.elapsed));
+        (self.is_sure, self.is_in_doubt) = (true, false);
+    }
+
+    /// This worker's vote. If the view lacks machines, `absence` is for how long it has. That
+    /// outlives the process, so a worker that keeps starting again does not wait each time.
+    pub(crate) fn read(
+        &mut self,
+        worker: WorkerIndex,
+        absence: Option<Duration>,
+        now: Now,
+    ) -> Reading {
+        self.check(now);
+        self.is_in_doubt = false;
+        if let Some(absence) = absence.filter(|_| !self.is_sure && self.anchor.is_some()) {
+            let waited = now.elapsed - *self.unsure_since.get_or_insert(now.elapsed);
+            let outage = Duration::from_micros(now.unix_micros.saturating_sub(self.carried(now)));
+            self.is_in_doubt = waited.max(absence) < TUNING.worker.absent_clocks_timeout;
+            let is_likely = outage <= TUNING.worker.max_likely_outage
+                || waited >= TUNING.worker.long_outage_timeout;
+            if is_likely && !outage.is_zero() && !self.is_in_doubt {
+                tracing::warn!(
+                    ?outage,
+                    "other machines are absent, so this one's clock is believed"
+                );
+                self.believe(now.unix_micros, now);
+            }
+        }
+        Reading { worker, wall: now.unix_micros, carried: self.carried(now), is_sure: self.is_sure }
+    }
+
+    /// Whether input should wait for the clocks of absent machines, as of the last reading.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Returns an epoch's time, and learns from it. A replay has no readings. `is_fresh` means that
+    /// they were taken a moment ago.
+    pub(crate) fn agree(
+        &mut self,
+        (members, usual): (&[Member], u16),
+        readings: &[Reading],
+        is_fresh: bool,
+        now: Now,
+    ) -> Option<u64> {
+        let walls = by_machine(members, readings.iter().map(|it| (it.worker, it.wall)));
+        let present = median(walls.clone())?;
+        let absent = usize::from(usual).saturating_sub(walls.len());
+        let is_known = readings.iter().any(|it| it.is_sure);
+        let mut time = present;
+        if absent > 0 {
+            let best = readings.iter().filter(|it| it.is_sure == is_known);
+            let carried = median(by_machine(members, best.map(|it| (it.worker, it.carried))))?;
+            let vote = if is_close(present, carried) { present } else { carried };
+            time = median([&walls[..], &vec![vote; absent]].concat())?;
+        }
+        if is_known && is_fresh && !self.is_sure {
+            self.believe(time, now);
+        }
+        let agrees =
+            || 2 * walls.iter().filter(|wall| is_close(**wall, time)).count() > walls.len();
+        self.agrees_since =
+            (absent > 0 && agrees()).then(|| self.agrees_since.unwrap_or(now.elapsed));
+        Some(time)
+    }
+
+    /// Whether the cluster has become smaller for good, and its remaining clocks are right.
+    pub(crate) fn may_forget_absent_machines(&self, now: Now) -> bool {
+        self.agrees_since.is_some_and(|since| now.elapsed - since > TUNING.worker.machine_memory)
+    }
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros() as u64
+}
+
+fn is_close(one: u64, other: u64) -> bool {
+    one.abs_diff(other) <= micros(TUNING.worker.clock_tolerance)
+}
+
+/// The median of each machine's workers.
+fn by_machine(members: &[Member], times: impl Iterator<Item = (WorkerIndex, u64)>) -> Vec<u64> {
+    let mut machines: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
+    for (worker, time) in times {
+        machines.entry(members[usize::from(worker)].machine()).or_default().push(time);
+    }
+    machines.into_values().filter_map(median).collect()
 }
 
 fn median(mut times: Vec<u64>) -> Option<u64> {
@@ -39,8 +200,111 @@ mod tests {
     fn time(workers: &[(&str, u64)]) -> Option<u64> {
         let member =
             |(host, _): &(&str, u64)| Member { address: format!("{host}:1"), ..Member::default() };
-        let clocks = Vec::from_iter((0..).zip(workers.iter().map(|(_, clock)| *clock)));
-        agreed_time(&Vec::from_iter(workers.iter().map(member)), &clocks)
+        let reading = |(worker, &(_, wall))| Reading { worker, wall, carried: 0, is_sure: false };
+        let readings = Vec::from_iter((0..).zip(workers).map(reading));
+        let members = Vec::from_iter(workers.iter().map(member));
+        Clock::default().agree((&members, 0), &readings, true, Now::default())
+    }
+
+    const SECOND: u64 = 1_000_000;
+    const YEAR: i64 = 365 * 86_400;
+    const START: u64 = 2_000_000_000;
+
+    /// The workers of a cluster of three machines, one on each.
+    struct Cluster {
+        clocks: [Clock; 3],
+        second: u64,
+        last_cut: (Epoch, u64),
+    }
+
+    impl Cluster {
+        fn new() -> Self {
+            let mut cluster = Self { clocks: Default::default(), second: 0, last_cut: (0, 0) };
+            cluster.run(3, |_| vec![0, 0, 0]);
+            cluster
+        }
+
+        fn now(&self, error: i64) -> Now {
+            let unix_micros = (START + self.second).saturating_add_signed(error) * SECOND;
+            Now { elapsed: Duration::from_secs(self.second), unix_micros }
+        }
+
+        /// Runs an epoch each second, on the first machines, whose clocks are wrong by `errors`.
+        /// Returns the error of the cluster's time, or nothing if input had to wait.
+        fn run(&mut self, seconds: u64, errors: impl Fn(u64) -> Vec<i64>) -> Option<i64> {
+            let mut is_in_doubt = false;
+            for second in 0..seconds {
+                self.second += 1;
+                let nows = Vec::from_iter(errors(second).into_iter().map(|it| self.now(it)));
+                let member = |n| Member { address: format!("{n}:1"), ..Member::default() };
+                let members = (0..nows.len()).map(member).collect();
+                let view = crate::next_view(None, members, 4, epochwright_engine::Secret::PUBLIC);
+                let absence = (nows.len() < 3).then_some(Duration::ZERO);
+                let workers = (0..).zip(&mut self.clocks).zip(&nows);
+                let readings =
+                    Vec::from_iter(workers.map(|((me, it), now)| it.read(me, absence, *now)));
+                is_in_doubt = self.clocks[0].is_in_doubt();
+                self.last_cut.0 += 1;
+                for (clock, now) in self.clocks.iter_mut().zip(nows) {
+                    let time = clock.agree((&view.members, 3), &readings, true, now).unwrap();
+                    self.last_cut.1 = self.last_cut.1.max(time);
+                    clock.take_cut(self.last_cut, [view.machines(), 3], now);
+                }
+            }
+            let error = (self.last_cut.1 / SECOND) as i64 - (START + self.second) as i64;
+            (!is_in_doubt).then_some(error)
+        }
+
+        /// Loses every worker, and starts the first again after `seconds`.
+        fn restart(&mut self, seconds: u64, error: i64) {
+            (self.clocks, self.second) = (Default::default(), self.second + seconds);
+            let now = self.now(error);
+            self.clocks[0].take_cut(self.last_cut, [3, 3], now);
+        }
+    }
+
+    #[test]
+    fn a_wrong_clock_cannot_move_the_time_when_other_machines_are_absent() {
+        for wrong in [YEAR, 5, -5, -YEAR] {
+            let mut cluster = Cluster::new();
+            assert_eq!(cluster.run(5, |_| vec![wrong, 0, 0]), Some(0));
+            assert_eq!(cluster.run(100, |_| vec![wrong, 0]), Some(0));
+            assert_eq!(cluster.run(10_000, |_| vec![wrong]), Some(0));
+            assert!(!cluster.clocks[0].may_forget_absent_machines(cluster.now(wrong)));
+        }
+    }
+
+    #[test]
+    fn a_clock_that_runs_fast_cannot_drag_the_time_along() {
+        assert_eq!(Cluster::new().run(100, |second| vec![second as i64]), Some(0));
+    }
+
+    #[test]
+    fn absent_machines_are_forgotten_once_the_rest_have_long_been_right() {
+        let mut cluster = Cluster::new();
+        for (seconds, forgets) in [(60, false), (3600, true)] {
+            assert_eq!(cluster.run(seconds, |_| vec![0]), Some(0));
+            assert_eq!(cluster.clocks[0].may_forget_absent_machines(cluster.now(0)), forgets);
+        }
+    }
+
+    #[test]
+    fn a_machine_that_starts_alone_waits_for_the_others_and_then_believes_a_likely_outage() {
+        for (error, alone) in [(0, 0), (YEAR, -60), (-YEAR, -60)] {
+            let mut cluster = Cluster::new();
+            cluster.restart(60, error);
+            assert_eq!(cluster.run(5, |_| vec![error]), None);
+            assert_eq!(cluster.run(60, |_| vec![error]), Some(alone));
+            assert_eq!(cluster.run(1, |_| vec![error, 0, 0]), Some(0));
+        }
+    }
+
+    #[test]
+    fn a_time_that_stood_still_is_not_carried_ahead() {
+        let mut cluster = Cluster::new();
+        cluster.run(2, |_| vec![50; 3]);
+        cluster.run(100, |_| vec![0; 3]);
+        assert_eq!(cluster.run(5, |_| vec![0]), Some(0));
     }
 
     #[test]

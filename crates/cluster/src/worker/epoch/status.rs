@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{StepSummary, Topic, WorkerIndex};
+use epochwright_engine::{StepSummary, Topic};
 use serde::{Deserialize, Serialize};
 
+use super::clock::Reading;
 use crate::EventProgress;
 use crate::exchange::{Frame, Merge};
 use crate::overload::Usage;
@@ -22,8 +23,10 @@ pub struct PeerSummary {
 pub(crate) struct EpochStatus {
     /// The shards that give this epoch input.
     pub(crate) shards: Vec<u16>,
-    /// Each worker's wall clock, from which [the epoch's time](super::clock) follows.
-    pub(crate) clocks: Vec<(WorkerIndex, u64)>,
+    /// Each worker's clocks, from which [the epoch's time](super::clock) follows.
+    pub(crate) clocks: Vec<Reading>,
+    /// How many machines vote on the time. Workers read the log at different times, so they tell it.
+    pub(crate) machines: u16,
     /// Some worker began the epoch long after the others may have, so all read their clocks again.
     pub(crate) is_late: bool,
     /// From worker 0: take a checkpoint after this epoch.
@@ -55,6 +58,7 @@ impl Merge for PeerSummary {
         let (ours, theirs) = (&mut self.status, &other.status);
         ours.shards.extend(&theirs.shards);
         ours.clocks.extend(&theirs.clocks);
+        ours.machines = ours.machines.max(theirs.machines);
         ours.is_late |= theirs.is_late;
         ours.checkpoint |= theirs.checkpoint;
         ours.hands_over |= theirs.hands_over;
