@@ -162,13 +162,31 @@ fn only_a_crash_in_an_isolated_retry_sets_a_call_aside() {
 }
 
 #[test]
-fn it_takes_three_kills_however_often_each_is_reported() {
+fn kills_never_set_a_call_aside_but_hold_it_for_longer_however_often_each_is_reported() {
     let mut log = with_suspect(&["a"], "a");
-    for _ in 0..3 {
+    let mut holds = Vec::new();
+    for _ in 0..300 {
         assert_eq!(log.view(&["a"]), Some(IsolatedRetry(0)));
+        let cool_down = |seconds| log.whole.decisions().cool_down(1, Duration::from_secs(seconds));
+        holds.push((0..).find(|seconds| !cool_down(*seconds).held.contains(&CALL)).unwrap());
         (0..3).for_each(|_| log.report_crash("a", Killed, true));
     }
+    assert_eq!(holds[..11], [0, 0, 0, 3, 5, 10, 20, 40, 80, 160, 160]);
+    log.view(&["a"]);
+    assert_eq!(log.decision(160_000), Some(IsolatedRetry(0)), "it outlasts its hold");
+    log.report_crash("a", Crashed, true);
     assert_eq!(log.view(&["a"]), Some(SetAside));
+    assert_eq!(log.whole.decisions().cool_down(1, Duration::ZERO), CoolDown::default());
+}
+
+#[test]
+fn one_kill_leads_to_no_isolated_retry() {
+    let mut log = Readers::default();
+    log.view(&["a"]);
+    for decision in [None, Some(IsolatedRetry(0))] {
+        log.report_crash("a", Killed, false);
+        assert_eq!(log.view(&["a"]), decision);
+    }
 }
 
 #[test]

@@ -2,8 +2,11 @@
 //!
 //! A first crash report proves nothing, since the call may have run on guessed state or on a faulty
 //! machine. It only leads to an *isolated retry*: the call runs alone, on validated state, on
-//! another worker. If it hangs or crashes that worker too, it is set aside. A worker that was
-//! killed cannot tell what killed it, so that case takes several isolated retries.
+//! another worker. If it hangs or crashes that worker too, it is set aside.
+//!
+//! A worker that was killed cannot tell what killed it, so no number of kills sets a call aside. The
+//! first changes nothing, and the second leads to an isolated retry. After several the call is *held*
+//! for the first part of each view, for longer each time: it gets `retry`, and a timer stays due.
 //!
 //! Each crash stops the cluster for a moment. So when there are several suspects, a view begins
 //! with a *cool-down* without isolated retries. After several incidents more bad calls are probably
@@ -76,9 +79,26 @@ struct Suspect {
     view: ViewNumber,
     function: Option<FunctionId>,
     was_killed: bool,
-    isolated_kills: u8,
+    /// The kills since its first crash report.
+    further_kills: u8,
     is_confirmed: bool,
     expires: Epoch,
+}
+
+impl Suspect {
+    /// One kill is most likely from outside, and an isolated retry can be much slower than a usual run.
+    fn needs_decision(&self) -> bool {
+        !self.was_killed || self.further_kills > 0
+    }
+
+    /// For how long it is kept out of each view.
+    fn hold(&self) -> Duration {
+        let repeats = self.further_kills.checked_sub(TUNING.quarantine.kills_to_hold);
+        repeats.filter(|_| !self.is_confirmed).map_or(Duration::ZERO, |repeats| {
+            (TUNING.quarantine.strike_delay * (1 << repeats.min(16)))
+                .min(TUNING.quarantine.max_quarantine)
+        })
+    }
 }
 
 /// The quarantine's decisions for one view.
@@ -89,6 +109,7 @@ pub struct QuarantineDecisions {
     epoch: Epoch,
     /// Each decision, with the last epoch in which it applies.
     all: Vec<(RequestHash, QuarantineDecision, Epoch)>,
+    holds: Vec<(RequestHash, Duration)>,
     cool_down: Duration,
     shed_functions: Vec<Option<FunctionId>>,
 }
@@ -105,17 +126,20 @@ impl Quarantine {
             return false;
         }
         let suspect = self.suspects.entry(*request).or_default();
-        if *is_isolated_retry && earlier.is_some() && !suspect.is_confirmed {
-            suspect.isolated_kills += u8::from(*crash_kind == CrashKind::Killed);
-            suspect.is_confirmed = *crash_kind != CrashKind::Killed
-                || suspect.isolated_kills == TUNING.quarantine.kills_to_set_aside;
+        let is_kill = *crash_kind == CrashKind::Killed;
+        if earlier.is_some() {
+            suspect.further_kills = suspect.further_kills.saturating_add(is_kill.into());
+            suspect.is_confirmed |= *is_isolated_retry && !is_kill;
         }
+        // Epochs are at least two milliseconds apart, so it outlasts its hold several times over.
+        let lifetime = TUNING.quarantine.suspect_epochs + 2 * suspect.hold().as_millis() as Epoch;
         (suspect.reporter, suspect.view, suspect.expires) =
-            (worker.clone(), *view, epoch + TUNING.quarantine.suspect_epochs);
-        (suspect.function, suspect.was_killed) = (*function, *crash_kind == CrashKind::Killed);
+            (worker.clone(), *view, epoch + lifetime);
+        (suspect.function, suspect.was_killed) = (*function, is_kill);
         for waiting in self.suspects.values_mut().filter(|suspect| !suspect.is_confirmed) {
             waiting.expires = (waiting.expires + TUNING.quarantine.cool_down_epochs)
-                .min(epoch + TUNING.quarantine.suspect_epochs);
+                .min(epoch + TUNING.quarantine.suspect_epochs)
+                .max(waiting.expires);
         }
         self.breaker_until =
             if *is_isolated_retry { 0 } else { epoch + TUNING.quarantine.breaker_epochs };
@@ -128,9 +152,8 @@ impl Quarantine {
     /// known to have ended the view, or the next view only adds members.
     pub(crate) fn end_view(&mut self, ended: &View, next: &View, open: ScreenedBatches) {
         let is_of_view = |suspect: &Suspect| suspect.view == ended.number;
-        let is_certain = |suspect: &Suspect| !suspect.was_killed || suspect.isolated_kills > 0;
         let is_explained =
-            self.suspects.values().any(|suspect| is_of_view(suspect) && is_certain(suspect))
+            self.suspects.values().any(|suspect| is_of_view(suspect) && suspect.needs_decision())
                 || next.members.len() > ended.members.len()
                     && ended.members.iter().all(|member| next.members.contains(member));
         let requests =
@@ -161,8 +184,10 @@ impl Quarantine {
         };
         let expires =
             |suspect: &Suspect| if suspect.is_confirmed { Epoch::MAX } else { suspect.expires };
-        let open =
-            self.suspects.iter().map(|(id, suspect)| (*id, decision(suspect), expires(suspect)));
+        let open = self.suspects.iter().filter(|(_, suspect)| suspect.needs_decision());
+        let holds = open.clone().map(|(id, suspect)| (*id, suspect.hold()));
+        let holds = holds.filter(|(_, hold)| !hold.is_zero()).collect();
+        let open = open.map(|(id, suspect)| (*id, decision(suspect), expires(suspect)));
         let closed =
             self.set_aside.iter().map(|id| (*id, QuarantineDecision::SetAside, Epoch::MAX));
         let all = open.chain(closed).collect();
@@ -179,7 +204,7 @@ impl Quarantine {
             false if self.strikes.sheds() => vec![None],
             false => Vec::new(),
         };
-        QuarantineDecisions { view: view.number, epoch, all, cool_down, shed_functions }
+        QuarantineDecisions { view: view.number, epoch, all, holds, cool_down, shed_functions }
     }
 
     /// Workers that were killed in one view were probably killed together, and by none of their calls.
@@ -214,13 +239,16 @@ impl QuarantineDecisions {
     /// The cool-down for a worker that has been running new epochs in this view for `running_for`.
     pub fn cool_down(&self, epoch: Epoch, running_for: Duration) -> CoolDown {
         let epochs = epoch - self.epoch;
+        let held = self.holds.iter().filter(|(_, hold)| running_for < *hold);
+        let held = held.map(|(request, _)| *request).collect();
         if running_for >= self.cool_down || epochs >= TUNING.quarantine.cool_down_epochs {
-            return CoolDown::default();
+            return CoolDown { held, ..CoolDown::default() };
         }
         let by_time = running_for.div_duration_f64(self.cool_down);
         let passed = by_time.max(epochs as f64 / TUNING.quarantine.cool_down_epochs as f64);
         let shed_exponent = (TUNING.quarantine.max_shed_exponent * (1.0 - passed)) as u32;
         CoolDown {
+            held,
             postpones_retries: true,
             shed_functions: self.shed_functions.clone(),
             shed_exponent,

@@ -26,9 +26,9 @@ pub(crate) struct Quarantine {
     /// An open breaker at first admits one call in two to the power of this, which is practically
     /// none.
     pub(crate) max_shed_exponent: f64,
-    /// How many isolated retries must end in a killed worker before the call is set aside. One kill
-    /// may have another cause.
-    pub(crate) kills_to_set_aside: u8,
+    /// A call is held once this many of its retries have ended in a killed worker. The hold doubles
+    /// from `strike_delay` with each further one, up to `max_quarantine`.
+    pub(crate) kills_to_hold: u8,
     /// The most suspects: more than the lines of a batch, and few enough to fit in a cut.
     pub(crate) max_suspects: usize,
     /// How many requests are remembered as set aside. They too must fit in a cut.
@@ -93,7 +93,7 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     breaker_incidents: 3,
     breaker_epochs: 512,
     max_shed_exponent: 20.0,
-    kills_to_set_aside: 3,
+    kills_to_hold: 3,
     max_suspects: 16_384,
     max_set_aside: 1024,
     short_view: Duration::from_secs(2),

@@ -3,7 +3,7 @@
 use crate::RequestHash;
 use crate::{FunctionId, WorkerIndex};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What the control log has decided about a request that hung or killed a worker.
@@ -19,6 +19,8 @@ pub enum QuarantineDecision {
 /// Workers need not agree on it, since its effects are recorded in the epoch's plan.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CoolDown {
+    /// These suspects are shed, since workers keep being killed while they run.
+    pub held: BTreeSet<RequestHash>,
     /// Suspects are deferred, and get no isolated retry yet.
     pub postpones_retries: bool,
     /// The functions whose calls the circuit breaker sheds. `None` stands for every function.

@@ -112,6 +112,7 @@ impl Directives {
         match self.decisions.get(&read.request) {
             None if self.cool_down.sheds(read.request, read.function) => ReadDirective::Shed,
             None => ReadDirective::Run,
+            Some(_) if self.cool_down.held.contains(&read.request) => ReadDirective::Shed,
             Some(QuarantineDecision::IsolatedRetry(_)) if self.cool_down.postpones_retries => {
                 ReadDirective::Wait
             }
@@ -137,6 +138,7 @@ impl Directives {
             None => match self.decisions.get(&request) {
                 None if self.cool_down.sheds(request, function) => Directive::Shed,
                 None => Directive::Run,
+                Some(_) if self.cool_down.held.contains(&request) => Directive::Shed,
                 Some(QuarantineDecision::IsolatedRetry(worker))
                     if order.lane() == Lane::Serial
                         && *worker == self.serial_worker

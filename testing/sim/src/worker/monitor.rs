@@ -18,38 +18,43 @@ use crate::world::World;
 /// How a bad call ends its worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BadCall {
-    Always(CrashKind),
+    Crashes,
+    /// Its worker is killed from outside during its first runs, which must only delay it.
+    IsUnlucky,
     /// Only where the state may be guessed, so it must pass its isolated retry.
     OnGuesses,
 }
 
 /// Each with its request's ID, by every hash that the ID may turn out to have.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct BadCalls(BTreeMap<RequestHash, (String, BadCall)>);
+pub(crate) struct BadCalls(BTreeMap<RequestHash, (String, BadCall)>, Kills);
+
+/// How many workers have been killed during each unlucky call.
+type Kills = Arc<Mutex<BTreeMap<RequestHash, u8>>>;
+
+/// As many as it takes to hold a call.
+const KILLS: u8 = 4;
 
 impl BadCalls {
     /// In one run of four, makes a few of the first IDs of the first two clients bad calls. Half of
     /// those runs have enough to open the circuit breaker.
     pub(crate) fn draw(mut rng: SeededRng, secrets: &[Secret]) -> Self {
-        use CrashKind::{Crashed, Killed};
         let count = match rng.below(8) {
             0 => 1 + rng.below(3),
             1 => 3 + rng.below(4),
             _ => 0,
         };
-        let kinds = [BadCall::OnGuesses, BadCall::Always(Crashed), BadCall::Always(Killed)];
+        let kinds = [BadCall::OnGuesses, BadCall::Crashes, BadCall::IsUnlucky];
         let bad_calls = (0..count).flat_map(|_| {
             let id = format!("{}-{}", rng.below(2), rng.below(12));
             let bad_call = kinds[rng.below(3) as usize];
             secrets.iter().map(move |secret| (RequestHash::of(secret, &id), (id.clone(), bad_call)))
         });
-        Self(bad_calls.collect())
+        Self(bad_calls.collect(), Kills::default())
     }
 
     pub(crate) fn is_fatal(&self, id: &str) -> bool {
-        self.0
-            .values()
-            .any(|(other, bad_call)| other == id && matches!(bad_call, BadCall::Always(_)))
+        self.0.values().any(|(other, bad_call)| other == id && *bad_call == BadCall::Crashes)
     }
 }
 
@@ -110,7 +115,13 @@ impl Monitor for ErraticMonitor {
     fn enter(&self, running: Running) {
         let crash_kind = match self.bad_calls.0.get(&running.request).map(|(_, bad_call)| bad_call)
         {
-            Some(BadCall::Always(crash_kind)) => Some(*crash_kind),
+            Some(BadCall::Crashes) => Some(CrashKind::Crashed),
+            Some(BadCall::IsUnlucky) if self.observed.lock().crash_kind.is_none() => {
+                let mut all = self.bad_calls.1.lock();
+                let kills = all.entry(running.request).or_default();
+                *kills = kills.saturating_add(1);
+                (*kills <= KILLS).then_some(CrashKind::Killed)
+            }
             Some(BadCall::OnGuesses) if !running.suspect => Some(CrashKind::Hung),
             _ => None,
         };

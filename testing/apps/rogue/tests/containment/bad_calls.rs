@@ -140,7 +140,33 @@ fn a_call_that_gets_its_worker_killed() {
     let mut rig = Rig::start(2);
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&["--workers", "2"]).unwrap();
-    contain(&rig, &["kill"]);
+    // Nothing tells these kills from those of an operator, so the call gets no final reply.
+    let bad = [line("bad", "0", "commit", json!({"vice": "kill"}))];
+    let is_over = AtomicBool::new(false);
+    let kills = || {
+        let logs = ["worker-0", "worker-1"].map(|name| rig.log(name));
+        logs.concat().matches("crash_kind=Killed").count()
+    };
+    thread::scope(|scope| {
+        let (rogue, is_over, began) = (rig.client.clone(), &is_over, Instant::now());
+        scope.spawn(move || {
+            while !is_over.load(Relaxed) && began.elapsed() < 3 * PROMISED {
+                for reply in rogue.attempt(&bad) {
+                    assert_eq!(reply["outcome"], "retry", "{reply}");
+                }
+                thread::sleep(Duration::from_millis(200));
+            }
+        });
+        let mut count = 0;
+        while count < 10 || kills() < 5 {
+            let sent = Instant::now();
+            count += 1;
+            assert_eq!(rig.client.call(&format!("good-{count}"), "0", "add")["result"], count);
+            assert!(sent.elapsed() < PROMISED && began.elapsed() < 3 * PROMISED);
+            thread::sleep(Duration::from_millis(50));
+        }
+        is_over.store(true, Relaxed);
+    });
 }
 
 /// Sends a slow, innocent call, applies `strike` to each of its first runs, and returns its reply.
@@ -159,7 +185,7 @@ fn toil(rig: &mut Rig, strikes: usize, mut strike: impl FnMut(&mut Rig, u32)) ->
 #[test]
 fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
     let mut rig = Rig::start(1);
-    let mut blows = ["SIGKILL", "SIGKILL", "SIGSEGV", "SIGSTOP"].into_iter();
+    let mut blows = ["SIGKILL", "SIGKILL", "SIGSEGV", "SIGKILL", "SIGKILL", "SIGSTOP"].into_iter();
     let reply = toil(&mut rig, blows.len(), |rig, pid| {
         let blow = blows.next().unwrap();
         thread::sleep(Duration::from_millis(100));
@@ -180,6 +206,6 @@ fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
     });
     assert_eq!(reply["result"], 1, "{reply}");
     let log = rig.log("worker-0");
-    assert_eq!(log.matches("crash_kind=Killed is_isolated_retry=true").count(), 2, "{log}");
-    assert_eq!(log.matches("crash_kind=").count(), 3, "{log}");
+    assert_eq!(log.matches("crash_kind=Killed is_isolated_retry=true").count(), 3, "{log}");
+    assert_eq!(log.matches("crash_kind=").count(), 5, "{log}");
 }

@@ -1,0 +1,18 @@
+# W2: kills from outside aborted a correct call
+
+**How it showed.** The only worker was killed four times while a correct call of 0.3 s ran. The call was then aborted with
+`set_aside`, finally, and a correct timer never ran.
+
+**Cause.** Three kills during isolated retries counted as proof against the call.
+
+**Fix.** Only a hang, a crash or too much memory during an isolated retry sets a call aside, since the worker sees those itself. A
+call whose workers keep being killed is held instead: it gets `retry` and leaves its ID unused, and a timer stays due. The hold
+begins at 2.5 s and doubles up to 160 s, so that other calls commit between its tries.
+
+**Test.** `kills_never_set_a_call_aside_but_hold_it_for_longer_however_often_each_is_reported`, and two tests with real kills in
+`testing/apps/rogue/tests/containment/bad_calls.rs`. The simulator kills workers four times during some calls, and those must get
+their right answers.
+
+**Cost.** A call that really ends its process without a trace, with SIGKILL or `_exit`, is no longer set aside. While its client
+goes on sending it, or if it is a timer, it kills a worker after each hold. A correct call that meets eight kills or more waits
+for over 30 s.
