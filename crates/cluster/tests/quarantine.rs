@@ -234,7 +234,10 @@ fn the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over() {
         |epoch, seconds| log.whole.decisions().cool_down(epoch, Duration::from_secs(seconds));
     assert!(later(1, 1).shed_exponent < third.shed_exponent);
     assert_eq!([later(1, 2), later(2000, 0)], [CoolDown::default(), CoolDown::default()]);
-    assert_eq!(log.crash_in_each(&[5, 6], Hung).shed_functions, [None]);
+    let accused = [4, 5, 6].map(|id| Some(FunctionId(id)));
+    assert_eq!(log.crash_in_each(&[5, 6], Hung).shed_functions, accused);
+    log.report_crash("a", Hung, false);
+    assert_eq!(log.crash_in_each(&[], Hung).shed_functions, accused, "one that names none");
 }
 
 #[test]

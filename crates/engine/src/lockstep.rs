@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{
-    Application, Batch, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor, Outbox, Partition,
-    Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp, StepSummary,
+    Application, Batch, CoolDown, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor, Outbox,
+    Partition, Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp,
+    StepSummary,
 };
 
 /// What a worker gives to timers in a busy cluster.
@@ -19,6 +20,7 @@ pub struct Input {
     pub shards: Vec<Vec<Batch>>,
     pub replay: Option<Plan>,
     pub decisions: Vec<(RequestHash, QuarantineDecision)>,
+    pub cool_down: CoolDown,
 }
 
 /// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
@@ -69,6 +71,7 @@ impl Lockstep {
                 shards: (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect(),
                 replay: input.replay.clone(),
                 decisions: input.decisions.clone(),
+                cool_down: input.cool_down.clone(),
                 timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));

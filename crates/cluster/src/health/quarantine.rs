@@ -11,7 +11,7 @@
 //! Each crash stops the cluster for a moment. So when there are several suspects, a view begins
 //! with a *cool-down* without isolated retries. After several incidents more bad calls are probably
 //! waiting in the input, and a *circuit breaker* opens: during the cool-down, calls of the
-//! suspects' functions get `retry`, except for a random fraction that doubles repeatedly. No call
+//! suspects' functions get `retry`, as do calls that visit them on another worker, except for a random fraction that doubles repeatedly. No call
 //! is blamed for that, and however many bad calls there are, other calls commit before the next one
 //! runs.
 //!
@@ -215,12 +215,8 @@ impl Quarantine {
     }
 
     fn suspect_functions(&self) -> Vec<Option<FunctionId>> {
-        let functions = BTreeSet::from_iter(self.suspects.values().map(|suspect| suspect.function));
-        if functions.len() >= TUNING.quarantine.breaker_incidents {
-            vec![None]
-        } else {
-            Vec::from_iter(functions)
-        }
+        let named = self.suspects.values().map(|suspect| suspect.function).filter(Option::is_some);
+        Vec::from_iter(BTreeSet::from_iter(named))
     }
 }
 

@@ -18,7 +18,7 @@ pub(crate) struct Quarantine {
     /// as many more epochs, so that they do not expire meanwhile.
     pub(crate) cool_down_epochs: Epoch,
     /// This many incidents open the circuit breaker, since more bad calls are then probably
-    /// waiting. If they are in as many functions, it applies to every function.
+    /// waiting.
     pub(crate) breaker_incidents: usize,
     /// The breaker closes after an isolated retry, or after this many epochs without a crash
     /// report.

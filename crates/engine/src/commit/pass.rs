@@ -230,6 +230,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
         let budget_key =
             BudgetKey { entity: key.hash(), function: visit.function, order: header.order };
+        if self.cx.directives.sheds_visit(header.request, visit.function) {
+            return VisitResult::Fails(Cause::Overloaded);
+        }
         if let Err(cause) = self.budget.admit(budget_key) {
             return VisitResult::Fails(cause);
         }

@@ -9,7 +9,7 @@ use crate::{Function, FunctionId, RequestHash, TimerRun};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Running {
     pub request: RequestHash,
-    /// The one that its client called. An owner that checks a visit does not know it.
+    /// The one that its client called. An owner that checks a visit knows only the visited one.
     pub function: Option<FunctionId>,
     /// The request is in quarantine, so it runs alone, on validated state.
     pub suspect: bool,

@@ -7,7 +7,7 @@ use super::plan::{Exception, Hints, Plan, Started};
 use super::sublanes::{Sublane, Sublanes};
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::run::CopyRequest;
-use crate::{CoolDown, QuarantineDecision, RequestHash, WorkerIndex};
+use crate::{CoolDown, FunctionId, QuarantineDecision, RequestHash, WorkerIndex};
 
 /// What is to become of a transaction, as far as that is decided before it runs.
 pub(crate) enum Directive {
@@ -106,6 +106,11 @@ impl Directives {
 
     pub(crate) fn suspects(&self, request: RequestHash) -> bool {
         self.decisions.contains_key(&request)
+    }
+
+    /// Whether the circuit breaker keeps this request from running `function` as a callee.
+    pub(crate) fn sheds_visit(&self, request: RequestHash, function: FunctionId) -> bool {
+        !self.is_replay() && self.cool_down.sheds(request, function)
     }
 
     pub(crate) fn for_read(&self, read: &Transaction, workers: u16) -> ReadDirective {
