@@ -47,6 +47,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         staying_epochs: 8,
         max_useless_peeks: 16,
         isolated_retry_rounds: 32,
+        isolated_retry_time: Duration::from_millis(50),
+        max_stalled_retry_time: Duration::from_secs(4),
         max_budget_waits: 128,
         max_waiting_for_store: 1024,
         max_waiting_for_topics: 256,
@@ -202,6 +204,10 @@ pub(crate) struct Commit {
     /// The rounds of an isolated retry. It may not guess results, so each round finds only one more
     /// entity.
     pub(crate) isolated_retry_rounds: u32,
+    /// They end once an epoch has spent this long on isolated retries, so that other calls commit.
+    pub(crate) isolated_retry_time: Duration,
+    /// The same for the rounds that a suspect has earned by stalls, which only one epoch can give it.
+    pub(crate) max_stalled_retry_time: Duration,
     /// A transaction is shed after it has waited this many epochs for a time budget, so that a
     /// backlog ends.
     pub(crate) max_budget_waits: u16,

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, CoolDown, EpochReport, FieldId,
-    Function, FunctionId, GatewayId, Input, Invocation, Json, Lockstep, Monitor, Placement, Reply,
-    Request, Running, Scope, Stop,
+    Function, FunctionId, GatewayId, Input, Invocation, Json, Lockstep, Monitor, Placement,
+    QuarantineDecision, Reply, Request, Running, Scope, Stop,
 };
 
-const FUNCTIONS: [&str; 3] = ["debit", "purchase", "other"];
+const FUNCTIONS: [&str; 5] = ["debit", "purchase", "other", "loop", "gather"];
+const LONG_RUN: Duration = Duration::from_millis(1200);
 const DEBIT: FunctionId = FunctionId(0);
 
 thread_local! {
@@ -58,6 +59,14 @@ impl Application for Shop {
                 ACCUSED.with_borrow_mut(|all| all.push(ENTERED.get().unwrap().function));
             }
             "purchase" => debit(scope, &format!("wallet of {}", call.key), false)?,
+            name @ ("loop" | "gather") => {
+                CLOCK.set(CLOCK.get() + LONG_RUN);
+                let mut results = (0..100).map(|n| debit(scope, &n.to_string(), true));
+                match name {
+                    "loop" => results.try_for_each(|result| result)?,
+                    _ => Vec::from_iter(results).into_iter().try_for_each(|result| result)?,
+                }
+            }
             _ => {}
         }
         Ok(Json::from_slice(b"null"))
@@ -105,4 +114,22 @@ fn the_breaker_keeps_every_call_from_a_bad_callee_and_refuses_no_other_function(
 
     let reports = cluster.run(&Input { cool_down: cool_down(shed_functions), ..calls("third") });
     assert_eq!((committed(&reports), ACCUSED.take()), (50, Vec::new()));
+}
+
+#[test]
+fn other_calls_commit_between_the_runs_of_a_long_isolated_retry() {
+    for (function, max_epochs) in [("loop", 110), ("gather", 4)] {
+        let mut cluster = cluster();
+        let request = cluster.engines[0].request_hash("suspect");
+        let decisions = vec![(request, QuarantineDecision::IsolatedRetry(1))];
+        let mut suspect = Some((function, "suspect".to_owned()));
+        let has_finished = (0..max_epochs).any(|epoch| {
+            let calls = suspect.take().into_iter().chain([("other", epoch.to_string())]);
+            let began = CLOCK.get();
+            let reports = cluster.run(&Input { decisions: decisions.clone(), ..input(calls) });
+            assert!(CLOCK.get() - began <= 2 * LONG_RUN, "{function}, in epoch {epoch}");
+            reports[0].deferred == 0 && committed(&reports) == 2
+        });
+        assert!(has_finished, "{function}");
+    }
 }

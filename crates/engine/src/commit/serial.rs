@@ -10,6 +10,8 @@
 //! another such value in every epoch, like a random one, would then never finish. So after many
 //! stalls its rounds do wait, and with them the whole epoch.
 
+use std::time::Duration;
+
 use super::attempt::{MissingInput, Scratch, dry_run_again};
 use super::budget::Budget;
 use super::copies::Copies;
@@ -31,6 +33,8 @@ pub(super) struct Serial {
     done: Vec<Attempt>,
     /// The rounds so far.
     rounds: u32,
+    /// The time of the isolated retries so far.
+    retry_time: Duration,
     /// Owners are reading its fetches in this step, and their copies come in the next.
     is_waiting: bool,
     /// The transaction that blocked the lane in the last round.
@@ -90,7 +94,10 @@ impl Serial {
         self.queue.sort_by_key(|attempt| attempt.transaction.order);
         let mut rest = std::mem::take(&mut self.queue).into_iter();
         for mut attempt in rest.by_ref() {
-            let Some(missing) = self.run(&mut attempt, scratch, budget, cx) else {
+            let began = budget.since;
+            let missing = self.run(&mut attempt, scratch, budget, cx);
+            self.retry_time += (budget.since - began) * u32::from(attempt.is_suspect);
+            let Some(missing) = missing else {
                 self.done.push(attempt);
                 continue;
             };
@@ -101,10 +108,11 @@ impl Serial {
             let blocks = blocks_on_store(&attempt, &missing, cx);
             let is_in_store =
                 |(key, extent): &(EntityKey, _)| self.copies.has(key.as_ref(), *extent);
+            let retry_time = attempt.is_suspect.then_some(self.retry_time);
             let has_earned =
                 !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
                     && (blocks || !missing.values.first().is_some_and(is_in_store))
-                    && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
+                    && self.rounds < policy::extra_rounds(&attempt.transaction, retry_time);
             if attempt.must_finish || has_earned {
                 self.fetch(&attempt, if blocks { &missing.values } else { &[] }, asked, cx);
                 missing.entries.inspect(|key| self.fetch_blind_writes(&attempt, key, cx));

@@ -251,6 +251,21 @@ impl Execution<'_, '_> {
         self.guess(invocation)
     }
 
+    /// Asks for a callee's entity without running anything, in a run that has stopped. So a function
+    /// that makes many independent calls finds all their entities at once, even without guesses.
+    fn want(&mut self, invocation: Invocation) -> Stop {
+        if self.check(&invocation).is_ok() {
+            self.calls += 1;
+            let Invocation { function, key, .. } = invocation;
+            let key = self.runner.catalog.entity(function, key.as_bytes());
+            if let Ok(callee) = self.touch(&key, function) {
+                self.run.touches[callee].is_read |= invocation.result_used;
+                self.run.touches[callee].has_writer.0 |= self.runner.guesses.may_write(function);
+            }
+        }
+        Stop::Pending
+    }
+
     /// Goes on without a call's result, only to learn what else the transaction will need.
     fn guess(&mut self, invocation: Invocation) -> Result<Json, Stop> {
         self.stop = Some(Stop::Pending);

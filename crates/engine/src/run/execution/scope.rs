@@ -145,6 +145,7 @@ impl Scope for Execution<'_, '_> {
                 )?;
                 return Err(self.keep(Stop::Pending));
             }
+            Some(Stop::Pending) => return Err(self.want(invocation)),
             Some(stop) => return Err(stop.clone()),
             None => self.record(self.current, &TraceEntry::Call(invocation)),
         }
