@@ -200,6 +200,7 @@ impl epochwright_engine::Application for Functions {
                     py,
                     functions: self,
                     entity: &function.instance,
+                    entity_type: &function.identity.entity,
                     key: invocation.key,
                     scope,
                     fields: Fields::default(),

@@ -307,7 +307,28 @@ impl Fields {
                 return Err(Stop::abort("stale_field", message));
             }
         }
-        for slot in &mut self.current {
+        self.save_where(py, scope, |_| true)
+    }
+
+    /// Saves only the fields that cannot change in place, which costs nothing unless one was assigned.
+    /// Returns whether there are others.
+    pub(crate) fn save_immutable(
+        &mut self,
+        py: Python<'_>,
+        scope: &mut dyn Scope,
+    ) -> Result<bool, Stop> {
+        self.save_where(py, scope, Field::is_immutable)?;
+        let mut all = self.current.iter().chain(&self.outdated);
+        Ok(all.any(|slot| !slot.field.get().is_immutable()))
+    }
+
+    fn save_where(
+        &mut self,
+        py: Python<'_>,
+        scope: &mut dyn Scope,
+        is_chosen: impl Fn(&Field) -> bool,
+    ) -> Result<(), Stop> {
+        for slot in self.current.iter_mut().filter(|slot| is_chosen(slot.field.get())) {
             if slot.has_changed(py)? {
                 let field = slot.field.get();
                 // A value that would not read back as it is must stop this call, and no later one.
@@ -324,7 +345,7 @@ impl Fields {
         Ok(())
     }
 
-    /// Drops the values that a call has replaced. They were all saved before that call.
+    /// Drops the values that a call has replaced. They were all saved before it came back here.
     pub(crate) fn expire(&mut self, py: Python<'_>, scope: &mut dyn Scope) -> Result<(), Stop> {
         for slot in std::mem::take(&mut self.current) {
             let field = slot.field.get();

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PyString, PyTuple};
 
 use crate::application::Functions;
+use crate::callers::Caller;
 use crate::field::Fields;
 use crate::interpreter::{NewContext, in_new_context, without_exception};
 use crate::output::PartialLine;
@@ -23,6 +24,7 @@ pub(crate) struct Frame<'a> {
     pub(crate) functions: &'a Functions,
     /// The object that the function has as `self`.
     pub(crate) entity: &'a Py<PyAny>,
+    pub(crate) entity_type: &'a str,
     pub(crate) key: &'a str,
     pub(crate) scope: &'a mut dyn Scope,
     pub(crate) fields: Fields,
@@ -151,10 +153,14 @@ impl Frame<'_> {
         if let Some(abort @ Stop::Abort(_)) = &self.stop {
             return Err(abort.clone());
         }
-        self.fields.save(py, self.scope)?;
+        let has_unsaved = self.fields.save_immutable(py, self.scope)?;
         check_limit()?;
         let revision = self.scope.revision();
-        let result = self.scope.call(Invocation { function, key, arguments, result_used })?;
+        let caller =
+            has_unsaved.then(|| Caller::wait(self.entity_type, self.key, &mut self.fields));
+        let result = self.scope.call(Invocation { function, key, arguments, result_used });
+        drop(caller);
+        let result = result?;
         if self.scope.revision() != revision {
             self.fields.expire(py, self.scope)?;
         }

@@ -4,6 +4,7 @@ use epochwright_engine::{Invocation, Json, Stop};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
+use crate::callers::Caller;
 use crate::frame::Frame;
 
 #[pyclass(frozen, module = "epochwright._native")]
@@ -103,6 +104,9 @@ impl Function {
 
     /// Runs the method, inside its frame.
     pub(crate) fn run(&self, py: Python<'_>, invocation: Invocation<'_>) -> PyResult<Json> {
+        if Caller::is_any_waiting() {
+            Frame::with(|frame| Caller::save(py, frame.entity_type, frame.key, frame.scope))?;
+        }
         let arguments = match self.parse(py, invocation.arguments) {
             Ok(arguments) => self.unpack_arguments.bind(py).call1((arguments,))?,
             Err(problem) => {

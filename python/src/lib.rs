@@ -20,6 +20,7 @@
 //! engine thread.
 
 mod application;
+mod callers;
 mod client;
 mod collisions;
 mod compare;

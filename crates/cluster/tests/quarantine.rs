@@ -236,7 +236,14 @@ fn the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over() {
     assert_eq!([later(1, 2), later(2000, 0)], [CoolDown::default(), CoolDown::default()]);
     let accused = [4, 5, 6].map(|id| Some(FunctionId(id)));
     assert_eq!(log.crash_in_each(&[5, 6], Hung).shed_functions, accused);
-    log.report_crash("a", Hung, false);
+    log.append(&ControlRecord::CrashReport(CrashReport {
+        request: RequestHash(1000),
+        function: None,
+        crash_kind: Hung,
+        is_isolated_retry: false,
+        worker: "a".into(),
+        view: log.whole.view_number(),
+    }));
     assert_eq!(log.crash_in_each(&[], Hung).shed_functions, accused, "one that names none");
 }
 

@@ -121,7 +121,7 @@ fn record(seed: u64, workers: u16) -> History {
         let decisions = suspects
             .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
             .collect();
-        let mut input = Input { stamp, shards: batches.collect(), decisions, replay: None };
+        let mut input = Input { stamp, shards: batches.collect(), decisions, ..Input::default() };
         let reports = cluster.run(&input);
         (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
         history.epochs.push((input, Outcome::of(&reports)));

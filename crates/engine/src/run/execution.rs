@@ -253,7 +253,7 @@ impl Execution<'_, '_> {
 
     /// Asks for a callee's entity without running anything, in a run that has stopped. So a function
     /// that makes many independent calls finds all their entities at once, even without guesses.
-    fn want(&mut self, invocation: Invocation) -> Stop {
+    fn want(&mut self, invocation: Invocation) {
         if self.check(&invocation).is_ok() {
             self.calls += 1;
             let Invocation { function, key, .. } = invocation;
@@ -263,7 +263,6 @@ impl Execution<'_, '_> {
                 self.run.touches[callee].has_writer.0 |= self.runner.guesses.may_write(function);
             }
         }
-        Stop::Pending
     }
 
     /// Goes on without a call's result, only to learn what else the transaction will need.

@@ -143,9 +143,9 @@ impl Scope for Execution<'_, '_> {
                 self.grow(
                     limits::ENTITY_BYTES + invocation.key.len() + invocation.arguments.len(),
                 )?;
+                self.want(invocation);
                 return Err(self.keep(Stop::Pending));
             }
-            Some(Stop::Pending) => return Err(self.want(invocation)),
             Some(stop) => return Err(stop.clone()),
             None => self.record(self.current, &TraceEntry::Call(invocation)),
         }

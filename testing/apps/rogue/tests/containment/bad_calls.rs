@@ -151,9 +151,7 @@ fn a_call_that_gets_its_worker_killed() {
         let (rogue, is_over, began) = (rig.client.clone(), &is_over, Instant::now());
         scope.spawn(move || {
             while !is_over.load(Relaxed) && began.elapsed() < 3 * PROMISED {
-                for reply in rogue.attempt(&bad) {
-                    assert_eq!(reply["outcome"], "retry", "{reply}");
-                }
+                assert_eq!(rogue.attempt(&bad), None);
                 thread::sleep(Duration::from_millis(200));
             }
         });

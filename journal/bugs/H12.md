@@ -1,0 +1,20 @@
+# H12: one isolated retry stopped all commits for minutes
+
+**How it showed.** A report that took 1.2 s and read 100 wallets stopped all commits for over a minute, when it crashed and also
+when its workers were killed once. So did a Python loop over a list field of 60,000 keys.
+
+**Cause.** An isolated retry may not guess, so each run found one more entity. An epoch gave it 32 runs, however long each took.
+One kill was enough to make a call a suspect. The Python loop became a suspect because the whole list was examined for changes
+before each call.
+
+**Fix.** An epoch gives isolated retries further runs only until they have taken 50 ms. The suspect is then deferred with the
+copies that it has found, and other calls commit. A run that has stopped still notes the entities of the calls that `gather` goes
+on to make, without running them, so those come in one round. One kill no longer leads to an isolated retry. Python saves a
+mutable field when its function ends or when a call comes back to its entity, and not before every call.
+
+**Test.** `other_calls_commit_between_the_runs_of_a_long_isolated_retry`, `one_kill_leads_to_no_isolated_retry`, and
+`python/tests/test_callers.py`.
+
+**Cost.** A suspect that finds many entities one after another needs an epoch for each slow run, and other calls wait for that run
+in each. A call that gets its worker killed needs one more recovery before it runs alone. A Python function that puts a value of
+the wrong type into a mutable field aborts when it ends, and no longer at its next call.
