@@ -7,7 +7,8 @@
 //!
 //! - dead, because it starts to refuse connections, or frozen, because it stops answering both
 //!   peers. Kafka would wait one second, or two if the broker was the active controller.
-//! - unreachable for both peers. It still sends heartbeats, and would lead its partitions forever.
+//! - unreachable for both peers, each time that it leads. It still sends heartbeats, and would lead
+//!   its partitions forever.
 //! - on a disk that is much slower than the other two. It would slow down every append.
 //!
 //! A fenced broker that is alive returns at once as a follower, and is in sync again once it has
@@ -18,7 +19,7 @@
 //!   more slowly.
 //! - A broker that may only be slow is fenced only while both others answer and are in sync.
 //!
-//! A broker that only its clients cannot reach is not detected.
+//! A broker that only its clients cannot reach is left to them.
 
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
@@ -121,7 +122,7 @@ fn watch_self(peers: &[Peer], me: usize) {
         let others =
             Vec::from_iter(all_but(me).filter_map(|node| log_server::report(&peers[node])));
         let Report { registration, fsync, .. } = report().clone();
-        if others.is_empty() || others.iter().any(|it| it.brokers[me] != Reach::Unreachable) {
+        if is_reached(me, &others) {
             was_reached = Instant::now();
         }
         let usual = others.iter().map(|it| it.fsync * SLOW_FACTOR).fold(SLOW_FSYNC, Ord::max);
@@ -145,6 +146,13 @@ fn watch_self(peers: &[Peer], me: usize) {
             _ => sleep(INTERVAL),
         }
     }
+}
+
+/// Whether any peer can connect to this node's broker, as far as they tell. A firewall may refuse
+/// connections as well as drop them.
+fn is_reached(me: usize, others: &[Report]) -> bool {
+    let connects = |it: &Report| matches!(it.brokers[me], Reach::Answers | Reach::Silent);
+    others.is_empty() || others.iter().any(connects)
 }
 
 /// Whether both other brokers answer, and could continue without `node`.
@@ -187,5 +195,18 @@ fn try_connect(peer: &Peer) -> Reach {
         Ok(Err(_)) => Reach::Silent,
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => Reach::Refuses,
         Err(_) => Reach::Unreachable,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_broker_that_refuses_both_peers_is_not_reached() {
+        let says = |reach| Report { brokers: [reach; 3], ..Report::default() };
+        assert!(!is_reached(0, &[says(Reach::Refuses), says(Reach::Refuses)]));
+        assert!(!is_reached(0, &[says(Reach::Refuses), says(Reach::Unreachable)]));
+        assert!(is_reached(0, &[says(Reach::Refuses), says(Reach::Answers)]));
     }
 }
