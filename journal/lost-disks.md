@@ -5,6 +5,9 @@ disk may be lost on top of any number of crashes. Kafka and Ceph both take a rep
 it has confirmed, so our launchers have to decide whether it may speak. Unless a VM is named, times
 were taken on a machine shared with builds and other clusters.
 
+Since this was written, a Kafka node no longer starts on its own word, and Ceph's disks are checked for damage. See
+[L10](bugs/L10.md), [L11](bugs/L11.md), [L12](bugs/L12.md) and [L13](bugs/L13.md).
+
 ## New cluster, or new disk?
 
 Formatting a wiped Kafka node as a founder again lost the topic and crashed the other two. The folder

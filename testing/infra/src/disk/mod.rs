@@ -2,8 +2,9 @@
 //!
 //! Both systems trust a replica's own record of what it has acknowledged. A replica that has lost a
 //! write can form a majority with one that never had it, and then the write is gone. So a replica
-//! starts at once only if its disk [`marker`] proves that this is the disk that it last wrote to.
-//! With any other disk it neither votes nor answers until it has a [`StartReason`]:
+//! may form a majority with one other only if its disk [`marker`] proves that this is the disk that
+//! it last wrote to, and it finds no damage. With any other disk it neither votes nor answers until
+//! it has a [`StartReason`]:
 //!
 //! - The other two replicas hold everything. Then it does not matter what this disk has lost.
 //! - Another disk is waiting too, as after a reboot or a move. Then all three disks are compared
@@ -28,6 +29,7 @@ use tracing::{info, warn};
 pub(crate) use announcer::DiskAnnouncer;
 
 /// An operator creates this file in the node's folder to declare that its disk has lost nothing.
+/// It counts only if it appears while the node waits. An older one says nothing about this disk.
 const FORCE_TRUST_FILE: &str = "force-trust";
 
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -37,6 +39,8 @@ pub(crate) enum Trust {
     Empty,
     /// Its files were put there by something other than the replica, or are damaged.
     Copied,
+    /// The daemon cannot use it. It counts as empty, but is kept until the others hold everything.
+    Unreadable,
     /// The files are the same, but the machine was rebooted or the disk remounted, so the device
     /// may have been rolled back.
     Rebooted,
@@ -47,6 +51,8 @@ pub(crate) enum Trust {
 pub(crate) enum StartReason {
     OthersHoldEverything,
     AllThreeCompare,
+    /// The third replica stays away, and neither of the two has a reason to doubt its disk.
+    TwoCompare,
     /// Another replica's disk is empty, so that is the one disk that may have lost data.
     AnotherIsEmpty,
     ForcedByOperator,
@@ -66,6 +72,9 @@ impl NodeDir {
             marker::examine(&data).with_context(|| format!("cannot inspect {}", data.display()))?;
         if trust == Trust::Empty && data.try_exists()? {
             fs::remove_dir(data)?;
+        }
+        if fs::remove_file(dir.join(FORCE_TRUST_FILE)).is_ok() {
+            warn!("`{FORCE_TRUST_FILE}` is from before this start; create it while the node waits");
         }
         Ok(NodeDir { dir, trust })
     }
@@ -96,9 +105,10 @@ impl NodeDir {
         discard: impl FnOnce(PathBuf) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let doubt = match self.trust {
-            Trust::Intact => return Ok(()),
+            Trust::Intact => "has not been compared since its node stopped",
             Trust::Rebooted => "was last used before a reboot or a new mount",
             Trust::Copied => "is a copy or damaged",
+            Trust::Unreadable => "is damaged",
             Trust::Empty => "is empty",
         };
         let (dir, mut reported) = (self.dir.display(), Instant::now());
@@ -118,7 +128,9 @@ impl NodeDir {
             }
         };
         info!(?start_reason, "{dir} {doubt}, but may start");
-        if (self.trust, start_reason) == (Trust::Copied, StartReason::OthersHoldEverything) {
+        if matches!(self.trust, Trust::Copied | Trust::Unreadable)
+            && start_reason == StartReason::OthersHoldEverything
+        {
             discard(self.data())?;
         }
         Ok(())
@@ -127,5 +139,26 @@ impl NodeDir {
     /// Marks the disk as trusted. Call this last, when `data` is ready for the daemon.
     pub(crate) fn write_marker(&self) -> anyhow::Result<()> {
         if self.trust == Trust::Intact { Ok(()) } else { marker::apply(&self.data()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trust_is_forced_only_while_the_node_waits() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir_all(dir.path().join("data/an-old-copy")).unwrap();
+        let force = || fs::write(dir.path().join(FORCE_TRUST_FILE), "").unwrap();
+        force();
+        let mut asked = 0;
+        let decide = || {
+            asked += 1;
+            force();
+            anyhow::bail!("the others are down")
+        };
+        NodeDir::inspect(dir.path()).unwrap().admit(decide, |_| Ok(())).unwrap();
+        assert_eq!(asked, 1);
     }
 }

@@ -10,8 +10,8 @@
 //! beyond the high watermark. It may also interrupt the deletion of a segment or a topic, which Kafka
 //! begins by renaming it.
 //!
-//! Records that vanish from a log's end without a trace pass for a torn write, unless a high watermark
-//! covers them. Kafka notes those every 5 s, and none for the controllers' log.
+//! This is no proof that a disk has lost nothing. It only decides whether the node needs both peers
+//! before it starts, or whether one may do (`startup`). The files beside the logs are left to `notes`.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -20,11 +20,11 @@ use std::path::{Path, PathBuf};
 use crc_fast::{CrcAlgorithm, Digest};
 
 use super::leadership::Leadership;
-use super::log::{CONTROLLERS, Epochs, Log, MAGIC, batches, file_names, lost_segment};
+use super::log::{CONTROLLERS, Epochs, MAGIC, batches, file_names, follows, lost_segment};
 use super::log_server::{HIGH_WATERMARKS, is_log, noted_offsets};
 
-const RECOVERY_POINTS: &str = "recovery-point-offset-checkpoint";
-const COMPACTION_POINTS: &str = "cleaner-offset-checkpoint";
+pub(super) const RECOVERY_POINTS: &str = "recovery-point-offset-checkpoint";
+pub(super) const COMPACTION_POINTS: &str = "cleaner-offset-checkpoint";
 
 /// Positions in a batch's header. The checksum covers everything after itself.
 const LENGTH_AT: usize = 8;
@@ -37,8 +37,7 @@ const HEADER_BYTES: usize = 61;
 /// A damaged or missing segment or log in `data`, if there is one. Kafka must not be running.
 pub(super) fn find(data: &Path) -> anyhow::Result<Option<PathBuf>> {
     let names = file_names(data)?;
-    let (mut noted, compacted) =
-        (noted_offsets(data, HIGH_WATERMARKS), noted_offsets(data, COMPACTION_POINTS));
+    let mut noted = noted_offsets(data, HIGH_WATERMARKS);
     for name in noted_offsets(data, RECOVERY_POINTS).into_keys() {
         noted.entry(name).or_default();
     }
@@ -51,15 +50,22 @@ pub(super) fn find(data: &Path) -> anyhow::Result<Option<PathBuf>> {
         noted.remove(deleted);
     }
     for name in names.iter().filter(|name| is_log(name)) {
-        // Kafka compacts its own topics, and notes that only afterwards.
-        let has_gaps =
-            compacted.contains_key(name) || name.starts_with("__") && name != CONTROLLERS;
         let confirmed = noted.remove(name).unwrap_or(0);
-        if let Some(damaged) = find_in_log(&data.join(name), confirmed, has_gaps)? {
+        if let Some(damaged) = find_in_log(&data.join(name), confirmed, is_compacted(data, name))? {
             return Ok(Some(damaged));
         }
     }
     Ok(first_undeleted(data, noted.into_keys().collect())?.map(|name| data.join(name)))
+}
+
+/// Kafka compacts its own topics, and notes that only afterwards.
+pub(super) fn is_compacted(data: &Path, name: &str) -> bool {
+    is_internal(name) || noted_offsets(data, COMPACTION_POINTS).contains_key(name)
+}
+
+/// Whether this is a log of Kafka's own that it does not sync, such as that of consumers' offsets.
+pub(super) fn is_internal(name: &str) -> bool {
+    name.starts_with("__") && name != CONTROLLERS
 }
 
 /// The notes can outlast a deleted topic's folders, so only the controllers' log can tell whether a
@@ -68,8 +74,7 @@ fn first_undeleted(data: &Path, missing: BTreeSet<String>) -> anyhow::Result<Opt
     if missing.is_empty() || missing.contains(CONTROLLERS) {
         return Ok(missing.get(CONTROLLERS).cloned());
     }
-    let mut leadership = Leadership::default();
-    Log::read(&data.join(CONTROLLERS), 0, |file, bytes| leadership.learn(file, bytes))?;
+    let leadership = Leadership::read(data)?;
     Ok(missing.into_iter().find(|name| leadership.has_partition(name)))
 }
 
@@ -87,19 +92,18 @@ pub(super) fn find_in_log(
         files.iter().filter_map(|file| file.strip_suffix(".log")?.parse().ok()).collect();
     let mut epochs = Epochs::read(folder, confirmed);
     let mut end = bases.first().copied().unwrap_or(0);
-    let follows = |offset, end| offset == end || has_gaps && offset > end;
     for &base in &bases {
         let segment = folder.join(format!("{base:020}.log"));
         let (bytes, is_last) = (fs::read(&segment)?, bases.last() == Some(&base));
         // A follower that has fallen behind a trim creates its new segment before it deletes the old.
         let starts_afresh = is_last && bytes.is_empty() && (confirmed..base).contains(&end);
-        if !follows(base, end) && !starts_afresh {
+        if !follows(base, end, has_gaps) && !starts_afresh {
             return Ok(Some(folder.to_owned()));
         }
         end = base;
         let mut rest = &bytes[..];
         for batch in batches(&bytes) {
-            if !follows(batch.first, end) || !epochs.admit(&batch) {
+            if !follows(batch.first, end, has_gaps) || !epochs.admit(&batch) {
                 return Ok(Some(segment));
             }
             (end, rest) = (batch.end, &rest[batch.bytes.len()..]);

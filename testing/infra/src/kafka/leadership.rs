@@ -8,6 +8,7 @@
 //! version.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use anyhow::ensure;
 use bytes::{Buf, Bytes};
@@ -15,7 +16,7 @@ use kafka_protocol::messages::VotersRecord;
 use kafka_protocol::protocol::Decodable;
 use kafka_protocol::records::{Record, RecordBatchDecoder};
 
-use super::log::{batches, snapshot_end};
+use super::log::{CONTROLLERS, Log, batches, snapshot_end};
 
 const TOPIC: u32 = 2;
 const PARTITION: u32 = 3;
@@ -34,6 +35,8 @@ const LEADER: u32 = 1;
 pub(super) struct Leadership {
     /// Each node's directory ID.
     pub(super) voters: BTreeMap<usize, u128>,
+    /// Each node's address for the other controllers.
+    pub(super) addresses: BTreeMap<usize, String>,
     topics: BTreeMap<u128, String>,
     deleted: BTreeSet<u128>,
     /// The partitions, by topic and index.
@@ -70,6 +73,13 @@ impl Epochs {
 }
 
 impl Leadership {
+    /// Reads the controllers' log in `data`.
+    pub(super) fn read(data: &Path) -> anyhow::Result<Leadership> {
+        let mut leadership = Leadership::default();
+        Log::read(&data.join(CONTROLLERS), 0, |file, bytes| leadership.learn(file, bytes))?;
+        Ok(leadership)
+    }
+
     /// Reads a file of the controllers' log. Files must be given in order, snapshots first.
     pub(super) fn learn(&mut self, file: &str, bytes: &[u8]) -> anyhow::Result<()> {
         let snapshot = snapshot_end(file).map(|(_, offset)| offset);
@@ -101,10 +111,19 @@ impl Leadership {
 
     /// Whether a topic that has not been deleted has a partition with this folder name.
     pub(super) fn has_partition(&self, name: &str) -> bool {
-        let mut live = self.partitions.keys().filter(|(topic, _)| !self.deleted.contains(topic));
-        live.any(|(id, index)| {
-            self.topics.get(id).is_some_and(|it| format!("{it}-{index}") == name)
-        })
+        self.topic_ids().contains_key(name)
+    }
+
+    /// The ID of each topic that has not been deleted, by the names of its partitions' folders.
+    pub(super) fn topic_ids(&self) -> BTreeMap<String, u128> {
+        self.folders().filter(|(_, id)| !self.deleted.contains(id)).collect()
+    }
+
+    /// Each partition's folder with its topic's ID, including those of deleted topics.
+    pub(super) fn folders(&self) -> impl Iterator<Item = (String, u128)> {
+        let folder =
+            |&(id, index): &(u128, i32)| Some((format!("{}-{index}", self.topics.get(&id)?), id));
+        self.partitions.keys().filter_map(folder)
     }
 
     fn apply(&mut self, record: Record) -> anyhow::Result<()> {
@@ -112,9 +131,13 @@ impl Leadership {
         if !record.control {
             self.apply_metadata(value)?;
         } else if record.key.is_some_and(|key| *key == VOTERS) {
-            let voters = VotersRecord::decode(value, 0)?.voters.into_iter();
-            let voters = voters.map(|it| (it.voter_id.0 as usize, it.voter_directory_id.as_u128()));
-            self.voters = voters.collect();
+            self.voters.clear();
+            for voter in VotersRecord::decode(value, 0)?.voters {
+                let node = voter.voter_id.0 as usize;
+                self.voters.insert(node, voter.voter_directory_id.as_u128());
+                let address = voter.endpoints.first().map(|it| format!("{}:{}", it.host, it.port));
+                self.addresses.extend(address.map(|address| (node, address)));
+            }
         }
         Ok(())
     }

@@ -10,7 +10,8 @@
 //! - the other branch has reached the last epoch that had a leader, so no leader can have revived
 //!   this one.
 //!
-//! Compacted topics are not supported, because their gaps look like corruption.
+//! A damaged replica counts as the lost one, and takes no part. A replica that merely ends early, at
+//! a batch that cannot be read, does take part, because a power cut can leave that on every disk.
 
 use std::path::Path;
 use std::{fs, io};
@@ -26,20 +27,20 @@ pub(super) const CONTROLLERS: &str = "__cluster_metadata-0";
 /// The version of the batch format.
 pub(super) const MAGIC: u8 = 2;
 
-const EPOCHS: &str = "leader-epoch-checkpoint";
-const TOPIC_ID: &str = "partition.metadata";
+pub(super) const EPOCHS: &str = "leader-epoch-checkpoint";
+pub(super) const TOPIC_ID: &str = "partition.metadata";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Log {
     /// Each leader epoch that has records here, with the offset of its first.
     runs: Vec<(i32, i64)>,
-    end: i64,
+    pub(super) end: i64,
     /// The epoch of the last record, or a later epoch in which this replica was the leader.
     pub(super) epoch: i32,
     /// Every record before this offset is known to be confirmed.
     confirmed: i64,
-    /// Whether records after a gap or a wrong epoch were left out.
-    is_cut_short: bool,
+    /// Whether its files contradict each other or cannot be read. Then nothing else here is believed.
+    pub(super) is_damaged: bool,
     /// All that Kafka needs to rebuild the replica.
     pub(super) parts: Vec<Part>,
 }
@@ -64,7 +65,7 @@ pub(super) struct Batch<'a> {
 /// own list. Kafka adds an epoch to that list before it writes a batch of it.
 pub(super) struct Epochs {
     /// Each epoch with its first offset. The first epoch's offset is where the log was trimmed.
-    listed: Vec<(i32, i64)>,
+    pub(super) listed: Vec<(i32, i64)>,
     confirmed: i64,
     /// The epoch and the end of the previous batch.
     previous: Option<(i32, i64)>,
@@ -76,6 +77,16 @@ impl Log {
     pub(super) fn read(
         folder: &Path,
         high_watermark: i64,
+        each: impl FnMut(&str, &[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Log> {
+        Log::read_with(folder, high_watermark, false, each)
+    }
+
+    /// Like [`read`](Self::read). A log that is compacted `has_gaps`.
+    pub(super) fn read_with(
+        folder: &Path,
+        high_watermark: i64,
+        has_gaps: bool,
         mut each: impl FnMut(&str, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<Log> {
         let mut files = file_names(folder)?;
@@ -91,9 +102,9 @@ impl Log {
                 if lost.contains(&file) { Vec::new() } else { fs::read(folder.join(&file))? };
             if let Some(base) = file.strip_suffix(".log") {
                 let base = base.parse()?;
-                if first.is_some() && base != log.end {
+                if first.is_some() && !follows(base, log.end, has_gaps) {
                     if epochs.listed.first().is_none_or(|&(_, trimmed_to)| trimmed_to < base) {
-                        log.is_cut_short = true;
+                        log.is_damaged = true;
                         continue;
                     }
                     // This copy was written over an older one, whose segments had since been
@@ -102,10 +113,14 @@ impl Log {
                     (log.runs, first, epochs.previous) = (Vec::new(), None, None);
                 }
                 first.get_or_insert(base);
-                bytes.truncate(log.extend(base, &bytes, &mut epochs));
+                bytes.truncate(log.extend(base, &bytes, has_gaps, &mut epochs));
             }
             each(&file, &bytes)?;
             log.parts.push(Part::new(file, &bytes));
+        }
+        if has_gaps && !epochs.listed.is_empty() {
+            // Each replica has dropped other records, so only the lists can be compared.
+            log.runs = epochs.listed.iter().copied().filter(|it| it.1 < log.end).collect();
         }
         // Kafka's own list adds the epochs that left no record: trimmed ones, or one that just began.
         for (epoch, start) in epochs.listed {
@@ -118,16 +133,20 @@ impl Log {
         Ok(log)
     }
 
+    pub(super) fn unreadable() -> Log {
+        Log { is_damaged: true, ..Log::default() }
+    }
+
     /// Returns how many of the segment's bytes continue the log.
-    fn extend(&mut self, base: i64, segment: &[u8], epochs: &mut Epochs) -> usize {
+    fn extend(&mut self, base: i64, segment: &[u8], has_gaps: bool, epochs: &mut Epochs) -> usize {
         self.end = base;
         let mut size = 0;
         for batch in batches(segment) {
-            if batch.first != self.end {
+            if !follows(batch.first, self.end, has_gaps) {
                 break;
             }
             if !epochs.admit(&batch) {
-                self.is_cut_short = true;
+                self.is_damaged = true;
                 break;
             }
             if self.runs.is_empty() || batch.epoch != self.epoch {
@@ -140,33 +159,54 @@ impl Log {
     }
 
     /// The key by which the controllers' logs are ordered. Their leaders confirm nothing without a
-    /// record of their own, so the greatest log holds everything.
+    /// record of their own, so the greatest log holds everything. An epoch that is only listed does
+    /// not count.
     pub(super) fn progress(&self) -> (i32, i64) {
         let snapshots = self.parts.iter().filter_map(|part| snapshot_end(&part.file));
-        snapshots.fold((self.epoch, self.end), Ord::max)
+        snapshots.fold((self.runs.last().map_or(0, |run| run.0), self.end), Ord::max)
     }
 
     /// Chooses the replica that holds every confirmed record that any of them holds. If several do,
     /// it chooses the last. Nothing can have been confirmed in an epoch after `last_led`.
     pub(super) fn best(replicas: &[&Log], last_led: i32) -> anyhow::Result<usize> {
-        let ids = replicas.iter().flat_map(|log| &log.parts).filter(|part| part.file == TOPIC_ID);
-        let ids: Vec<_> = ids.filter(|id| id.size > 0).collect();
-        ensure!(ids.iter().all(|id| *id == ids[0]), "the disks have different topics of that name");
-
-        let cut_short = replicas.iter().filter(|log| log.is_cut_short).count();
-        ensure!(cut_short < 2, "it has gaps on {cut_short} disks");
+        let sound = || replicas.iter().enumerate().filter(|(_, log)| !log.is_damaged);
+        let damaged = replicas.len() - sound().count();
+        ensure!(damaged < 2, "it is damaged on {damaged} disks");
 
         let refutes = |one: &Log, other: &Log| {
             let leads_last = one.epoch >= last_led && one.epoch > other.epoch;
             one.fork(other).is_some_and(|fork| one.confirmed > fork || leads_last)
         };
-        let stands = |log: &Log| !replicas.iter().any(|other| refutes(other, log));
-        let standing = || replicas.iter().enumerate().filter(|(_, log)| stands(log));
+        let stands = |log: &Log| !sound().any(|(_, other)| refutes(other, log));
+        let standing = || sound().filter(|(_, log)| stands(log));
         standing()
             .max_by_key(|(_, log)| (log.end, log.epoch))
             .filter(|(_, longest)| standing().all(|(_, log)| longest.fork(log).is_none()))
             .map(|(index, _)| index)
             .context("its replicas differ, and nothing proves which records were confirmed")
+    }
+
+    /// Whether this replica is `other`, or `other` with more records at its end.
+    pub(super) fn continues(&self, other: &Log) -> bool {
+        let start = self.parts.iter().find_map(Part::base).unwrap_or(0);
+        let overlaps = start < other.end || other.runs.is_empty() && start == other.end;
+        let reaches = self.end == other.end || self.end > other.end && overlaps;
+        reaches && !self.is_damaged && !other.is_damaged && self.fork(other).is_none()
+    }
+
+    /// The epochs of the records from `offset` on, each with its first offset.
+    pub(super) fn runs_from(&self, offset: i64) -> impl Iterator<Item = (i32, i64)> {
+        let later = self.runs.iter().copied().filter(move |&(_, first)| first > offset);
+        self.epoch_at(offset).map(|epoch| (epoch, offset)).into_iter().chain(later)
+    }
+
+    /// Whether this is a replica of the topic with that ID, and not of an earlier one of its name.
+    /// Kafka notes the ID before the first record.
+    pub(super) fn belongs_to(&self, topic: u128) -> bool {
+        match self.parts.iter().find(|part| part.file == TOPIC_ID) {
+            Some(id) => *id == Part::new(TOPIC_ID.into(), topic_id_file(topic).as_bytes()),
+            None => self.end == 0,
+        }
     }
 
     /// The first offset at which the two are known to differ.
@@ -195,6 +235,11 @@ impl Log {
 impl Part {
     pub(super) fn new(file: String, bytes: &[u8]) -> Part {
         Part { file, size: bytes.len(), hash: xxh3_64(bytes) }
+    }
+
+    /// If this is a segment, its first offset.
+    pub(super) fn base(&self) -> Option<i64> {
+        segment_base(&self.file)
     }
 }
 
@@ -225,6 +270,19 @@ impl Epochs {
             (Some(&(epoch, start)), Some((_, end))) => epoch == batch.epoch && start >= end,
         }
     }
+}
+
+/// Whether a batch or a segment at `offset` can follow one that ends at `end`.
+pub(super) fn follows(offset: i64, end: i64, has_gaps: bool) -> bool {
+    offset == end || has_gaps && offset > end
+}
+
+pub(super) fn segment_base(file: &str) -> Option<i64> {
+    file.strip_suffix(".log")?.parse().ok()
+}
+
+pub(super) fn topic_id_file(topic: u128) -> String {
+    format!("version: 0\ntopic_id: {}", super::directory_id(topic))
 }
 
 /// The names in a folder, in order.
@@ -345,6 +403,20 @@ pub(super) mod tests {
     fn a_damaged_epoch_does_not_overrule_the_other_replicas() {
         let damaged = read(&[(0, segment(0, "19"))], "1 0", 0);
         assert_eq!(best([&log("1111"), &log("1"), &damaged], 1), Some(0));
+    }
+
+    /// The raised epoch is that of the first batch, so nothing of the log is left.
+    #[test]
+    fn a_raised_epoch_in_the_list_is_no_progress() {
+        let raised = read(&[(0, segment(0, "111"))], "9 0", 0);
+        assert!(raised.progress() < log("1").progress());
+        assert!(read(&[(0, segment(0, "11"))], "1 0\n9 2", 0).progress() < log("111").progress());
+    }
+
+    #[test]
+    fn a_damaged_replica_never_wins() {
+        let damaged = read(&[(0, segment(0, "1111"))], "9 0", 0);
+        assert_eq!(best([&log("11"), &log("1"), &damaged], 1), Some(0));
     }
 
     #[test]

@@ -13,18 +13,19 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use epochwright_local::folder::read_json;
 use epochwright_local::wait_until;
 use serde::{Deserialize, Serialize};
 
-use super::Peer;
 use super::leadership::Leadership;
-use super::log::{CONTROLLERS, Log, Part, is_part};
+use super::log::{CONTROLLERS, EPOCHS, Log, Part, is_part};
 use super::watchdog::{self, Report};
+use super::{Peer, damage, notes};
 use crate::daemon::Lifetime;
 
 /// How long either side may be silent.
@@ -51,8 +52,11 @@ enum Request {
 pub(super) struct DiskInventory {
     pub(super) logs: BTreeMap<String, Log>,
     pub(super) last_led: BTreeMap<String, i32>,
+    pub(super) topic_ids: BTreeMap<String, u128>,
     pub(super) voters: BTreeMap<usize, u128>,
     pub(super) election: Option<Election>,
+    /// Whether the node runs, or could start with only one peer.
+    pub(super) is_trusted: bool,
 }
 
 /// The latest election that a controller knows of, in the form in which it stores it.
@@ -66,6 +70,7 @@ pub(super) struct Election {
 pub(super) struct LogServer {
     listener: TcpListener,
     data: PathBuf,
+    is_trusted: AtomicBool,
 }
 
 impl LogServer {
@@ -79,7 +84,12 @@ impl LogServer {
         });
         let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
-        Ok(LogServer { listener, data })
+        Ok(LogServer { listener, data, is_trusted: AtomicBool::new(false) })
+    }
+
+    /// Tells the peers from now on that this node does not wait for a third.
+    pub(super) fn trust(&self) {
+        self.is_trusted.store(true, Ordering::SeqCst);
     }
 
     pub(super) fn serve(&self, lifetime: &Lifetime) {
@@ -105,7 +115,9 @@ impl LogServer {
             }
             Request::DiskInventory => {
                 // A large disk takes long to read. Spaces show progress, and JSON ignores them.
+                let is_trusted = self.is_trusted.load(Ordering::SeqCst);
                 let inventory = DiskInventory::take(&self.data, || socket.write_all(b" "));
+                let inventory = inventory.map(|it| DiskInventory { is_trusted, ..it });
                 let inventory = inventory.map_err(|error| format!("{error:#}"));
                 socket.write_all(&serde_json::to_vec(&inventory)?)?;
             }
@@ -119,7 +131,7 @@ impl LogServer {
 }
 
 impl DiskInventory {
-    fn take(
+    pub(super) fn take(
         data: &Path,
         mut progress: impl FnMut() -> io::Result<()>,
     ) -> anyhow::Result<DiskInventory> {
@@ -133,30 +145,52 @@ impl DiskInventory {
             if !is_log(&name) {
                 continue;
             }
-            let inode = folder.metadata()?.ino();
+            let identify =
+                || io::Result::Ok((folder.metadata()?.ino(), fs::read(folder.join(EPOCHS)).ok()));
+            let (before, mut sent) = (identify()?, Ok(()));
             let confirmed = high_watermarks.get(&name).copied().unwrap_or(0);
-            let log = Log::read(&folder, confirmed, |file, bytes| {
-                progress()?;
+            let has_gaps = damage::is_compacted(data, &name);
+            let log = Log::read_with(&folder, confirmed, has_gaps, |file, bytes| {
+                sent = progress();
+                ensure!(sent.is_ok(), "the peer has gone");
                 if name == CONTROLLERS { leadership.learn(file, bytes) } else { Ok(()) }
             });
-            ensure!(folder.metadata()?.ino() == inode, "{name} was just replaced");
-            let log = log.with_context(|| format!("cannot read {}", folder.display()))?;
+            let log = log.and_then(|mut log| {
+                log.is_damaged |= notes::find_in_log(&folder)?.is_some();
+                Ok(log)
+            });
+            sent?;
+            ensure!(identify()? == before, "{name} has just changed");
+            let log = match log {
+                Err(error) if is_not_found(&error) => bail!("{name} has just changed: {error:#}"),
+                // What cannot be read is lost. That must not keep the other disks waiting.
+                log => log.unwrap_or_else(|_| Log::unreadable()),
+            };
             inventory.logs.insert(name, log);
         }
-        (inventory.last_led, inventory.voters) = (leadership.last_led(), leadership.voters);
-        inventory.election = read_json(&data.join(CONTROLLERS).join(VOTE))?;
+        (inventory.last_led, inventory.topic_ids) = (leadership.last_led(), leadership.topic_ids());
+        (inventory.voters, inventory.election) = (leadership.voters, election(data));
         Ok(inventory)
     }
 }
 
+fn is_not_found(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::NotFound)
+}
+
+/// The latest election that the controller with this disk knows of, if that can be read.
+pub(super) fn election(data: &Path) -> Option<Election> {
+    read_json(&data.join(CONTROLLERS).join(VOTE)).ok().flatten()
+}
+
 /// Reads a file in which Kafka notes an offset for each log.
 pub(super) fn noted_offsets(data: &Path, file: &str) -> BTreeMap<String, i64> {
-    let notes = fs::read_to_string(data.join(file)).unwrap_or_default();
+    let notes = fs::read(data.join(file)).unwrap_or_default();
     let entry = |line: &str| {
         let (partition, offset) = line.rsplit_once(' ')?;
         Some((partition.replace(' ', "-"), offset.parse().ok()?))
     };
-    notes.lines().filter_map(entry).collect()
+    String::from_utf8_lossy(&notes).lines().filter_map(entry).collect()
 }
 
 pub(super) fn is_log(name: &str) -> bool {

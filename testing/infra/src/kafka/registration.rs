@@ -12,12 +12,12 @@
 //! version.
 //!
 //! Invariant: a disk may start only if it holds everything that its node acknowledged, or if the
-//! node is on no such list. Naming no registration, or an outdated one, only gives Kafka's default
+//! node is on no such list (`startup`). Naming no registration, or an outdated one, only gives Kafka's default
 //! behaviour.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ use nix::unistd::mkfifo;
 
 use crate::daemon::Daemon;
 
-const MARK: &str = ".kafka_cleanshutdown";
+pub(super) const MARK: &str = ".kafka_cleanshutdown";
 
 /// The file to which Kafka's logger writes each registration, on a line that ends with its epoch.
 pub(super) fn file(dir: &Path) -> PathBuf {
@@ -39,13 +39,10 @@ pub(super) fn last(dir: &Path) -> Option<u64> {
     fs::read_to_string(file(dir)).ok()?.split_whitespace().next_back()?.parse().ok()
 }
 
-/// Makes the broker name its last registration, unless it left its own clean-shutdown file.
+/// Makes the broker name its last registration. Its own clean-shutdown file must be gone.
 pub(super) fn resume(broker: &mut Daemon, dir: &Path, data: &Path) -> io::Result<()> {
     let mark = data.join(MARK);
-    if mark.metadata().is_ok_and(|unread| unread.file_type().is_fifo()) {
-        fs::remove_file(&mark)?;
-    }
-    let (Some(epoch), false) = (last(dir), mark.try_exists()?) else { return Ok(()) };
+    let Some(epoch) = last(dir) else { return Ok(()) };
     mkfifo(&mark, Mode::S_IRUSR | Mode::S_IWUSR)?;
     broker.add_sidecar_task(move |lifetime| {
         while lifetime.lasts() && show(&mark, epoch).is_err() {

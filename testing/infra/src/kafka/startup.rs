@@ -1,24 +1,33 @@
-//! Decides when a node with an unverified disk may start. These are the rules of [`crate::disk`],
-//! applied to Kafka.
+//! Decides when a node may start. These are the rules of [`crate::disk`], applied to Kafka. No node
+//! starts on its own word, because Kafka may elect it, and the others then cut their logs to match.
 //!
 //! - If all three disks are empty, the nodes create a new cluster.
 //! - If both peers are voters and are in sync for every partition, the node starts, and Kafka
 //!   refills it.
 //! - If that cannot happen, because another node is waiting too or a partition needs this node, the
 //!   node first reconciles its disk from all three.
+//! - If the third node stays away, two may go on without it, unless either has a reason to doubt its
+//!   disk. Each reconciles its disk from those two.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::broker::{Broker, Partition};
+use super::leadership::Leadership;
 use super::log::CONTROLLERS;
-use super::reconcile::reconcile_disk;
-use super::{IDENTITY, KafkaArgs, all_but, damage, directory_id};
+use super::reconcile::{peer_disks, reconcile_disk};
+use super::{IDENTITY, KafkaArgs, all_but, damage, directory_id, log_server, notes};
 use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
+
+/// How long a node that only crashed waits for two running peers to take over. Then it compares.
+const TAKEOVER_WAIT: Duration = Duration::from_secs(2);
+/// How long two nodes that only crashed wait for the third.
+const THIRD_NODE_WAIT: Duration = Duration::from_secs(1);
 
 /// How an empty node is formatted.
 #[derive(Serialize, Deserialize)]
@@ -32,10 +41,11 @@ pub(super) enum StartupMode {
 type NewDisk = Option<u128>;
 
 /// Returns once the node may start. Its `data` folder then exists, created by `format` if
-/// necessary.
+/// necessary. A node that `is_trusted` has found no reason to doubt its disk.
 pub(super) fn wait(
     args: &KafkaArgs,
     node_dir: &NodeDir,
+    is_trusted: bool,
     format: impl FnOnce(StartupMode) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (me, disk) = (args.node_id, (node_dir.trust == Trust::Empty).then(rand::random));
@@ -43,24 +53,41 @@ pub(super) fn wait(
     // yet.
     DiskAnnouncer::hold(&args.peers, me, disk, |announcer| {
         let (mut startup, mut is_needed) = (StartupMode::Join, false);
+        let (began, mut paired_at) = (Instant::now(), None);
         let decide = || {
             let mut waiting = announcer.listen();
             is_needed |= !waiting.is_empty();
             if waiting.is_empty() {
                 match leave_all_to_the_others(args, &mut is_needed) {
                     Ok(()) => return Ok(StartReason::OthersHoldEverything),
-                    Err(reason) if !is_needed => return Err(reason),
+                    Err(reason) if !is_needed && !is_trusted => return Err(reason),
+                    Err(reason) if !is_needed && began.elapsed() < TAKEOVER_WAIT => {
+                        return Err(reason);
+                    }
                     Err(_) => {}
                 }
             }
             waiting.insert(me, disk);
-            match found(&waiting) {
-                Some(founder) => startup = founder,
-                None => reconcile_disk(args, node_dir)?,
+            if let Some(founder) = found(&waiting) {
+                startup = founder;
+                return Ok(StartReason::AllThreeCompare);
             }
-            Ok(StartReason::AllThreeCompare)
+            let (mut disks, mut absence) = (Vec::new(), None);
+            for disk in peer_disks(args) {
+                disk.map_or_else(|reason| absence = Some(reason), |disk| disks.push(disk));
+            }
+            let reason = match absence {
+                None => StartReason::AllThreeCompare,
+                Some(absence) => {
+                    let is_paired = is_trusted && disks.iter().any(|it| it.inventory.is_trusted);
+                    paired_at = is_paired.then(|| paired_at.unwrap_or_else(Instant::now));
+                    paired_at.filter(|at| at.elapsed() > THIRD_NODE_WAIT).ok_or(absence)?;
+                    StartReason::TwoCompare
+                }
+            };
+            reconcile_disk((me, args.me()), node_dir, disks).map(|()| reason)
         };
-        node_dir.admit(decide, discard)?;
+        node_dir.admit(decide, |data| discard(data, me))?;
         if node_dir.data().try_exists()? { Ok(()) } else { format(startup) }
     })
 }
@@ -68,10 +95,13 @@ pub(super) fn wait(
 /// Discards a copied disk, but keeps the node's vote if possible, because the cluster cannot lose
 /// another node until a new one has a vote. That needs a controllers' log with nothing worse than a
 /// torn write, which Kafka repairs.
-fn discard(data: PathBuf) -> io::Result<()> {
+fn discard(data: PathBuf, me: usize) -> io::Result<()> {
     let (identity, controllers_log) = (data.join(IDENTITY), data.join(CONTROLLERS));
-    let is_sound = matches!(damage::find_in_log(&controllers_log, 1, false), Ok(None));
-    if !identity.exists() || !is_sound {
+    let is_sound = matches!(damage::find_in_log(&controllers_log, 1, false), Ok(None))
+        && matches!(notes::find_in_log(&controllers_log), Ok(None))
+        && log_server::election(&data).is_some()
+        && Leadership::read(&data).is_ok_and(|it| notes::has_identity(&data, me, &it));
+    if !is_sound {
         return fs::remove_dir_all(data);
     }
     for entry in fs::read_dir(data)? {
