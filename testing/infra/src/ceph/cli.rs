@@ -20,6 +20,7 @@ use crate::daemon::kill_with_parent;
 const REQUEST_SECONDS: &str = "10";
 
 /// Ceph's programs, set up for one store and one node's folder.
+#[derive(Clone)]
 pub(crate) struct CephCli {
     root: PathBuf,
     pub(super) dir: PathBuf,
@@ -30,6 +31,7 @@ pub(crate) struct CephCli {
 pub(super) struct OsdMap {
     osds: Vec<Osd>,
     pools: Vec<Pool>,
+    pub(super) full_ratio: f64,
 }
 
 #[derive(Deserialize)]
@@ -43,11 +45,16 @@ struct Pool {
 struct Osd {
     osd: u32,
     up: u8,
+    state: Vec<String>,
 }
 
 impl OsdMap {
     pub(super) fn up(&self) -> Vec<u32> {
         self.osds.iter().filter(|osd| osd.up == 1).map(|osd| osd.osd).collect()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.osds.iter().any(|osd| osd.up == 1 && osd.state.iter().any(|it| it == "full"))
     }
 
     /// Each pool's name, and how many replicas it needs to serve.
@@ -92,6 +99,13 @@ impl CephCli {
     pub(super) fn program(&self, name: &str) -> Command {
         let mut command = self.with_libraries(&self.root.join("usr/bin").join(name));
         command.arg("--conf").arg(self.config());
+        command
+    }
+
+    /// One of Ceph's programs that takes only its own options. `setting` overrides the configuration.
+    pub(super) fn tool(&self, name: &str, setting: &str) -> Command {
+        let mut command = self.with_libraries(&self.root.join("usr/bin").join(name));
+        command.env("CEPH_CONF", self.config()).env("CEPH_ARGS", setting);
         command
     }
 

@@ -7,7 +7,8 @@
 //!
 //! Invariants:
 //! - A write is acknowledged only once at least two OSDs have synced it.
-//! - A monitor or an OSD whose disk may be stale starts only when the rules in `disk` allow it.
+//! - A monitor or an OSD whose disk may be stale starts only when the rules in `disk` allow it. A
+//!   disk with `damage` counts as empty.
 //! - An emptied OSD returns under a new identity. Under its old one, Ceph would conclude that the
 //!   writes it once acknowledged never happened.
 //!
@@ -15,7 +16,9 @@
 //! manager. This store is for tests and benchmarks on a trusted network.
 
 mod cli;
+mod damage;
 mod full_quorum;
+mod garbage;
 mod gateway;
 mod health;
 mod install;
@@ -24,6 +27,7 @@ mod osd;
 mod paxos;
 mod roster;
 mod test_store;
+mod watchdog;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -15,16 +15,15 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tracing::warn;
 
-use super::NodeArgs;
 use super::cli::{CephCli, output};
 use super::paxos::Progress;
+use super::{NodeArgs, damage};
 use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
 
 pub(super) fn prepare(
     cli: &CephCli,
-    node_dir: NodeDir,
+    mut node_dir: NodeDir,
     site: &NodeArgs,
 ) -> anyhow::Result<Command> {
     let rank = site.monitors.iter().position(|&monitor| monitor == site.listen);
@@ -36,10 +35,10 @@ pub(super) fn prepare(
     };
 
     let (data, draft) = (node_dir.data(), node_dir.draft());
+    damage::examine_monitor(cli, monitor(&data), &mut node_dir)?;
     if node_dir.trust != Trust::Intact {
-        let progress = Progress::read(cli, &data)
-            .inspect_err(|error| warn!("{error:#}; if another monitor waits too, empty this one"))
-            .ok();
+        let is_readable = node_dir.trust != Trust::Unreadable;
+        let progress = is_readable.then(|| Progress::read(cli, &data)).transpose()?;
         DiskAnnouncer::hold(&site.monitors, rank, progress, |announcer| {
             node_dir.admit(|| decide(cli, site, rank, progress, announcer), fs::remove_dir_all)
         })?;
@@ -79,8 +78,11 @@ fn decide(
         let is_there = other == rank || waiting.contains_key(&other) || runs();
         ensure!(is_there, "start the monitor at {address}");
     }
+    // A monitor that cannot read its disk has no progress, which is less than any. Beside an empty
+    // one it is the second that is lost.
     let has_less = |(&other, &theirs): (&usize, &Option<Progress>)| {
-        theirs.zip(progress).is_some_and(|(theirs, ours)| (theirs, other) < (ours, rank))
+        let is_second_loss = theirs.is_none() && progress == Some(Progress::default());
+        progress.is_some() && !is_second_loss && (theirs, other) < (progress, rank)
     };
     if waiting.iter().any(has_less) {
         return Ok(StartReason::AllThreeCompare);

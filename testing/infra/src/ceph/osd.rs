@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::cli::{CephCli, output};
 use super::roster::{Entry, Stage};
+use super::{damage, garbage, watchdog};
 use crate::daemon::Daemon;
 use crate::disk::{NodeDir, Trust};
 
@@ -28,6 +29,7 @@ pub(super) fn prepare(
     gib: u32,
 ) -> anyhow::Result<Daemon> {
     let (entry, data) = (Entry::new(&cli, name), node_dir.data());
+    damage::examine_osd(&cli, &mut node_dir)?;
     let known = entry.read()?;
     let mut stage = Stage::Running;
     if let Some((id, last_stage)) = known {
@@ -75,6 +77,12 @@ pub(super) fn prepare(
     daemon.args(["--ms-bind-port-max", &port.saturating_add(OSD_PORTS - 1).to_string()]);
     daemon.arg("--admin-socket").arg(socket);
     let mut daemon = Daemon::new(daemon);
+    let (watched, probe) = (cli.clone(), tempfile::tempfile_in(&node_dir.dir)?);
+    daemon.add_sidecar_task(move |lifetime| {
+        watchdog::keep(&watched, id, || watchdog::sync(&probe), lifetime)
+    });
+    let (collector, block) = (cli.clone(), data.join("block"));
+    daemon.add_sidecar_task(move |lifetime| garbage::keep(&collector, id, &block, lifetime));
     if stage == Stage::Comparing {
         let name = name.to_owned();
         daemon.add_sidecar_task(move |lifetime| Entry::new(&cli, &name).conclude(id, lifetime));

@@ -62,9 +62,10 @@ impl<'a> Entry<'a> {
     pub(super) fn admit(&self, id: u32, node_dir: &NodeDir) -> anyhow::Result<Stage> {
         if node_dir.trust != Trust::Intact {
             self.cli.ask(&["osd", "down", &id.to_string()]);
-            let is_empty = node_dir.trust == Trust::Empty;
+            let is_empty = matches!(node_dir.trust, Trust::Empty | Trust::Unreadable);
             self.write(id, if is_empty { Stage::WaitingEmpty } else { Stage::Waiting })?;
-            node_dir.admit(|| self.decide(node_dir.trust), fs::remove_dir_all)?;
+            let trust = if is_empty { Trust::Empty } else { node_dir.trust };
+            node_dir.admit(|| self.decide(trust), fs::remove_dir_all)?;
         }
         Ok(if self.requires_full_quorum().unwrap_or(true) {
             Stage::Comparing

@@ -228,7 +228,13 @@ impl Drop for Node {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use nix::unistd::{Whence, lseek};
+
+    use super::super::watchdog;
     use super::*;
+    use crate::daemon::Lifetime;
 
     #[test]
     #[ignore = "slow: starts Ceph"]
@@ -293,5 +299,78 @@ mod tests {
             store.revive_only(|node| node != monitor)?;
         }
         Ok(())
+    }
+
+    /// Flips a bit wherever the written parts of a file hold `text`.
+    fn flip_all(file: &Path, text: &str) -> anyhow::Result<usize> {
+        let (file, mut end, mut flipped) =
+            (File::options().read(true).write(true).open(file)?, 0, 0);
+        while let Ok(start) = lseek(&file, end, Whence::SeekData) {
+            end = lseek(&file, start, Whence::SeekHole)?;
+            let mut bytes = vec![0; (end - start) as usize];
+            file.read_exact_at(&mut bytes, start as u64)?;
+            for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(text.as_bytes())) {
+                file.write_all_at(&[bytes[at] ^ 1], start as u64 + at as u64)?;
+                flipped += 1;
+            }
+        }
+        Ok(flipped)
+    }
+
+    /// Runs `rados` on a pool that the gateways have made.
+    fn rados(store: &TestStore, words: &[&str]) -> anyhow::Result<String> {
+        let mut rados = store.cli.program("rados");
+        output(rados.args(["--rados-osd-op-timeout", "120", "--pool", ".rgw.root"]).args(words))
+    }
+
+    /// Ceph would drop the damaged writes, and then roll the one good replica back to match.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn a_damaged_write_ahead_log_makes_no_majority_with_a_replica_that_is_behind()
+    -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        ["osd-1", "mon-1"].into_iter().try_for_each(|node| store.kill(node))?;
+        rados(&store, &["create", "only-on-two"])?;
+        store.cli.set_value("agreed", &"only-on-two")?;
+        ["osd-0", "mon-0", "osd-2", "mon-2"].into_iter().try_for_each(|node| store.kill(node))?;
+        ensure!(flip_all(&store.data_dir("osd-0")?.join("data/block"), "only-on-two")? > 0);
+        let mut flipped = 0;
+        for file in fs::read_dir(store.data_dir("mon-0")?.join("data/store.db"))? {
+            flipped += flip_all(&file?.path(), "only-on-two")?;
+        }
+        ensure!(flipped > 0);
+
+        store.revive_only(|node| !["osd-2", "mon-2"].contains(&node))?;
+        // Time for the two monitors to agree, if they were going to.
+        std::thread::sleep(Duration::from_secs(5));
+        ensure!(store.freeze("mon-0").is_err(), "the damaged monitor was trusted");
+        store.revive_only(|node| node == "mon-2")?;
+        store.await_answering(1)?;
+        std::thread::sleep(Duration::from_secs(5));
+        ensure!(store.answering() < 2, "the damaged OSD was trusted");
+        store.revive()?;
+        store.await_caught_up()?;
+        ensure!(store.cli.get_value("agreed")? == Some("only-on-two".to_owned()));
+        rados(&store, &["stat", "only-on-two"]).map(drop)
+    }
+
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn an_osd_stays_out_while_its_disk_is_slow_and_the_others_can_spare_it() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.await_caught_up()?;
+        let cli = store.cli.clone();
+        let id =
+            fs::read_to_string(store.data_dir("osd-0")?.join("data/whoami"))?.trim().parse()?;
+        let slow_sync = || std::thread::sleep(Duration::from_secs(1));
+        let watch = |lifetime: &Lifetime| watchdog::keep(&cli, id, slow_sync, lifetime);
+        Lifetime::during(watch, || {
+            let is_up = || cli.osd_map().map(|map| map.up().contains(&id));
+            ensure!(wait_until(TIMEOUT, || is_up() == Some(false)), "the slow OSD stays up");
+            rados(&store, &["create", "without-the-slow-one"])?;
+            store.kill("osd-1")?;
+            ensure!(wait_until(TIMEOUT, || is_up() == Some(true)), "the slow OSD stays out");
+            rados(&store, &["create", "with-the-slow-one"]).map(drop)
+        })
     }
 }
