@@ -85,6 +85,11 @@ pub(crate) struct KafkaTuning {
     /// How many different short ends a reader tolerates before it reports lost records. It allows
     /// for more than three replicas, and for one that was about to confirm a record.
     pub(crate) max_deposed_leaders: usize,
+    /// How long a reader stays with a follower, after the leader has served a damaged record.
+    pub(crate) follower_for: Duration,
+    /// How long a leader must be out of reach before its partitions are moved. The bundled Kafka
+    /// replaces a dead one sooner.
+    pub(crate) unreachable_for: Duration,
     /// A topic's producer has threads and connections, so it is closed after this long without use.
     pub(crate) idle_publisher: Duration,
     /// How often a producer whose events are late is told to look for their leaders.
@@ -127,6 +132,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_check_timeout: Duration::from_millis(200),
         max_batch_records: 1024,
         max_deposed_leaders: 8,
+        follower_for: Duration::from_secs(30),
+        unreachable_for: Duration::from_secs(3),
         idle_publisher: Duration::from_secs(300),
         publisher_search_interval: Duration::from_millis(100),
         topic_idle_poll: Duration::from_secs(1),

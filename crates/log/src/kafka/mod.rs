@@ -19,11 +19,13 @@ mod brokers;
 mod events;
 mod leader_search;
 mod reader;
+mod replicas;
 mod roll;
 mod settings;
 #[cfg(test)]
 mod tests;
 mod topics;
+mod unreachable;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -132,13 +134,21 @@ impl Log for KafkaLog {
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
         let (admin, place) = (self.admin.clone(), self.streams[&stream].0.clone());
-        ask_until_answered(move || admin.bounds(&place, TUNING.kafka.request_timeout)).await
+        ask_until_answered(move || {
+            let bounds = admin.bounds(&place, TUNING.kafka.request_timeout);
+            bounds.inspect_err(|_| place.leaders.doubt(&place))
+        })
+        .await
     }
 
     async fn probe(&self) -> Result<(), LogError> {
         let places = Vec::from_iter(self.streams.values().map(|(place, _)| place.clone()));
         let admin = self.admin.clone();
-        ask_until_answered(move || admin.probe(&places, TUNING.kafka.request_timeout)).await
+        ask_until_answered(move || {
+            let outcome = admin.probe(&places, TUNING.kafka.request_timeout);
+            outcome.inspect_err(|_| places.iter().for_each(|place| place.leaders.doubt(place)))
+        })
+        .await
     }
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
@@ -154,7 +164,7 @@ impl Log for KafkaLog {
     }
 }
 
-/// Only a partition's leader serves records, and Kafka does not repair one from its other replicas.
+/// No replica that the reader could ask has served the record intact.
 fn bad_checksum(record: std::fmt::Arguments) -> LogError {
     LogError::Corrupt(format!(
         "{record} fails its checksum. The other brokers may have it intact; see \"One broker serves \

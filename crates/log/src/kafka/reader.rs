@@ -17,6 +17,7 @@ use super::TopicPartition;
 use super::admin::Admin;
 use super::background_drop::BackgroundDrop;
 use super::leader_search::LeaderSearch;
+use super::replicas::ReplicaChoice;
 use super::settings::LoggingContext;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
@@ -31,14 +32,18 @@ pub(super) fn start(
 ) -> BoxStream<'static, Result<Record, LogError>> {
     let (mut feed, records) = Feed::open(stream, from);
     let work = move || {
+        let mut choice = ReplicaChoice::default();
         while !feed.is_abandoned() {
-            match follow(&place, &config, &admin, &mut feed) {
-                Ok(()) => {}
-                Err(LogError::Unavailable(reason)) => {
+            match follow(&place, &choice.apply(&config), &admin, &mut feed, &choice) {
+                Ok(None) => {}
+                Ok(Some(error)) if choice.try_another(&place.brokers, feed.next()) => {
+                    tracing::warn!(%stream, %error, "asking another replica");
+                }
+                Ok(Some(LogError::Unavailable(reason))) | Err(LogError::Unavailable(reason)) => {
                     tracing::warn!(%stream, reason, "replacing a failed consumer");
                     thread::sleep(TUNING.kafka.request_timeout);
                 }
-                Err(error) => return block_on(feed.fail(error)),
+                Ok(Some(error)) | Err(error) => return block_on(feed.fail(error)),
             }
         }
     };
@@ -46,18 +51,21 @@ pub(super) fn start(
     records
 }
 
+/// Returns the failure, if any, that another replica may not have.
 fn follow(
     place: &TopicPartition,
     config: &ClientConfig,
     admin: &Admin,
     feed: &mut Feed,
-) -> Result<(), LogError> {
+    choice: &ReplicaChoice,
+) -> Result<Option<LogError>, LogError> {
     let consumer = config.create_with_context(LoggingContext);
     let consumer: BackgroundDrop<BaseConsumer<_>> =
         BackgroundDrop::new(consumer.map_err(LogError::unavailable)?);
     let (mut silence, leader_search) = (IdlePeriod::begin(None), LeaderSearch::default());
     leader_search.start(consumer.client(), place);
-    assign(&consumer, place, feed.next())?;
+    let from = feed.next();
+    assign(&consumer, place, from)?;
     while !feed.is_abandoned() {
         let silent = silence.since.elapsed();
         let suspects_leader = leader_search.has_lost_a_broker() || silence.is_unusual();
@@ -71,10 +79,19 @@ fn follow(
             if suspects_leader { TUNING.kafka.search_interval } else { TUNING.kafka.idle_poll };
         let (records, error) = gather(&consumer, feed, wait)?;
         if records.is_empty() {
-            silence.check(place, admin, feed.next())?;
+            if let Err(stalled) = silence.check(place, admin, feed.next()) {
+                // A damaged header keeps the broker from serving a record at all. A consumer that
+                // has fetched before is more likely stuck after an outage.
+                return if feed.next() == from { Ok(Some(stalled)) } else { Err(stalled) };
+            }
         } else {
             let busy_at = silence.end();
-            block_on(feed.deliver(records))?;
+            if let Err(gap) = block_on(feed.deliver(records)) {
+                return Ok(Some(gap));
+            }
+            if choice.has_expired() {
+                break;
+            }
             silence = IdlePeriod::begin(busy_at);
         }
         match error {
@@ -83,7 +100,7 @@ fn follow(
             }
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::BadMessage)) => {
                 let (stream, offset) = (feed.stream(), feed.next());
-                return Err(super::bad_checksum(format_args!("record {offset} of {stream}")));
+                return Ok(Some(super::bad_checksum(format_args!("record {offset} of {stream}"))));
             }
             Some(error @ KafkaError::MessageConsumptionFatal(_)) => {
                 return Err(LogError::unavailable(error));
@@ -93,7 +110,7 @@ fn follow(
             None => {}
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// A period in which a consumer has fetched nothing.

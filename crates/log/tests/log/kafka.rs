@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::{ALL, KafkaCluster};
 use crate::traffic::Traffic;
-use crate::{conformance, topics};
+use crate::{conformance, free_address, topics};
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
@@ -155,11 +155,79 @@ async fn all_nodes_crash_and_two_go_on_without_the_leader() {
     traffic.check(&cluster.address("test")).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_record_that_is_damaged_on_its_leader_is_read_from_another_replica() {
+    let cluster = KafkaCluster::start().await;
+    let log = connect(&cluster.address("test")).await.unwrap();
+    let leader = cluster.await_health().await;
+    for number in 0..3 {
+        log.append(Stream::Control, conformance::numbered(number)).await.unwrap();
+    }
+    let first = async || {
+        let mut records = log.read(Stream::Control, 0);
+        let first = timeout(Duration::from_secs(60), records.next()).await;
+        first.unwrap().unwrap().map(|record| record.bytes)
+    };
+    // Its records, its length and its offset. The second flip undoes the first.
+    for byte in [62, 8, 6] {
+        cluster.flip_in_place(leader, byte);
+        assert_eq!(first().await, Ok(conformance::numbered(0)), "byte {byte}");
+        cluster.flip_in_place(leader, byte);
+    }
+    ALL.into_iter().for_each(|node| cluster.flip_in_place(node, 62));
+    assert!(matches!(first().await, Err(LogError::Corrupt(_))));
+
+    let sent = topics::message(0, 100);
+    let ends = topics::publish(&*log.topics(), "tickets", std::slice::from_ref(&sent)).await;
+    cluster.await_health().await;
+    let partition = ends.iter().position(|end| *end > 0).unwrap();
+    let segment = format!("data/test-events-tickets-{partition}/{:020}.log", 0);
+    for node in ALL {
+        let file = fs::File::options().write(true).open(cluster.folder(node).join(&segment));
+        let (file, bytes) = (file.unwrap(), fs::read(cluster.folder(node).join(&segment)).unwrap());
+        file.write_all_at(&[bytes[62] ^ 1], 62).unwrap();
+        let mut batches = log.topics().read("tickets", &vec![0; ends.len()]);
+        while batches.next().await.unwrap().unwrap().is_empty() {}
+        file.write_all_at(&bytes[62..63], 62).unwrap();
+    }
+}
+
+/// The brokers have a second listener, for which one of them gives an address where nobody listens.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn partitions_leave_a_broker_that_only_clients_cannot_reach() {
+    let (inner, outer) = (ALL.map(|_| free_address()), ALL.map(|_| free_address()));
+    let folder = tempfile::tempdir().unwrap();
+    let properties = ALL.map(|node| {
+        let (host, port) = inner[node].split_once(':').unwrap();
+        let controller = port.parse::<u16>().unwrap() + 1;
+        let both = format!("CLIENT://{host}:{port},CONTROLLER://{host}:{controller}");
+        let advertised = if node == 0 { free_address() } else { outer[node].clone() };
+        let settings = format!(
+            "listeners={both},OUTER://{}\nadvertised.listeners={both},OUTER://{advertised}\n\
+             listener.security.protocol.map=CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,OUTER:PLAINTEXT\n",
+            outer[node]
+        );
+        let file = folder.path().join(node.to_string());
+        fs::write(&file, settings).unwrap();
+        file
+    });
+    let cluster = KafkaCluster::start_with(inner, Some(properties)).await;
+    cluster.await_health().await;
+    let address = format!("kafka://{},{}/test", outer[1], outer[2]).parse().unwrap();
+    Traffic::start(&address).await.check(&address).await;
+}
+
 /// The repair is that of "One broker serves a damaged record" in troubleshooting.md.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_damaged_event_is_reported_as_damage_until_its_broker_is_replaced() {
-    let cluster = KafkaCluster::start().await;
+    // With all brokers in one rack, a reader cannot ask for another replica.
+    let one_rack = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&one_rack, "broker.rack=only").unwrap();
+    let properties = Some(ALL.map(|_| one_rack.path().to_owned()));
+    let cluster = KafkaCluster::start_with(ALL.map(|_| free_address()), properties).await;
     let (log, sent) = (connect(&cluster.address("test")).await.unwrap(), topics::message(0, 100));
     let ends = topics::publish(&*log.topics(), "tickets", std::slice::from_ref(&sent)).await;
     let first_event = async || {
@@ -245,6 +313,90 @@ async fn two_nodes_go_on_after_a_topic_is_deleted() {
     traffic.await_progress().await;
     cluster.launch(2);
     traffic.check(&cluster.address("test")).await;
+}
+
+/// Every kind of file in a node's folder, by the folder that it is in and the end of its name.
+const FILES: [(&str, &str); 17] = [
+    ("data/test-control-0", ".log"),
+    ("data/test-control-0", ".index"),
+    ("data/test-control-0", "partition.metadata"),
+    ("data/test-control-0", "leader-epoch-checkpoint"),
+    ("data/__cluster_metadata-0", ".log"),
+    ("data/__cluster_metadata-0", ".checkpoint"),
+    ("data/__cluster_metadata-0", "partition.metadata"),
+    ("data/__cluster_metadata-0", "leader-epoch-checkpoint"),
+    ("data/__cluster_metadata-0", "quorum-state"),
+    ("data", "meta.properties"),
+    ("data", "replication-offset-checkpoint"),
+    ("data", "recovery-point-offset-checkpoint"),
+    ("data", "log-start-offset-checkpoint"),
+    ("data", "seal.json"),
+    ("", "lengths.json"),
+    ("", "peers.json"),
+    ("", "registrations.txt"),
+];
+
+/// All nodes crash, and the leader returns with one of `files` changed.
+async fn harm_each_in_turn(files: &[(&str, &str)], harm: fn(&mut Vec<u8>)) {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    for (folder, end) in files {
+        let leader = cluster.await_health().await;
+        cluster.kill(&ALL);
+        let names = fs::read_dir(cluster.folder(leader).join(folder)).unwrap();
+        let names = names.map(|entry| entry.unwrap().path());
+        let file = names.filter(|it| it.to_string_lossy().ends_with(end)).max().unwrap();
+        println!("harming {}", file.display());
+        let mut bytes = fs::read(&file).unwrap();
+        harm(&mut bytes);
+        fs::write(file, bytes).unwrap();
+        ALL.into_iter().for_each(|node| cluster.launch(node));
+        traffic.await_progress().await;
+    }
+    cluster.await_health().await;
+    traffic.check(&cluster.address("test")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_bit_is_flipped_in_each_kind_of_file() {
+    harm_each_in_turn(&FILES, |bytes| match bytes.len().checked_sub(4) {
+        Some(at) => bytes[at] ^= 2,
+        None => bytes.push(2),
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn each_kind_of_file_is_cut_in_half() {
+    harm_each_in_turn(&FILES, |bytes| bytes.truncate(bytes.len() / 2)).await;
+}
+
+/// The disk has no trace of the loss, and the third node is away.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_lost_tail_is_taken_from_a_peer_before_kafka_starts() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let leader = cluster.await_health().await;
+    let (peer, away) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.kill(&ALL);
+    cluster.lose_tail(leader);
+    let _ = fs::remove_file(cluster.folder(leader).join("lengths.json"));
+    let confirmed = cluster.control_bytes(peer);
+    [leader, peer].into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_running(leader).await;
+    assert!(cluster.control_bytes(leader) >= confirmed, "Kafka started with a short log");
+    traffic.await_progress().await;
+    cluster.launch(away);
+    cluster.await_health().await;
+    traffic.check(&cluster.address("test")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_lost_tail_makes_no_majority_with_a_node_that_is_behind() {
+    let (cluster, traffic) = cluster_under_traffic().await;
+    damage_the_only_other_copy(&cluster, traffic, KafkaCluster::lose_tail).await;
 }
 
 /// Kafka would cut the damaged log short, elect it, and then cut the leader's log to match.

@@ -4,6 +4,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
@@ -168,11 +169,32 @@ impl KafkaCluster {
         fs::write(segment, bytes).unwrap();
     }
 
+    /// Flips a bit in the first segment of the control stream, while the node may run.
+    pub(crate) fn flip_in_place(&self, node: usize, byte: usize) {
+        let segment = &self.control_segments(node)[0];
+        let flipped = fs::read(segment).unwrap()[byte] ^ 1;
+        let file = File::options().write(true).open(segment).unwrap();
+        file.write_all_at(&[flipped], byte as u64).unwrap();
+    }
+
     /// Makes the first batch of that segment seem longer than the file, before any high watermark
     /// has been noted.
     pub(crate) fn damage_length(&self, node: usize) {
         self.flip(node, 8);
         let _ = fs::remove_file(self.folder(node).join("data/replication-offset-checkpoint"));
+    }
+
+    /// Cuts the second half off a dead node's last segment of the control stream, before any high
+    /// watermark has been noted.
+    pub(crate) fn lose_tail(&self, node: usize) {
+        let segment = self.control_segments(node).pop().unwrap();
+        let file = File::options().write(true).open(&segment).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+        let _ = fs::remove_file(self.folder(node).join("data/replication-offset-checkpoint"));
+    }
+
+    pub(crate) fn control_bytes(&self, node: usize) -> u64 {
+        self.control_segments(node).iter().map(|file| file.metadata().unwrap().len()).sum()
     }
 
     /// Waits until a node's list of high watermarks names the log `TOPIC INDEX`.

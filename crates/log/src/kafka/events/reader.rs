@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 
 use crate::kafka::background_drop::BackgroundDrop;
 use crate::kafka::brokers::Brokers;
+use crate::kafka::replicas::ReplicaChoice;
 use crate::kafka::settings::{self, LoggingContext};
 use crate::kafka::{bad_checksum, leader_search};
 use crate::tuning::TUNING;
@@ -23,12 +24,17 @@ type Batches = mpsc::Sender<Result<TopicRecords, LogError>>;
 pub(super) fn start(
     brokers: &Brokers,
     topic: String,
-    from: Vec<Offset>,
+    mut next: Vec<Offset>,
 ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
     let ((batches, mut receiver), config) = (mpsc::channel(1), settings::consumer(brokers));
+    let (brokers, mut choice) = (brokers.clone(), ReplicaChoice::default());
     let work = move || {
-        if let Err(error) = follow(&config, &topic, from, &batches) {
-            let _ = batches.blocking_send(Err(error));
+        while let Err(error) = follow(&choice.apply(&config), &topic, &mut next, &batches) {
+            let position = next.iter().fold(0, |sum: Offset, it| sum.wrapping_add(*it));
+            if !(matches!(error, LogError::Corrupt(_)) && choice.try_another(&brokers, position)) {
+                return drop(batches.blocking_send(Err(error)));
+            }
+            tracing::warn!(%error, "asking another replica");
         }
     };
     match thread::Builder::new().name("read-topic".into()).spawn(work) {
@@ -40,19 +46,23 @@ pub(super) fn start(
 fn follow(
     config: &ClientConfig,
     topic: &str,
-    mut next: Vec<Offset>,
+    next: &mut [Offset],
     batches: &Batches,
 ) -> Result<(), LogError> {
     let consumer = config.create_with_context(LoggingContext).map_err(LogError::unavailable)?;
     let consumer: BackgroundDrop<BaseConsumer<_>> = BackgroundDrop::new(consumer);
     leader_search::warm_up(consumer.client(), topic);
     let mut assignment = TopicPartitionList::new();
-    for (partition, from) in (0..).zip(&next) {
+    for (partition, from) in (0..).zip(&*next) {
         let from = rdkafka::Offset::Offset((*from).try_into().unwrap_or(i64::MAX));
         assignment.add_partition_offset(topic, partition, from).map_err(LogError::unavailable)?;
     }
     consumer.assign(&assignment).map_err(LogError::unavailable)?;
-    while batches.blocking_send(Ok(gather(&consumer, topic, &mut next)?)).is_ok() {}
+    // What was gathered before an error is fetched again.
+    let mut gathered = next.to_vec();
+    while batches.blocking_send(Ok(gather(&consumer, topic, &mut gathered)?)).is_ok() {
+        next.copy_from_slice(&gathered);
+    }
     Ok(())
 }
 

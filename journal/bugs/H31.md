@@ -1,0 +1,14 @@
+# H31: one broker that served a damaged record stopped the workers
+
+**How it showed.** A record went bad on its leader's disk while Kafka ran. The workers stopped at every start, beside two intact replicas.
+
+**Cause.** A consumer reads only from the leader, and Kafka repairs nothing from its other replicas.
+
+**Fix.** A reader that meets a bad checksum, a wrong offset or a record that cannot be fetched asks each other replica in turn, by naming its rack. Readers of events do so for a bad checksum. Each bundled broker is now a rack of its own.
+The damaged disk is refilled at its broker's next start.
+
+**Test.** `a_record_that_is_damaged_on_its_leader_is_read_from_another_replica`, in `crates/log/tests/log/kafka.rs`.
+
+**Cost.** None in normal running.
+
+**Still open.** Your own Kafka needs a different `broker.rack` on each replica and the rack-aware `replica.selector.class`. Without those, no client can be sent to a follower, and the manual repair applies.
