@@ -34,6 +34,7 @@ mod scenario;
 mod scheduler;
 #[cfg(test)]
 mod slow_load;
+mod stalls;
 mod store;
 mod timers;
 mod upgrade;
@@ -58,6 +59,7 @@ pub use crate::deletions::deletions;
 pub use crate::events::events;
 pub use crate::poison::poison;
 pub use crate::restores::restores;
+pub use crate::stalls::stalls;
 pub use crate::timers::timers;
 pub use crate::upgrade::handovers;
 pub use crate::worker::shared_reads;

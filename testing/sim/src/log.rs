@@ -10,7 +10,7 @@ use epochwright_cluster::{ControlLog, ControlRecord, InputRecord, View, ViewNumb
 use epochwright_engine::{Epoch, Stamp};
 use futures::channel::oneshot;
 
-use crate::network::Node;
+use crate::network::{NetworkFault, Node};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,7 +72,13 @@ impl World {
         record: Bytes,
     ) -> impl Future<Output = Option<()>> + use<> {
         let world = Rc::clone(self);
-        self.request(from, Node::Log, move || {
+        let appended = self.request(from, Node::Log, move || {
+            if [from, Node::Log]
+                .into_iter()
+                .any(|it| world.has_trouble(NetworkFault::NoAppends(it)))
+            {
+                return None;
+            }
             world.add_to_fingerprint(&record);
             let mut log = world.log.borrow_mut();
             let records = log.stream(stream);
@@ -82,7 +88,9 @@ impl World {
             if stream == Stream::Control {
                 world.follow_control(&mut log, from, offset, &record);
             }
-        })
+            Some(())
+        });
+        async { appended.await.flatten() }
     }
 
     pub(crate) fn trim(self: &Rc<Self>, from: Node, stream: Stream, first: u64) {
@@ -122,6 +130,9 @@ impl World {
             appended.await.ok();
         }
         self.get_through(Node::Log, reader).await;
+        while stream == Stream::Control && self.has_trouble(NetworkFault::StuckControl(reader)) {
+            self.sleep_random(5..20).await;
+        }
         let mut log = self.log.borrow_mut();
         let records = log.stream(stream);
         if from < records.first {

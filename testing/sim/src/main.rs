@@ -76,6 +76,9 @@ struct Kind {
     /// Let loads share their reads of the store, with readers that fail or lie
     #[arg(long)]
     shared_reads: bool,
+    /// Let one worker hold up the others for good, while its probes pass. `--mixed` leaves this out
+    #[arg(long)]
+    stalls: bool,
 }
 
 impl Kind {
@@ -90,6 +93,7 @@ impl Kind {
             Self { restores: true, .. } => epochwright_sim::restores,
             Self { handovers: true, .. } => epochwright_sim::handovers,
             Self { shared_reads: true, .. } => epochwright_sim::shared_reads,
+            Self { stalls: true, .. } => epochwright_sim::stalls,
             _ => epochwright_sim::run,
         }
     }

@@ -30,6 +30,16 @@ pub(crate) enum NetworkFault {
     NoInput(Node),
     /// The same, but the leaders still answer its probes, so no coordinator learns of it.
     StuckInput(Node),
+    /// Its reads of the control log never finish, although its probes do.
+    StuckControl(Node),
+    /// Its appends fail, although its probes and reads work. With the log, all appends fail.
+    NoAppends(Node),
+    /// No frame gets between these two, although pings do.
+    NoFrames(Node, Node),
+    /// It cannot write to the store, although it can read. With the store, nobody can.
+    ReadOnlyStore(Node),
+    /// Only its probes of the store are answered.
+    StuckStore(Node),
 }
 
 #[derive(Default)]
@@ -40,6 +50,18 @@ pub(crate) struct Network {
 }
 
 impl World {
+    pub(crate) fn has_trouble(&self, trouble: NetworkFault) -> bool {
+        self.network.borrow().troubles.contains(&trouble)
+    }
+
+    pub(crate) fn can_write_to_store(&self, node: Node) -> bool {
+        let read_only = [node, Node::Store].map(NetworkFault::ReadOnlyStore);
+        !read_only
+            .into_iter()
+            .chain([NetworkFault::StuckStore(node)])
+            .any(|it| self.has_trouble(it))
+    }
+
     /// How long a message takes if it is sent now, or `None` if it is lost.
     pub(crate) fn transit(&self, from: Node, to: Node) -> Option<Duration> {
         let is_end = |node| node == from || node == to;

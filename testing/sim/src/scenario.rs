@@ -25,7 +25,7 @@ const EAGER_TO_SHED: Tuning = Tuning {
 /// The time after the last fault within which every call must finish.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time after the last fault within which every worker must rejoin, and the audit must finish.
-const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub(crate) struct RunConfig {
@@ -163,7 +163,7 @@ pub(crate) async fn play_and_then(world: Rc<World>, last_check: impl Future<Outp
 }
 
 /// Fails the run after `limit`, unless the result has been dropped by then.
-fn start_watchdog(world: &Rc<World>, limit: Duration) -> Rc<()> {
+pub(crate) fn start_watchdog(world: &Rc<World>, limit: Duration) -> Rc<()> {
     let guard = Rc::new(());
     let (late, watched) = (Rc::clone(world), Rc::downgrade(&guard));
     world.scheduler.after(limit, move || {

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
-use crate::network::Node;
+use crate::network::{NetworkFault, Node};
 use crate::scheduler::Scope;
 use crate::world::World;
 
@@ -32,7 +32,13 @@ impl World {
         let (requests, mut queue) = mpsc::unbounded();
         let world = Rc::clone(self);
         self.scheduler.spawn_in(process, async move {
-            while let Some(Request { operation, acknowledge }) = queue.next().await {
+            while let Some(Request { operation, is_write, acknowledge }) = queue.next().await {
+                if world.has_trouble(NetworkFault::StuckStore(node))
+                    || (is_write && !world.can_write_to_store(node))
+                {
+                    world.scheduler.after(world.millis(5..500), move || drop(acknowledge));
+                    continue;
+                }
                 let request = world.request(node, Node::Store, || operation.now_or_never());
                 world.scheduler.spawn(async {
                     if request.await.is_some() {
@@ -88,6 +94,7 @@ impl Sink for Discard {
 
 struct Request {
     operation: BoxFuture<'static, ()>,
+    is_write: bool,
     acknowledge: oneshot::Sender<()>,
 }
 
@@ -100,12 +107,13 @@ struct Remote {
 impl Remote {
     async fn ask<T: Send + 'static>(
         &self,
+        is_write: bool,
         operation: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Result<T, Error> {
         let ((answer, result), (acknowledge, acknowledged)) =
             (oneshot::channel(), oneshot::channel());
         let operation = operation.map(|result| drop(answer.send(result))).boxed();
-        self.requests.unbounded_send(Request { operation, acknowledge }).ok();
+        self.requests.unbounded_send(Request { operation, is_write, acknowledge }).ok();
         acknowledged.await.map_err(|_| Error::unavailable("no answer"))?;
         result.await.expect("it was performed before it was acknowledged")
     }
@@ -117,21 +125,21 @@ impl ObjectStore for Remote {
         let earlier = self.objects.ever.lock().insert(name.to_owned(), bytes.clone());
         assert!(earlier.is_none_or(|earlier| earlier == bytes), "two objects are named {name}");
         let (store, name) = (Arc::clone(&self.objects.present), name.to_owned());
-        self.ask(async move { store.put(&name, bytes).await }).await
+        self.ask(true, async move { store.put(&name, bytes).await }).await
     }
 
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
         let (store, name) = (Arc::clone(&self.objects.present), name.to_owned());
-        self.ask(async move { store.get(&name, part).await }).await
+        self.ask(false, async move { store.get(&name, part).await }).await
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
         let store = Arc::clone(&self.objects.present);
-        self.ask(async move { store.list().await }).await
+        self.ask(false, async move { store.list().await }).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Error> {
         let (store, name) = (Arc::clone(&self.objects.present), name.to_owned());
-        self.ask(async move { store.delete(&name).await }).await
+        self.ask(true, async move { store.delete(&name).await }).await
     }
 }

@@ -35,7 +35,6 @@ impl Coordinator {
             ready.into_iter().partition(|spare| spare.version == health.version);
         self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &health));
         self.eviction(&health, faults)
-            .or_else(|| self.eviction(&health, self.unheard_in_a_stall(now, &health)))
             .or_else(|| self.renewal(&health))
             .or_else(|| self.add_memory(&health, &ready))
             .or_else(|| self.upgrade(now, &health, &others))
@@ -103,21 +102,6 @@ impl Coordinator {
         let named = faults.iter().map(|(member, fault)| (member.name.clone(), *fault));
         let reason = Reason::Eviction(named.collect());
         (!members.is_empty()).then_some(Change { members, reason, delay })
-    }
-
-    /// A member that no coordinator hears cannot report that it needs a new view, or has lost the
-    /// log.
-    fn unheard_in_a_stall<'a>(
-        &self,
-        now: Duration,
-        health: &ClusterHealth<'a>,
-    ) -> Vec<(&'a Member, Fault)> {
-        let is_stalled = now - self.progressed
-            >= backed_off(TUNING.views.no_cut_timeout, self.views_since_cut)
-            && !health.any_is(Activity::Loading)
-            && health.heard.iter().all(|member| member.self_check.reaches_log);
-        let unheard = health.members.iter().filter(|m| is_stalled && !health.is_heard(m));
-        unheard.map(|member| (member, Fault::Silent)).collect()
     }
 
     fn renewal(&self, health: &ClusterHealth<'_>) -> Option<Change> {

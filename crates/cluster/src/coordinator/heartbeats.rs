@@ -4,16 +4,40 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::tuning::TUNING;
-use crate::{Activity, Heartbeat, Member, ProbeReport, View, ViewNumber};
+use crate::{Activity, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber};
 
 #[derive(Debug)]
-struct Entry {
-    heartbeat: Heartbeat,
+pub(super) struct Entry {
+    pub(super) heartbeat: Heartbeat,
     first_heard: Duration,
     heard: Duration,
     /// When its recovery last began, got further or ended.
     progressed: Duration,
+    /// When its progress counter last rose.
+    pub(super) advanced: Duration,
+    /// When it last took a step of a replay, which needs every member.
+    pub(super) replayed: Duration,
+    /// When it last got further in the control log.
+    pub(super) read_at: Duration,
+    /// When its present wait began.
+    waits_since: Duration,
     hung_up: bool,
+}
+
+impl Entry {
+    /// Whether its condition is up to date, and is about that view.
+    pub(super) fn is_responsive_in(&self, view: ViewNumber) -> bool {
+        self.heartbeat.self_check.engine == EngineState::Responsive
+            && self.heartbeat.condition.view == view
+    }
+
+    pub(super) fn has_long_waited(&self, now: Duration) -> bool {
+        now - self.waits_since >= TUNING.detection.standstill
+    }
+
+    pub(super) fn has_passed_store_test(&self) -> bool {
+        self.heartbeat.self_check.store_test == StoreTest::Passed
+    }
 }
 
 #[derive(Debug, Default)]
@@ -31,7 +55,31 @@ impl HeartbeatTable {
             let first_heard = old.map_or(now, |old| old.first_heard);
             let same = old.filter(|old| old.heartbeat.recovery() == heartbeat.recovery());
             let progressed = same.map_or(now, |old| old.progressed);
-            let entry = Entry { heartbeat, first_heard, heard: now, progressed, hung_up: false };
+            let (new, progress) = (heartbeat.condition, heartbeat.self_check.progress);
+            let same = old.filter(|old| old.heartbeat.self_check.progress == progress);
+            let advanced = same.map_or(now, |old| old.advanced);
+            let same = old.filter(|old| old.heartbeat.condition.read == new.read);
+            let read_at = same.map_or(now, |old| old.read_at);
+            let in_view = old.filter(|old| old.heartbeat.condition.view == new.view);
+            let same = in_view.filter(|old| old.heartbeat.condition.wait == new.wait);
+            let waits_since = same.map_or(now, |old| old.waits_since);
+            let has_replayed = new.activity == Activity::Replaying
+                && in_view.and_then(|old| old.heartbeat.condition.sent).is_some_and(|sent| {
+                    sent.0.epoch > 0 && Some(sent.0) < new.sent.map(|(step, _)| step)
+                });
+            let replayed =
+                if has_replayed { now } else { old.map_or(Duration::ZERO, |it| it.replayed) };
+            let entry = Entry {
+                heartbeat,
+                first_heard,
+                heard: now,
+                progressed,
+                advanced,
+                replayed,
+                read_at,
+                waits_since,
+                hung_up: false,
+            };
             self.entries.insert(entry.heartbeat.member.incarnation, entry);
         }
     }
@@ -121,6 +169,12 @@ impl<'a> ClusterHealth<'a> {
     /// Whether a spare has found nothing at the member's address, or another process.
     pub(super) fn is_refused(&self, member: &Member) -> bool {
         self.spares.iter().filter_map(|spare| spare.report_on(member)).any(|it| it.refused)
+    }
+
+    /// The member's entry, unless that is too old to judge it by. A few late heartbeats must not
+    /// restart the timing of a stall.
+    pub(super) fn lately(&self, member: &Member) -> Option<&Entry> {
+        self.entry(member).filter(|_| self.unheard_for(member) < TUNING.detection.unheard)
     }
 
     pub(super) fn has_hung_up(&self, member: &Member) -> bool {

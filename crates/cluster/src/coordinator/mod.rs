@@ -6,7 +6,8 @@
 //! and a replay. In order of urgency, a coordinator
 //!
 //! 1. bootstraps a view from the spares, if there is no view or none of its members can be heard;
-//! 2. evicts members that have failed one of the `checks` for long enough (`suspicion`);
+//! 2. evicts members that have failed one of the `checks`, or held up the others (`stalls`), for
+//!    long enough (`suspicion`);
 //! 3. renews the view for a member that needs a new one;
 //! 4. hands the cluster over to another version of the application, if an operator has asked for
 //!    that (`versions`). Every other change admits only spares of the members' version;
@@ -31,6 +32,7 @@ mod moves;
 mod probation;
 mod proposal;
 mod slowness;
+mod stalls;
 mod suspicion;
 mod versions;
 
@@ -89,6 +91,8 @@ pub struct Coordinator {
     balance: Balance,
     /// The change that is wanted, and when it falls due.
     pending: Option<(Change, Duration)>,
+    /// The earliest time for the next test of the log.
+    next_log_test: Duration,
 }
 
 impl Coordinator {
@@ -113,6 +117,7 @@ impl Coordinator {
             moves: Moves::default(),
             balance: Balance::default(),
             pending: None,
+            next_log_test: Duration::ZERO,
         }
     }
 
@@ -128,6 +133,7 @@ impl Coordinator {
         if let Some(unread) = &mut self.unread {
             unread.start = offset + 1;
         }
+        self.suspicions.blame.record(now, offset);
         let is_member = |it| self.log.view().is_some_and(|view| view.members.contains(it));
         let is_takeover =
             matches!(record, ControlRecord::View(view) if !view.members.iter().any(is_member));
@@ -152,7 +158,8 @@ impl Coordinator {
                 self.views_since_cut += 1;
                 self.takeovers_since_cut += u32::from(is_takeover);
                 self.pending = None;
-                self.probation.view_changed(now, view, is_live);
+                self.probation
+                    .view_changed(now, view, is_live, |it| self.suspicions.has_stalled(it));
             }
             ControlRecord::Cut(cut) => {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
@@ -207,7 +214,9 @@ impl Coordinator {
                 (change, due)
             });
         }
-        let (change, due) = self.pending.as_mut().filter(|(_, due)| *due <= now)?;
+        let Some((change, due)) = self.pending.as_mut().filter(|(_, due)| *due <= now) else {
+            return self.test_log(now);
+        };
         let plan = || match (&change.reason, self.log.view()) {
             (Reason::Bootstrap, view) | (_, view @ None) => next_view(
                 view,
@@ -237,6 +246,14 @@ impl Coordinator {
                 ControlRecord::View(plan())
             };
         Some(Proposal { record, reason: change.reason.clone() })
+    }
+
+    fn test_log(&mut self, now: Duration) -> Option<Proposal> {
+        let is_due =
+            std::mem::take(&mut self.suspicions.blame.doubts_log) && now >= self.next_log_test;
+        let record = ControlRecord::View(self.log.view().filter(|_| is_due)?.clone());
+        self.next_log_test = now + TUNING.detection.standstill;
+        Some(Proposal { record, reason: Reason::LogTest })
     }
 
     /// How soon to [`poll`](Self::poll) again, unless a death is reported first.

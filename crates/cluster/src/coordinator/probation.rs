@@ -15,7 +15,7 @@ use super::heartbeats::ClusterHealth;
 use super::slowness::Baseline;
 use crate::health::watchlist::sample;
 use crate::tuning::TUNING;
-use crate::{Heartbeat, Member, View};
+use crate::{Heartbeat, Member, StoreTest, View};
 
 #[derive(Debug, Default)]
 struct Record {
@@ -37,7 +37,13 @@ pub(super) struct Probation {
 
 impl Probation {
     /// If `is_live` is false, the view was read while catching up, so its time is unknown.
-    pub(super) fn view_changed(&mut self, now: Duration, view: &View, is_live: bool) {
+    pub(super) fn view_changed(
+        &mut self,
+        now: Duration,
+        view: &View,
+        is_live: bool,
+        has_stalled: impl Fn(u64) -> bool,
+    ) {
         self.settles_at = now + TUNING.detection.reconnect;
         for member in &view.members {
             self.records.entry(member.incarnation).or_default().member_since.get_or_insert(now);
@@ -46,8 +52,13 @@ impl Probation {
             record.has_passed = false;
             let has_left = view.members.iter().all(|member| member.incarnation != *worker);
             if let Some(since) = record.member_since.take_if(|_| has_left) {
-                let has_relapsed = is_live && now - since < TUNING.detection.calm;
-                let failures = if has_relapsed { record.failures + 1 } else { 1 };
+                let (calm, least) = if has_stalled(*worker) {
+                    (TUNING.detection.stall_relapse, TUNING.detection.stall_failures)
+                } else {
+                    (TUNING.detection.calm, 1)
+                };
+                let has_relapsed = is_live && now - since < calm;
+                let failures = least.max(if has_relapsed { record.failures + 1 } else { 1 });
                 *record =
                     Record { failures, was_evicted: true, last_seen: now, ..Record::default() };
             }
@@ -69,7 +80,12 @@ impl Probation {
         for spare in &health.spares {
             let record = self.records.entry(spare.member.incarnation).or_default();
             record.last_seen = now;
-            if reaches_all(spare, health) && (record.has_passed || baseline.keeps_up(spare)) {
+            let can_save =
+                !matches!(spare.self_check.store_test, StoreTest::Open | StoreTest::Failed);
+            if can_save
+                && reaches_all(spare, health)
+                && (record.has_passed || baseline.keeps_up(spare))
+            {
                 healthy.push(spare.member.incarnation);
                 let term =
                     record.failures.checked_sub(1).map(|it| TUNING.detection.rejoin.after(it));

@@ -19,12 +19,30 @@ pub enum Fault {
     StuckLoading,
     /// It answers pings much later than the others, or gets much less CPU.
     Slow,
+    /// Cuts have stopped, and only its peers hear from it.
+    Unheard,
+    /// Its engine neither takes events nor uses a CPU.
+    BlockedEngine,
+    /// Its engine computes outside the application's functions, and takes no events.
+    EndlessStep,
+    /// Frames between it and a peer do not arrive, although pings may.
+    StuckLink,
+    /// Its reads or appends do not finish, although the log works.
+    StuckOnLog,
+    /// Its recovery gets nothing from the store, although the store works.
+    StuckOnStore,
+    /// It does not reach the store, and a recovery waits for it or for another such member.
+    RecoveryWithoutStore,
+    /// A checkpoint waits for its part, although the store works.
+    StuckSaving,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reason {
     Bootstrap,
     Eviction(Vec<(String, Fault)>),
+    /// The current view again, which changes nothing. It shows whether the log takes appends.
+    LogTest,
     Renewal,
     OutOfMemory,
     Upgrade,
@@ -41,6 +59,7 @@ impl fmt::Display for Reason {
                 f.write_str("evicting")?;
                 faults.iter().try_for_each(|(name, fault)| write!(f, " {name} ({fault:?})"))
             }
+            Self::LogTest => f.write_str("a member waits for the log"),
             Self::Renewal => f.write_str("a member cannot continue in this view"),
             Self::OutOfMemory => f.write_str("a member has too little memory for its partitions"),
             Self::Upgrade => f.write_str("another version of the application is taking over"),
@@ -66,6 +85,7 @@ pub struct Proposal {
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.record {
+            _ if self.reason == Reason::LogTest => f.write_str("a test of the log")?,
             ControlRecord::Intent(it) if it.ready => write!(f, "to enter view {}", it.view.number)?,
             ControlRecord::Intent(it) => write!(f, "to prepare view {}", it.view.number)?,
             ControlRecord::View(view) => write!(f, "view {}", view.number)?,

@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::heartbeats::ClusterHealth;
+use super::stalls::Stalls;
 use super::{Fault, checks};
 use crate::Member;
 use crate::tuning::{TUNING, timeout};
@@ -44,6 +45,7 @@ pub(super) struct Suspicions {
     /// For how long cuts have been made with no suspect.
     calm: Duration,
     last_cut: Duration,
+    pub(super) blame: Stalls,
     /// The start of each silence that may still end by itself. Entries are kept after an eviction.
     silences: BTreeMap<u64, Duration>,
     /// As of `examined`.
@@ -65,7 +67,9 @@ impl Suspicions {
         now: Duration,
         health: &ClusterHealth<'a>,
     ) -> Vec<(&'a Member, Fault)> {
+        let stalled = self.blame.examine(now, health, &self.since);
         self.since = checks::run(now, health, &self.since);
+        self.since.extend(stalled);
         self.measure_noise(now, health);
         self.raise_alarms(now, health);
 
@@ -80,6 +84,7 @@ impl Suspicions {
     }
 
     pub(super) fn cut(&mut self, now: Duration) {
+        self.blame.last_cut = now;
         self.calm += TUNING.detection.fresh.min(now - std::mem::replace(&mut self.last_cut, now));
         if self.calm >= TUNING.detection.calm {
             self.alarms.clear();
@@ -101,6 +106,11 @@ impl Suspicions {
     /// Whether a member may be about to be evicted as unreachable.
     pub(super) fn suspects_a_link(&self) -> bool {
         self.suspects.keys().any(|(_, fault)| *fault <= Fault::LostPeer)
+    }
+
+    /// Whether this worker may be about to be evicted for a stall that its own reports show.
+    pub(super) fn has_stalled(&self, worker: u64) -> bool {
+        self.suspects.keys().any(|(suspect, fault)| *suspect == worker && *fault > Fault::Unheard)
     }
 
     fn level(&self, now: Duration, key: (u64, Fault), alarms: usize) -> f32 {

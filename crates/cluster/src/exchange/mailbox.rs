@@ -49,6 +49,10 @@ impl<F> Mailbox<F> {
         self.frames.keys().any(|(step, ..)| (step.view, step.epoch) == (view, epoch))
     }
 
+    pub(super) fn has(&self, step: StepId, hop: Hop, me: WorkerIndex, from: WorkerIndex) -> bool {
+        self.frames.contains_key(&(step, hop, me, from))
+    }
+
     /// Takes a hop's frames, once all are here.
     pub(super) fn take(
         &mut self,

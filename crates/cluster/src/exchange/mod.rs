@@ -11,7 +11,8 @@
 //! - A peer can therefore lack only frames of the last two steps. Those are kept, and sent again
 //!   when a link comes back. The [`Mailbox`] ignores duplicates.
 //!
-//! Nothing here times out. The coordinators remove a peer that stays silent.
+//! Nothing here times out. Each worker reports its [`Wait`], and the coordinators remove a peer that
+//! holds up the others.
 
 mod frame;
 mod mailbox;
@@ -25,6 +26,8 @@ use epochwright_engine::WorkerIndex;
 pub use frame::{Frame, Hop, MessageBatch, StepId};
 pub(crate) use mailbox::Mailbox;
 pub use routes::Routes;
+
+use crate::{Position, Wait};
 
 /// A summary that can be merged in any order and grouping.
 pub(crate) trait Merge: Clone {
@@ -44,6 +47,8 @@ pub(crate) struct Exchange<F> {
     waiting: Option<Waiting<F>>,
     /// Oldest first, from the last two steps.
     sent: Vec<Frame<F>>,
+    /// The last hop whose frames were sent.
+    position: Option<Position>,
 }
 
 /// A hop that is waiting for frames, with what this worker has received so far.
@@ -56,7 +61,7 @@ struct Waiting<F> {
 
 impl<F: Merge> Exchange<F> {
     pub(crate) fn new(routes: Routes) -> Self {
-        Self { routes, waiting: None, sent: Vec::new() }
+        Self { routes, waiting: None, sent: Vec::new(), position: None }
     }
 
     /// Begins a step, with one message batch for each worker.
@@ -113,6 +118,19 @@ impl<F: Merge> Exchange<F> {
         self.sent.iter().filter(move |frame| frame.to == peer)
     }
 
+    pub(crate) fn position(&self) -> Option<Position> {
+        self.position
+    }
+
+    /// The frames that keep the step from going on, if any.
+    pub(crate) fn wait(&self, mailbox: &Mailbox<F>) -> Option<Wait> {
+        let Waiting { step, hop, .. } = *self.waiting.as_ref()?;
+        let senders = self.routes.senders(hop).iter().copied();
+        let mut missing = senders.filter(|from| !mailbox.has(step, hop, self.routes.me(), *from));
+        let first = missing.next()?;
+        Some(Wait::Frames { at: (step, hop), from: [first, missing.next_back().unwrap_or(first)] })
+    }
+
     fn receive(&mut self, hop: Hop, mailbox: &mut Mailbox<F>) -> Option<Waiting<F>> {
         let step = self.waiting.as_ref().filter(|held| held.hop == hop)?.step;
         let frames = mailbox.take(step, hop, self.routes.me(), self.routes.senders(hop))?;
@@ -145,6 +163,6 @@ impl<F: Merge> Exchange<F> {
             self.sent.push(frame.clone());
             send(frame);
         }
-        self.waiting = Some(held);
+        (self.waiting, self.position) = (Some(held), Some((step, hop)));
     }
 }

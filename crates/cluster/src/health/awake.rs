@@ -18,7 +18,9 @@ pub(crate) struct AwakeClock {
 
 impl AwakeClock {
     pub(crate) fn read(&mut self, now: Duration) -> Duration {
-        let gap = now.saturating_sub(self.last_read.replace(now).unwrap_or(now));
+        let gap = now.saturating_sub(self.last_read.unwrap_or(now));
+        // Readings from several threads may arrive out of order.
+        self.last_read = self.last_read.max(Some(now));
         let counted = gap.min(self.sleep + TUNING.detection.tick);
         self.pause = self.pause.max(gap - counted);
         self.awake += counted;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, Malformed, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, ViewNumber};
+use crate::{CheckpointPart, EngineState, Member, Position, StoreTest, ViewNumber, Wait};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Activity {
@@ -35,6 +35,12 @@ pub struct Condition {
     pub leaving: bool,
     /// The fingerprint of the intent that it is ready for.
     pub prepared: Option<u64>,
+    pub wait: Wait,
+    /// The last hop whose frames it has sent in this view.
+    pub sent: Option<Position>,
+    /// The offset of the next record that it needs from the control log, once it has caught up.
+    pub read: Option<u64>,
+    pub checkpoint: Option<CheckpointPart>,
 }
 
 /// What one worker has heard of another, by pinging it.
@@ -54,6 +60,8 @@ pub struct ProbeReport {
 pub struct SelfCheck {
     pub reaches_log: bool,
     pub reaches_store: bool,
+    pub store_test: StoreTest,
+    pub engine: EngineState,
     /// Its [`ProgressCounter`](crate::ProgressCounter).
     pub progress: u64,
     /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.

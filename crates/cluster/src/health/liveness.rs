@@ -13,12 +13,15 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::health::awake::AwakeClock;
+use crate::health::store_tests::StoreTests;
 use crate::health::watchlist::to_watch;
 use crate::tuning::{Service, TUNING};
-use crate::{Activity, Condition, Heartbeat, Load, Member, ProbeReport, SelfCheck, View};
+use crate::{
+    Activity, Condition, EngineState, Heartbeat, Load, Member, ProbeReport, SelfCheck, View,
+};
 
-/// Rises whenever a recovery gets further. Clones share it, so that it reaches the heartbeats from
-/// any thread, also in the middle of a long piece of work.
+/// Rises whenever a recovery gets further, or more of a large frame arrives. Clones share it, so that
+/// it reaches the heartbeats from any thread, also in the middle of a long piece of work.
 #[derive(Clone, Debug, Default)]
 pub struct ProgressCounter(Arc<AtomicU64>);
 
@@ -40,6 +43,8 @@ pub struct Tick {
     pub heartbeat: bool,
     /// Spin briefly on another thread, and then call [`Liveness::cpu_probe_finished`].
     pub cpu_probe: bool,
+    /// Write an object to the store and read it back, and then call [`Liveness::store_tested`].
+    pub store_test: bool,
     /// The peers, by incarnation, that have just stopped answering. Pass them to the worker.
     pub fallen_silent: Vec<u64>,
     /// Until the next tick.
@@ -83,6 +88,9 @@ pub struct Liveness {
     probed_while_starved: bool,
     is_cpu_probe_wanted: bool,
     coordinators: RoundTrips,
+    /// When the engine's thread was last seen in each state.
+    engine: BTreeMap<EngineState, Duration>,
+    store_tests: StoreTests,
 }
 
 impl Liveness {
@@ -155,7 +163,8 @@ impl Liveness {
         // A spare has no work that would show that it is still starved.
         self.is_cpu_probe_wanted |= condition.activity == Activity::Spare;
         let cpu_probe = self.begin_cpu_probe(now);
-        Tick { ping, heartbeat, cpu_probe, fallen_silent, sleep: self.clock.sleep }
+        let store_test = self.store_tests.begin(now, condition);
+        Tick { ping, heartbeat, cpu_probe, store_test, fallen_silent, sleep: self.clock.sleep }
     }
 
     /// A worker runs a CPU probe when it starts, when it appears starved and when a coordinator
@@ -202,6 +211,26 @@ impl Liveness {
         self.reached.insert(service, self.clock.read(now));
     }
 
+    /// Records the result of a test of the store, unless it took too long.
+    pub fn store_tested(&mut self, now: Duration, has_passed: bool) {
+        self.store_tests.finish(self.clock.read(now), has_passed);
+    }
+
+    /// Records a sign of life from the engine's thread. After the first, a thread that gives none
+    /// counts as blocked.
+    pub fn engine_seen(&mut self, now: Duration, state: EngineState) {
+        self.engine.insert(state, self.clock.read(now));
+    }
+
+    fn engine_state(&self, now: Duration) -> EngineState {
+        let mut lately = self.engine.iter().filter(|it| now - *it.1 < TUNING.detection.standstill);
+        match lately.next() {
+            Some((state, _)) => *state,
+            None if self.engine.is_empty() => EngineState::Responsive,
+            None => EngineState::Blocked,
+        }
+    }
+
     /// Records how long the engine's thread has run, and waited for a CPU, since the last call.
     pub fn worked(&mut self, now: Duration, ran: Duration, waited: Duration) {
         if waited >= TUNING.detection.tick && ran + waited > ran.mul_f32(TUNING.detection.slowdown)
@@ -233,6 +262,8 @@ impl Liveness {
         let self_check = SelfCheck {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
+            store_test: self.store_tests.result(now),
+            engine: self.engine_state(now),
             progress: self.progress.read(),
             starved: self.seems_starved(now),
             cpu_probe_slowdown: self.cpu_probe_slowdown,

@@ -5,5 +5,7 @@ pub(crate) mod awake;
 pub(crate) mod heartbeat;
 pub(crate) mod liveness;
 pub(crate) mod quarantine;
+pub(crate) mod store_tests;
 pub(crate) mod strikes;
+pub(crate) mod wait;
 pub(crate) mod watchlist;

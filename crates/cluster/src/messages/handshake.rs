@@ -19,7 +19,8 @@ pub enum Handshake {
     /// that member in the gateway's name, answers with an empty frame, and relays everything that
     /// follows.
     ReplyRelay(GatewayId, u64),
-    /// The worker answers this frame, and each later one, with its incarnation.
+    /// The worker answers this frame, and each later one, with its incarnation. After that comes a
+    /// copy of each later frame.
     Probe,
     /// The worker answers with one frame of [`WorkerStats`](crate::WorkerStats).
     WorkerStats,

@@ -31,6 +31,14 @@ pub(crate) fn timeout(fault: Fault) -> Option<Backoff> {
         Fault::ManyLostStore | Fault::StuckLoading => (ms(30_000), 1, ms(30_000)),
         // Longer than one stall affects the mean of the pings, and longer than three CPU probes.
         Fault::Slow => (ms(900), 3, ms(12_000)),
+        // A stall is noticed after one to three seconds, and these times come on top.
+        Fault::BlockedEngine | Fault::StuckLink | Fault::StuckOnLog => (ms(7000), 1, ms(7000)),
+        Fault::RecoveryWithoutStore => (ms(6000), 1, ms(6000)),
+        Fault::Unheard => (ms(8000), 1, ms(8000)),
+        // Longer than a write waits for a gateway of the store that has failed.
+        Fault::StuckSaving => (ms(13_000), 1, ms(13_000)),
+        // These may be long work that shows no progress, and another worker would have to repeat it.
+        Fault::EndlessStep | Fault::StuckOnStore => (ms(18_000), 1, ms(18_000)),
     };
     Some(Backoff { base, factor, max })
 }
@@ -101,6 +109,27 @@ pub struct Detection {
     /// How many members on other machines ping each member, besides its neighbours. An eviction
     /// needs two probers.
     pub(crate) remote_probers: usize,
+    /// After this long without progress, a worker is watched as the possible cause of a stall.
+    pub(crate) standstill: Duration,
+    /// How often an idle engine shows that it is alive.
+    pub engine_pulse: Duration,
+    /// A member that has not been heard for this long cannot be judged by its last heartbeat.
+    pub(crate) unheard: Duration,
+    /// A new record in the control log shows for this long that the log works.
+    pub(crate) log_test_timeout: Duration,
+    /// How often the store is tested with a write, while that is needed.
+    pub(crate) store_test_interval: Duration,
+    /// How long such a test may take, and how late an epoch or a checkpoint must be to cause one.
+    pub store_test_timeout: Duration,
+    /// The size of that test's object, and of an evicted worker's pings. It exceeds any packet.
+    pub test_bytes: usize,
+    /// A worker gets one more second to save its part of a checkpoint for each this many bytes.
+    pub(crate) min_save_rate: u64,
+    /// An eviction for a stall counts as at least this many failures. The worker's probes may have
+    /// passed all along, and each relapse stops commits for seconds.
+    pub(crate) stall_failures: usize,
+    /// A stall that ends this soon after a worker has joined is a relapse.
+    pub(crate) stall_relapse: Duration,
 }
 
 const fn ms(millis: u64) -> Duration {
@@ -129,4 +158,14 @@ pub(super) const DETECTION: Detection = Detection {
     min_noise_memory: Duration::from_secs(2),
     spare_sample: 24,
     remote_probers: 2,
+    standstill: ms(1000),
+    engine_pulse: ms(250),
+    unheard: ms(2000),
+    log_test_timeout: ms(4000),
+    store_test_interval: ms(1000),
+    store_test_timeout: ms(2000),
+    test_bytes: 10_000,
+    min_save_rate: 10 << 20,
+    stall_failures: 3,
+    stall_relapse: ms(60_000),
 };

@@ -33,9 +33,6 @@ pub struct Views {
     /// How long a bootstrap waits for expected workers, or for a cut from members that may still be
     /// alive.
     pub(crate) bootstrap_timeout: Duration,
-    /// After this long without a cut, a member that only its peers can hear is assumed to be the
-    /// cause, and is evicted.
-    pub(crate) no_cut_timeout: Duration,
     /// How often a coordinator repeats its intent, so that it does not expire.
     pub(crate) intent_interval: Duration,
     /// An intent expires after this long without a repeat, so that nobody has to withdraw it.
@@ -85,7 +82,6 @@ pub(super) const VIEWS: Views = Views {
     equal_counts_delay: Duration::from_secs(20),
     bootstrap_delay: Duration::from_secs(1),
     bootstrap_timeout: Duration::from_secs(3),
-    no_cut_timeout: Duration::from_secs(10),
     intent_interval: Duration::from_secs(1),
     intent_ttl: Duration::from_secs(3),
     ready_timeout: Duration::from_secs(3),

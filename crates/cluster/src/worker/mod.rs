@@ -54,7 +54,7 @@ pub use memory_guard::Pressure;
 pub use observation::{Observation, RecoveryTimes};
 pub use peer_message::PeerMessage;
 
-use crate::{Activity, Condition, Member, ProgressCounter, View, ViewNumber};
+use crate::{Activity, Condition, Member, ProgressCounter, View, ViewNumber, Wait};
 use checkpoint::owned_partitions::OwnedPartitions;
 use context::Context;
 use epoch::membership::Membership;
@@ -192,6 +192,12 @@ impl Worker {
         };
         let caught_up = !matches!(self.phase, Phase::CatchingUp { .. });
         let view = if caught_up { self.context.history.view_number() } else { 0 };
+        let (membership, checkpoint) = match &self.phase {
+            Phase::Loading(it) => (Some(&it.membership), None),
+            Phase::Replaying(it) => (Some(&it.membership), None),
+            Phase::Running(it) => (Some(&it.membership), it.checkpoint_part()),
+            _ => (None, None),
+        };
         Condition {
             view,
             activity,
@@ -199,6 +205,24 @@ impl Worker {
             step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
             leaving: self.shutdown.is_some(),
             prepared: self.preloads.prepared(&self.context),
+            wait: self.wait().unwrap_or_default(),
+            sent: membership.and_then(Membership::sent),
+            read: caught_up.then(|| self.context.history.next_offset()),
+            checkpoint,
+        }
+    }
+
+    fn wait(&self) -> Option<Wait> {
+        let cx = &self.context;
+        match &self.phase {
+            Phase::Joining => Some(Wait::Store),
+            Phase::Loading(_) if self.owned_partitions.has_given_up() => Some(Wait::Cluster),
+            Phase::Loading(it) => {
+                it.redo.wait().or_else(|| it.membership.wait(cx)).or(Some(Wait::Store))
+            }
+            Phase::Replaying(it) => it.redo.wait().or_else(|| it.membership.wait(cx)),
+            Phase::Running(it) => it.wait(cx),
+            _ => Some(Wait::Cluster),
         }
     }
 

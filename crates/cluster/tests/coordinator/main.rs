@@ -4,6 +4,7 @@ mod balance;
 mod placement;
 mod rig;
 mod silence;
+mod stalls;
 mod starvation;
 mod versions;
 

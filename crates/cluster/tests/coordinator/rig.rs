@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
-    Activity, Condition, ControlLog, ControlRecord, Cut, Intent, Liveness, Load, Member, Service,
-    TUNING, Upgrade, View,
+    Activity, Condition, ControlLog, ControlRecord, Cut, EngineState, Intent, Liveness, Load,
+    Member, Service, TUNING, Upgrade, View,
 };
 use epochwright_engine::Secret;
 
@@ -39,6 +39,8 @@ pub(crate) struct Worker {
     pub(crate) stuck: Option<Activity>,
     pub(crate) leaving: bool,
     pub(crate) preloads: bool,
+    /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
+    pub(crate) engine: EngineState,
 }
 
 pub(crate) struct Rig {
@@ -140,6 +142,7 @@ impl Rig {
             stuck: None,
             leaving: false,
             preloads: true,
+            engine: EngineState::Responsive,
         };
         self.workers.splice(index..(index + 1).min(self.workers.len()), [worker]);
     }
@@ -213,7 +216,9 @@ impl Rig {
         let prepared = self.intent.as_ref().filter(|_| worker.preloads).map(Intent::fingerprint);
         let (view, leaving) = (worker.view, worker.leaving);
         let (epoch, step) = if activity == Activity::Running { (self.epoch, 1) } else { (0, 0) };
-        let condition = Condition { view, activity, epoch, step, leaving, prepared };
+        let condition =
+            Condition { view, activity, epoch, step, leaving, prepared, ..Condition::default() };
+        worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);
         if worker.cpu_probe_ends.take_if(|end| *end <= now).is_some() {
             worker.liveness.cpu_probe_finished(1.0 / worker.cpu_probe_share as f32);
@@ -221,6 +226,9 @@ impl Rig {
         if tick.cpu_probe {
             let length = TUNING.detection.cpu_probe.div_f64(worker.cpu_probe_share);
             worker.cpu_probe_ends = Some(now + length.min(TUNING.detection.cpu_probe_interval));
+        }
+        if tick.store_test && self.reaches(me, Node::Store) {
+            self.workers[i].liveness.store_tested(now, true);
         }
         if tick.ping || is_round {
             self.ping(i);
@@ -297,6 +305,7 @@ impl Rig {
             let peers = view.members.iter().map(|peer| Node::Worker(index(peer)));
             worker.member == *member
                 && worker.stuck.is_none()
+                && worker.engine == EngineState::Responsive
                 && peers.chain([Node::Log]).all(|peer| self.reaches(node, peer))
         })
     }

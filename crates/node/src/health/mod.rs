@@ -11,12 +11,15 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use epochwright_cluster::{
-    Condition, Handshake, Liveness, Load, Member, ProgressCounter, Service, TUNING, View,
+    Activity, Condition, EngineState, Handshake, Liveness, Load, Member, ProgressCounter, Service,
+    TUNING, View,
 };
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, StreamExt};
@@ -42,6 +45,10 @@ struct Shared {
     started: Instant,
     liveness: Mutex<Liveness>,
     condition: Mutex<Condition>,
+    /// The engine has reported its condition since the last tick.
+    has_reported: AtomicBool,
+    was_member: AtomicBool,
+    store_test_is_due: Notify,
     /// The kernel's statistics of the engine's thread.
     schedstat: OnceLock<PathBuf>,
     /// The ping tasks, by the peer's incarnation.
@@ -64,6 +71,9 @@ impl HealthReporter {
             started: Instant::now(),
             liveness: Mutex::new(Liveness::new(me)),
             condition: Mutex::default(),
+            has_reported: AtomicBool::new(false),
+            was_member: AtomicBool::new(false),
+            store_test_is_due: Notify::new(),
             schedstat: OnceLock::new(),
             pingers: Mutex::default(),
             pings: watch::Sender::default(),
@@ -115,25 +125,34 @@ impl HealthReporter {
         *self.shared.condition.lock()
     }
 
+    /// The engine's thread must call this often, even when idle, or it counts as stuck.
     pub(crate) fn report(&self, condition: Condition) {
+        self.shared.has_reported.store(true, Relaxed);
         let before = std::mem::replace(&mut *self.shared.condition.lock(), condition);
         if (before.view, before.activity) != (condition.view, condition.activity) {
+            self.shared.was_member.fetch_or(condition.activity != Activity::Spare, Relaxed);
             self.shared.urgent_update.notify_one();
         }
     }
 
+    /// Records what the engine's thread is doing between its reports.
+    pub(crate) fn engine_seen(&self, state: EngineState) {
+        self.shared.liveness.lock().engine_seen(self.shared.started.elapsed(), state);
+    }
+
     /// Takes over a connection that began with [`Handshake::Probe`].
     pub(crate) fn answer_probes(&self, mut link: Link) {
-        let answer = Bytes::copy_from_slice(&self.shared.incarnation.to_be_bytes());
+        let incarnation = self.shared.incarnation.to_be_bytes();
         // Move the link to this thread's reactor, because its previous one may be busy.
         let moved = link.move_to(&self.runtime);
         self.runtime.spawn(async move {
             let mut frames = moved.map(|()| connection::framed(link)).ok()?;
+            let mut ping = BytesMut::new();
             loop {
-                frames.send(answer.clone()).await.ok()?;
-                if !matches!(timeout(TUNING.detection.memory, frames.next()).await, Ok(Some(Ok(_))))
-                {
-                    return Some(());
+                frames.send(Bytes::from([&incarnation, &ping[..]].concat())).await.ok()?;
+                match timeout(TUNING.detection.memory, frames.next()).await {
+                    Ok(Some(Ok(next))) => ping = next,
+                    _ => return Some(()),
                 }
             }
         });
@@ -167,6 +186,22 @@ impl HealthReporter {
             }
         });
     }
+
+    /// Runs `test` whenever the store must be tested with a write. It returns whether that worked.
+    pub(crate) fn test_store_with<F>(&self, test: impl Fn() -> F + Send + 'static)
+    where
+        F: Future<Output = bool> + Send + 'static,
+    {
+        let shared = Arc::clone(&self.shared);
+        self.runtime.spawn(async move {
+            loop {
+                shared.store_test_is_due.notified().await;
+                if let Ok(passed) = timeout(TUNING.detection.store_test_timeout, test()).await {
+                    shared.liveness.lock().store_tested(shared.started.elapsed(), passed);
+                }
+            }
+        });
+    }
 }
 
 impl Shared {
@@ -174,7 +209,13 @@ impl Shared {
         let (mut is_urgent, mut engine) = (false, [Duration::ZERO; 2]);
         loop {
             let (condition, now) = (*self.condition.lock(), self.started.elapsed());
+            if self.has_reported.swap(false, Relaxed) {
+                self.liveness.lock().engine_seen(now, EngineState::Responsive);
+            }
             let tick = self.liveness.lock().tick(now, condition);
+            if tick.store_test {
+                self.store_test_is_due.notify_one();
+            }
             if tick.ping {
                 self.pings.send_replace(());
             }
@@ -225,8 +266,12 @@ impl Shared {
         );
         let mut pings = self.pings.subscribe();
         loop {
-            let is_refused = match connection.request(Bytes::new()).await {
-                Ok((answer, round_trip)) if answer[..] == peer.incarnation.to_be_bytes() => {
+            // An evicted worker must show that large packets get through, before it returns.
+            let was_evicted =
+                self.was_member.load(Relaxed) && self.condition.lock().activity == Activity::Spare;
+            let ping = vec![0; if was_evicted { TUNING.detection.test_bytes } else { 0 }];
+            let is_refused = match connection.request(ping.into()).await {
+                Ok((answer, round_trip)) if answer.starts_with(&peer.incarnation.to_be_bytes()) => {
                     self.liveness.lock().peer_answered(peer.incarnation, round_trip);
                     false
                 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
-use epochwright_cluster::{Handshake, Member};
+use epochwright_cluster::{Handshake, Member, Position};
 use epochwright_engine::{Malformed, WorkerIndex};
 use epochwright_link::{Links, PolledLink};
 use mio::unix::SourceFd;
@@ -39,6 +39,11 @@ pub(super) struct Peers {
     links: BTreeMap<Token, Link>,
     dialing: BTreeMap<Token, Task>,
     scratch: Box<[u8]>,
+    /// The most bytes of an incomplete message that each peer has delivered during the current hop.
+    /// A link that keeps breaking at the same place makes no progress.
+    partly_received: BTreeMap<Token, usize>,
+    hop: Option<Position>,
+    has_received_more: bool,
 }
 
 struct Link {
@@ -111,8 +116,20 @@ fn token(peer: &Member) -> Token {
 impl Peers {
     pub(super) fn new(me: Member, network: Links, registry: Registry, inbox: Inbox) -> Self {
         let scratch = vec![0; TUNING.network.buffer_bytes].into();
-        let (wanted, links, dialing) = Default::default();
-        Self { me, network, registry, inbox, wanted, links, dialing, scratch }
+        let (wanted, links, dialing, partly_received, hop, has_received_more) = Default::default();
+        Self {
+            me,
+            network,
+            registry,
+            inbox,
+            wanted,
+            links,
+            dialing,
+            scratch,
+            partly_received,
+            hop,
+            has_received_more,
+        }
     }
 
     pub(super) fn link(&mut self, peers: Vec<(WorkerIndex, Member)>) {
@@ -167,9 +184,21 @@ impl Peers {
         let Some(link) = self.links.get_mut(&ready.token()) else { return };
         let ending = ready.is_read_closed() || ready.is_error();
         let served = link.receive(&mut self.scratch, ending, deliver).and_then(|()| link.flush());
+        if link.inbound.len() > self.partly_received.get(&ready.token()).copied().unwrap_or(0) {
+            self.partly_received.insert(ready.token(), link.inbound.len());
+            self.has_received_more = true;
+        }
         if let Err(error) = served {
             self.close(ready.token(), &error);
         }
+    }
+
+    /// Whether more of a large message has arrived since the last call. `hop` is the worker's.
+    pub(super) fn has_received_more(&mut self, hop: Option<Position>) -> bool {
+        if std::mem::replace(&mut self.hop, hop) != hop {
+            self.partly_received.clear();
+        }
+        std::mem::take(&mut self.has_received_more)
     }
 
     fn close(&mut self, link: Token, error: &io::Error) {

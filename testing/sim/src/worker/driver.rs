@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, Observation, PeerFrame, Worker};
-use epochwright_cluster::{ControlRecord, ViewNumber};
+use epochwright_cluster::{ControlRecord, EngineState, ViewNumber};
 use epochwright_engine::Engine;
 use epochwright_engine::testing::SeededRng;
 use futures::StreamExt;
@@ -114,6 +114,9 @@ impl Driver {
             // Work takes time, in which several events can arrive.
             let work = Duration::from_micros(1 + world.below(100) as u64);
             scheduler.sleep(work * process.slowdown.get()).await;
+            while process.engine.get() != EngineState::Responsive {
+                world.sleep_random(5..20).await;
+            }
             self.worker.worked(work * world.config.work_factor);
             process.observed.lock().last = None;
             while let Some(event) = event.take().or_else(|| events.try_recv().ok()) {

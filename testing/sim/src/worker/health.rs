@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochwright_cluster::worker::Event;
-use epochwright_cluster::{Heartbeat, Service};
+use epochwright_cluster::{Heartbeat, Service, TUNING};
 
 use super::{Host, Process, machine_of};
 use crate::coordinator::Received;
@@ -15,7 +15,9 @@ use crate::world::World;
 pub(super) async fn beat(Host { world, process }: Host) {
     loop {
         let (now, condition) = (world.scheduler.now(), process.condition.get());
+        process.liveness.borrow_mut().engine_seen(now, process.engine.get());
         let tick = process.liveness.borrow_mut().tick(now, condition);
+        process.tests_store.update(|it| it || tick.store_test);
         if tick.ping {
             ping(&world, &process);
         }
@@ -61,8 +63,15 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
     for (service, node) in [(Service::Log, Node::Log), (Service::Store, Node::Store)] {
         let misses_a_leader = service == Service::Log
             && world.network.borrow().troubles.contains(&NetworkFault::NoInput(me.node));
-        if world.round_trip(me.node, node).is_some() && !misses_a_leader {
+        let round_trip = world.round_trip(me.node, node);
+        if round_trip.is_some() && !misses_a_leader {
             liveness.service_answered(now, service);
+        }
+        if service == Service::Store
+            && me.tests_store.take()
+            && round_trip.is_some_and(|it| 2 * it < TUNING.detection.store_test_timeout)
+        {
+            liveness.store_tested(now, world.can_write_to_store(me.node));
         }
     }
     if let Some(round_trip) = world.round_trip(me.node, Node::Coordinator(0)) {

@@ -9,7 +9,7 @@ use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
 use epochwright_engine::WorkerIndex;
 
 use super::{Host, machine_of};
-use crate::network::Node;
+use crate::network::{NetworkFault, Node};
 use crate::scheduler::Scope;
 
 #[derive(Default)]
@@ -58,7 +58,9 @@ impl Links {
         let Some(peer) = peer.filter(|peer| link.is_up.get() && peer.member == link.peer) else {
             return;
         };
-        let Some(time) = host.world.transit(host.process.node, peer.node) else {
+        let ends = (host.process.node, peer.node);
+        let is_open = !host.world.has_trouble(NetworkFault::NoFrames(ends.0, ends.1));
+        let Some(time) = host.world.transit(ends.0, ends.1).filter(|_| is_open) else {
             host.world.count("broken links");
             return link.connect(host);
         };
@@ -83,6 +85,9 @@ impl Link {
             let (here, there) = (host.process.node, Node::Worker(link.machine));
             host.world.get_through(here, there).await;
             host.world.get_through(there, here).await;
+            while host.world.has_trouble(NetworkFault::NoFrames(here, there)) {
+                host.world.sleep_random(20..200).await;
+            }
             link.is_up.set(true);
             host.tell(Event::Connected(link.peer.clone()));
         });

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use epochwright_cluster::worker::{Event, Now, Pressure};
 use epochwright_cluster::{
-    Condition, ControlRecord, CrashKind, CrashReport, Liveness, Member, Preview, ReadBatch,
-    version_hash,
+    Condition, ControlRecord, CrashKind, CrashReport, EngineState, Liveness, Member, Preview,
+    ReadBatch, version_hash,
 };
 use epochwright_engine::Running;
 use futures::channel::mpsc;
@@ -41,6 +41,10 @@ pub(crate) struct Process {
     pub(crate) clock: Cell<u64>,
     /// It gets one part in this many of a CPU.
     pub(crate) slowdown: Cell<u32>,
+    /// Unless this is `Responsive`, the engine's thread takes no events.
+    pub(crate) engine: Cell<EngineState>,
+    /// A test of the store is to be run with the next probe.
+    tests_store: Cell<bool>,
     /// Whether its machine is still there to refuse connections.
     has_power: Cell<bool>,
     node: Node,
@@ -147,6 +151,8 @@ impl World {
             scope: Rc::default(),
             clock: Cell::new(TRUE_CLOCK),
             slowdown: Cell::new(1),
+            engine: Cell::default(),
+            tests_store: Cell::new(false),
             awaits_record: Cell::new(false),
             is_preloading: Cell::new(false),
             has_preloaded: Cell::new(false),

@@ -14,6 +14,14 @@ pub(super) const AREA: Area = Area {
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
+        bug: "a worker that holds up the others is not evicted",
+        edits: &[("cluster/src/coordinator/suspicion.rs", "self.since.extend(stalled);", "drop(stalled);")],
+    },
+    Mutant {
+        bug: "the first worker is blamed when the log takes no appends from anyone",
+        edits: &[("cluster/src/coordinator/stalls.rs", "waits && quiet < timeout", "waits")],
+    },
+    Mutant {
         bug: "waiting workers of any version restart a cluster that has lost its members",
         edits: &[("cluster/src/coordinator/versions.rs", "commonest.filter(|_| allows_any)", "commonest.filter(|_| allows_any || true)")],
     },

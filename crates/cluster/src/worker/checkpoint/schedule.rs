@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use epochwright_engine::Epoch;
 
+use crate::CheckpointPart;
 use crate::tuning::TUNING;
 use crate::worker::Settings;
 use crate::worker::epoch::status::EpochStatus;
@@ -16,6 +17,8 @@ use crate::worker::epoch::status::EpochStatus;
 #[derive(Default)]
 pub(crate) struct CheckpointSchedule {
     flight: Option<(Epoch, Part)>,
+    /// About how large this worker's part of it is.
+    pub(crate) bytes_in_flight: u64,
     /// When this view's last checkpoint was taken. The first is due at once, so that a second
     /// failure need not replay the same epochs.
     last_taken: Option<Duration>,
@@ -99,6 +102,11 @@ impl CheckpointSchedule {
         if self.flight == Some((epoch, Part::Saving)) {
             self.flight = Some((epoch, Part::Saved));
         }
+    }
+
+    pub(crate) fn part(&self) -> Option<CheckpointPart> {
+        let (epoch, part) = self.flight?;
+        Some(CheckpointPart { epoch, bytes: self.bytes_in_flight, is_saved: part != Part::Saving })
     }
 
     pub(crate) fn has_unreported_save(&self) -> bool {

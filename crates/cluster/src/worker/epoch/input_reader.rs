@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::shard::Shard;
 use crate::overload::Usage;
 use crate::worker::{Context, Effect, Halt, Wake};
-use crate::{Cut, InputRecord, Preview, View, shard_reader};
+use crate::{Cut, InputRecord, Preview, View, Wait, shard_reader};
 
 /// An epoch's records, by shard.
 pub(crate) type Input = Vec<(u16, Vec<Batch>)>;
@@ -94,6 +94,10 @@ impl InputReader {
 
     pub(crate) fn awaits_record(&self) -> bool {
         self.shards.iter().any(Shard::awaits_record)
+    }
+
+    pub(crate) fn wait(&self) -> Option<Wait> {
+        self.shards.iter().find_map(Shard::wait)
     }
 
     /// Takes a new epoch's input from each shard, and returns it with the calls that are shed.

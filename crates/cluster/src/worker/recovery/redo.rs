@@ -26,13 +26,14 @@ use crate::worker::checkpoint::redo_log::{Author, Digest, RedoEntry, backup};
 use crate::worker::checkpoint::spill;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::{Context, Effect};
-use crate::{View, shard_reader};
+use crate::{View, Wait, shard_reader};
 
 #[derive(Default)]
 pub(crate) struct Redo {
     stage: Stage,
     /// For each partition that has yet to be redone, its writes in order.
     pending: BTreeMap<PartitionId, Vec<Bytes>>,
+    records_read: u64,
     pub(crate) epochs: u64,
     /// About how long a replay of the redone epochs would have taken.
     pub(crate) avoided_replay: Duration,
@@ -97,6 +98,7 @@ impl Redo {
     pub(crate) fn read(&mut self, cx: &mut Context, shard: u16, record: Option<Bytes>) {
         let Stage::Reading { shards, authors } = &mut self.stage else { return };
         cx.progress.advance();
+        self.records_read += 1;
         let Some(record) = record else {
             shards.remove(&shard);
             return;
@@ -106,6 +108,12 @@ impl Redo {
             let needed = entries.into_iter().filter(|entry| entry.epoch > cx.history.base());
             needed.for_each(|entry| cx.redo_logs.extend(author, entry));
         }
+    }
+
+    /// A shard that is still being read. The offset only shows whether records are arriving.
+    pub(crate) fn wait(&self) -> Option<Wait> {
+        let Stage::Reading { shards, .. } = &self.stage else { return None };
+        Some(Wait::Input { shard: *shards.first()?, offset: self.records_read })
     }
 
     /// Begins the first step, once the shards have been read.

@@ -29,6 +29,7 @@ pub(super) use watchdog::replace_process;
 use self::crash_marker::CrashMarker;
 use self::monitor::CallMonitor;
 use super::metrics::Metrics;
+use crate::health::HealthReporter;
 use crate::tuning::TUNING;
 
 #[derive(Clone, Copy, clap::Args)]
@@ -132,9 +133,9 @@ impl CallGuard {
     }
 
     /// Must be called on the engine's thread.
-    pub(super) fn start(self: &Arc<Self>) -> anyhow::Result<()> {
+    pub(super) fn start(self: &Arc<Self>, health: HealthReporter) -> anyhow::Result<()> {
         crash_handlers::set()?;
-        watchdog::start(Arc::clone(self))
+        watchdog::start(Arc::clone(self), health)
     }
 
     pub(super) fn observe(&self, observation: &Observation) {

@@ -14,17 +14,20 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use epochwright_cluster::CrashKind;
+use epochwright_cluster::{CrashKind, EngineState, TUNING as CLUSTER_TUNING};
 use epochwright_engine::Running;
 use nix::unistd::{SysconfVar, sysconf};
 
 use super::{CallGuard, crash_handlers, report_crash};
+use crate::health::HealthReporter;
 use crate::tuning::TUNING;
 
 /// The kernel's statistics of the engine thread.
 #[derive(Clone, Copy)]
 struct Usage {
     is_asleep: bool,
+    /// It has a CPU, or waits for one.
+    is_runnable: bool,
     cpu: Duration,
     /// The resident memory of the whole process.
     resident_bytes: u64,
@@ -37,22 +40,53 @@ struct SlowRun {
     is_reported: bool,
 }
 
-pub(super) fn start(guard: Arc<CallGuard>) -> anyhow::Result<()> {
+/// Reports what the engine's thread is doing, so that a long step is not taken for a stuck one.
+#[derive(Default)]
+struct Pulse {
+    /// Since the last report: the time, and whether a call was seen.
+    elapsed: Duration,
+    saw_call: bool,
+    /// The thread's CPU time at the last report.
+    cpu: Duration,
+}
+
+impl Pulse {
+    fn tick(&mut self, is_in_call: bool, stat: &File, health: &HealthReporter) {
+        self.elapsed += TUNING.guard.watchdog_tick;
+        self.saw_call |= is_in_call;
+        if self.elapsed >= CLUSTER_TUNING.detection.engine_pulse
+            && let Some(usage) = Usage::read(stat)
+        {
+            let is_computing = usage.is_runnable || usage.cpu > self.cpu;
+            // A call that sleeps is charged for that, but one that is stopped is not.
+            if self.saw_call && (is_computing || usage.is_asleep) {
+                health.engine_seen(EngineState::Calling);
+            } else if is_computing {
+                health.engine_seen(EngineState::Computing);
+            }
+            *self = Self { cpu: usage.cpu, ..Self::default() };
+        }
+    }
+}
+
+pub(super) fn start(guard: Arc<CallGuard>, health: HealthReporter) -> anyhow::Result<()> {
     let stat = File::open("/proc/thread-self/stat").context("a worker needs Linux's /proc")?;
     thread::Builder::new().name("watchdog".into()).spawn(move || {
-        let (running, crash_kind) = watch(&guard, &stat);
+        let (running, crash_kind) = watch(&guard, &stat, &health);
         report_and_restart(guard, running, crash_kind)
     })?;
     Ok(())
 }
 
-fn watch(guard: &CallGuard, stat: &File) -> (Running, CrashKind) {
+fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, CrashKind) {
+    let mut pulse = Pulse::default();
     let (mut last_run, mut slow_run) = (0, None);
     loop {
         thread::sleep(TUNING.guard.watchdog_tick);
         let has_crashed = crash_handlers::has_crashed();
         let present = guard.slot.read();
         crate::heap::pause_reserve(present.is_some_and(|(run, _)| run == last_run));
+        pulse.tick(present.is_some(), stat, health);
         let Some((run, running)) = present else { continue };
         if has_crashed {
             return (running, CrashKind::Crashed);
@@ -129,6 +163,7 @@ impl Usage {
         let unit = |name| u32::try_from(sysconf(name).ok()??).ok();
         Some(Self {
             is_asleep: from_third.starts_with('S'),
+            is_runnable: from_third.starts_with('R'),
             cpu: Duration::from_secs(number(14)? + number(15)?) / unit(SysconfVar::CLK_TCK)?,
             resident_bytes: number(24)? * u64::from(unit(SysconfVar::PAGE_SIZE)?),
         })

@@ -10,7 +10,7 @@ mod shared_reads;
 use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, Pressure, Settings, Snapshot};
-use epochwright_cluster::{Checkpoint, Member, ProgressCounter, View};
+use epochwright_cluster::{Checkpoint, Member, ProgressCounter, TUNING as CLUSTER_TUNING, View};
 use epochwright_engine::{
     Absent, Application, Epoch, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
@@ -22,6 +22,7 @@ use epochwright_snapshot::{
 use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::mirrors::Mirrors;
 use self::pacer::Pacer;
@@ -117,6 +118,24 @@ impl Storage {
                 !store.get("probe", Part::Last(1)).await.is_err_and(|error| error.is_transient())
             });
             asking.map(|answered| answered.unwrap_or(false)).boxed()
+        }
+    }
+
+    /// Returns a test that writes an object and reads it back. All workers write the same one, so
+    /// nothing has to be cleaned up.
+    pub(super) fn write_test(
+        &self,
+        store: Arc<dyn ObjectStore>,
+    ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
+        const OBJECT: &str = "write-test";
+        let inbox = self.inbox.clone();
+        move || {
+            let (store, bytes) = (Arc::clone(&store), CLUSTER_TUNING.detection.test_bytes);
+            let testing = AbortOnDropHandle::new(inbox.runtime().spawn(async move {
+                store.put(OBJECT, vec![0; bytes].into()).await.is_ok()
+                    && store.get(OBJECT, Part::Last(bytes as u64)).await.is_ok()
+            }));
+            testing.map(|passed| passed.unwrap_or(false)).boxed()
         }
     }
 

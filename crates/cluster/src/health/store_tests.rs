@@ -1,0 +1,57 @@
+//! Decides when a worker tests the store with a write, which costs more than the usual probe.
+//!
+//! A member begins to test once an epoch or a checkpoint is late, and goes on until a test passes,
+//! even as a spare. So coordinators can tell an outage of the store from one worker's fault, and do
+//! not admit a worker that still cannot write.
+
+use std::time::Duration;
+
+use epochwright_engine::Epoch;
+
+use crate::tuning::TUNING;
+use crate::{Activity, Condition, StoreTest};
+
+#[derive(Debug, Default)]
+pub(super) struct StoreTests {
+    /// The last finished epoch and the checkpoint in flight, each with the time when it changed.
+    epoch: (Option<Epoch>, Duration),
+    checkpoint: (Option<Epoch>, Duration),
+    is_needed: bool,
+    next: Duration,
+    /// Whether the last test passed, and when it ended.
+    last: Option<(bool, Duration)>,
+}
+
+impl StoreTests {
+    /// Returns whether to begin a test now.
+    pub(super) fn begin(&mut self, now: Duration, condition: Condition) -> bool {
+        let is_late = |seen: &mut (Option<Epoch>, Duration), epoch: Option<Epoch>| {
+            if seen.0 != epoch {
+                *seen = (epoch, now);
+            }
+            epoch.is_some() && now - seen.1 >= TUNING.detection.store_test_timeout
+        };
+        let is_member = condition.activity != Activity::Spare;
+        self.is_needed |= is_late(&mut self.epoch, is_member.then_some(condition.epoch))
+            | is_late(&mut self.checkpoint, condition.checkpoint.map(|it| it.epoch));
+        let is_due = self.is_needed && now >= self.next;
+        if is_due {
+            self.next = now + TUNING.detection.store_test_interval;
+        }
+        is_due
+    }
+
+    pub(super) fn finish(&mut self, now: Duration, has_passed: bool) {
+        (self.last, self.is_needed) = (Some((has_passed, now)), !has_passed);
+    }
+
+    pub(super) fn result(&self, now: Duration) -> StoreTest {
+        let max_age = TUNING.detection.store_test_interval + TUNING.detection.store_test_timeout;
+        match self.last.filter(|(_, at)| now - *at <= max_age) {
+            Some((true, _)) => StoreTest::Passed,
+            Some((false, _)) => StoreTest::Failed,
+            None if self.is_needed => StoreTest::Open,
+            None => StoreTest::NotNeeded,
+        }
+    }
+}

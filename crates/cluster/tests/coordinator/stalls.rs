@@ -1,0 +1,60 @@
+//! Whom a stall is blamed on. The simulator has the stalls that need real workers.
+
+use epochwright_cluster::EngineState::{Blocked, Calling, Computing, Responsive};
+
+use crate::COORDINATORS;
+use crate::rig::Node::{Log, Worker};
+use crate::rig::Rig;
+
+#[test]
+fn an_engine_that_has_stopped_is_evicted_and_one_that_computes_gets_longer() {
+    for (state, millis) in [(Blocked, 6500), (Computing, 17_500)] {
+        let mut rig = Rig::running(3);
+        rig.workers[1].engine = state;
+        assert_eq!((rig.run(millis), rig.run(2000), rig.members()), (0, 1, vec![0, 2]));
+    }
+}
+
+#[test]
+fn a_step_that_runs_functions_may_take_any_time() {
+    let mut rig = Rig::running(3);
+    for state in [Calling, Computing].repeat(5) {
+        rig.workers[1].engine = state;
+        assert_eq!(rig.run(15_000), 0);
+    }
+}
+
+#[test]
+fn a_computation_whose_recovery_advances_may_take_any_time() {
+    let mut rig = Rig::running(3);
+    rig.workers[1].engine = Computing;
+    for _ in 0..5 {
+        assert_eq!(rig.run(15_000), 0);
+        rig.advance_recovery(1);
+    }
+}
+
+#[test]
+fn engines_that_are_about_equally_slow_all_stay() {
+    for state in [Blocked, Computing] {
+        let mut rig = Rig::running(3);
+        rig.workers.iter_mut().for_each(|worker| worker.engine = state);
+        assert_eq!(rig.run(60_000), 0);
+        for worker in 0..3 {
+            rig.workers[worker].engine = Responsive;
+            assert_eq!(rig.run(2000), 0);
+        }
+    }
+}
+
+#[test]
+fn other_failures_do_not_delay_evicting_a_member_that_no_coordinator_hears() {
+    let mut rig = Rig::running(6);
+    rig.separate(&[Worker(0), Worker(1)], &[COORDINATORS[0], COORDINATORS[1], Log]);
+    for worker in 2..5 {
+        rig.run(2000);
+        rig.kill(worker);
+    }
+    rig.run(6000);
+    assert_eq!(rig.members(), [5]);
+}

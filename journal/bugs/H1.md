@@ -1,0 +1,13 @@
+# H1: a worker that answers pings and makes no progress was never evicted
+
+**How it showed.** Nothing committed for as long as one worker had a wrong MTU, a full output pipe, stalled reads of the log or a stopped engine thread.
+
+**Cause.** Coordinators judged workers only by probes. Those run on their own thread and use small packets, so they passed.
+
+**Fix.** Each heartbeat says what the worker waits for, what it has sent, and what its engine's thread is doing. `coordinator/stalls.rs` follows those waits to the member that holds up the others, and that member is evicted 8 to 20 s after the last progress. A member is blamed only while another process shows that the same thing can be done. Running functions, loading and receiving a large frame count as progress. An evicted worker sends large pings, and waits 4 s or more before it returns.
+
+**Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`, keep each of twelve such faults in place for 40 s, often with a crash on top. Two more stop all writes to the log or the store, and must evict nobody. `tests/coordinator/stalls.rs` checks that long work evicts nobody.
+
+**Cost.** Heartbeats have more fields, so the protocol's number is 2. An idle engine wakes four times a second. While a member waits for the log, coordinators append the current view again every two seconds, which changes nothing. A step that computes for 19 s outside the application's functions, while another worker waits, now costs its worker its place.
+
+**Still open.** If the fault lasts and no probe shows it, the worker returns after at most 32 s, and commits pause for about 8 s each time. If a single link is stuck, the first eviction may hit its healthy end.

@@ -1,0 +1,11 @@
+# H2: a worker that cannot write to the store was never evicted
+
+**How it showed.** One worker could read the store and not write to it. No checkpoint completed, and all calls got `retry` once the limit on unsaved writes was reached.
+
+**Cause.** The only probe of the store was a read.
+
+**Fix.** It is part of the rule of [H1](H1.md). While a checkpoint is late, members test the store with a write. A member whose part is missing is evicted after 15 s, if another has saved its part and keeps passing that test. A large part gets more time. The evicted worker stays out until its own test passes.
+
+**Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `ReadOnlyStore`, `StuckStore`, and `Outage(Store)`, which must evict nobody.
+
+**Cost.** The store may hold one more object, `write-test`, of 10 kB. Each worker writes it once a second while an epoch or a checkpoint is over 2 s late.
