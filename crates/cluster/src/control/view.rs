@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use epochwright_engine::{Placement, Secret, WorkerIndex};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Views count from 1.
 pub type ViewNumber = u64;
@@ -46,6 +47,13 @@ impl View {
     /// The version of the application that all its members run.
     pub fn version(&self) -> u64 {
         self.members.first().map_or(0, |member| member.version)
+    }
+
+    /// Tells this view from another log's view with the same number, even in a restored cluster.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        let incarnations = Vec::from_iter(self.members.iter().map(|member| member.incarnation));
+        let named = (self.number, self.secret, incarnations);
+        xxh3_64(&postcard::to_stdvec(&named).expect("a vector takes any write"))
     }
 
     pub(crate) fn has_one_version(&self) -> bool {

@@ -18,11 +18,11 @@ pub(super) struct Change {
 impl Coordinator {
     /// The most urgent change, if any.
     pub(super) fn wanted_change(&mut self, now: Duration) -> Option<Change> {
-        let number = self.log.view_number();
-        if self.heartbeats.present().any(|worker| worker.condition.view > number) {
+        let health = self.heartbeats.health(self.log.view());
+        // This coordinator is behind. Only a member can show that, since others may follow another log.
+        if health.heard.iter().any(|member| member.condition.view > health.number) {
             return None;
         }
-        let health = self.heartbeats.health(self.log.view());
         let faults = self.suspicions.examine(now, &health);
         let ready = self.probation.examine(now, &health);
         if let Some(change) = self.failed_upgrade(&health, !faults.is_empty()) {

@@ -111,8 +111,10 @@ impl HeartbeatTable {
         let members = view.map_or(&[][..], |view| &view.members);
         let (heard, mut spares): (Vec<_>, Vec<_>) =
             self.present().partition(|worker| members.contains(&worker.member));
+        let fingerprint = std::cell::LazyCell::new(|| view.map_or(0, View::fingerprint));
         spares.retain(|spare| {
             spare.condition.view == number
+                && spare.view_fingerprint == *fingerprint
                 && spare.self_check.reaches_log
                 && spare.self_check.reaches_store
         });

@@ -88,6 +88,8 @@ pub struct Heartbeat {
     pub member: Member,
     /// A sequence number, so that a heartbeat that was delayed on an old connection can be ignored.
     pub beat: u64,
+    /// Of the newest view that it has read, or 0. A worker of another cluster has read other views.
+    pub view_fingerprint: u64,
     pub condition: Condition,
     pub self_check: SelfCheck,
     pub load: Load,

@@ -71,6 +71,7 @@ pub struct Liveness {
     me: Member,
     clock: AwakeClock,
     beat: u64,
+    view_fingerprint: u64,
     load: Load,
     progress: ProgressCounter,
     /// The worker's epoch and step, and since when.
@@ -109,7 +110,7 @@ impl Liveness {
         for member in peers.into_iter().cloned() {
             self.watches.entry(member.incarnation).or_insert(Watch { member, ..Watch::default() });
         }
-        self.next_round = now;
+        (self.next_round, self.view_fingerprint) = (now, view.fingerprint());
     }
 
     pub fn set_load(&mut self, load: Load) {
@@ -276,7 +277,8 @@ impl Liveness {
             round_trip: watch.round_trips.mean(),
         });
         let (member, load, peers) = (self.me.clone(), self.load.clone(), peers.collect());
-        Heartbeat { member, beat: self.beat, condition, self_check, load, peers }
+        let Self { beat, view_fingerprint, .. } = *self;
+        Heartbeat { member, beat, view_fingerprint, condition, self_check, load, peers }
     }
 }
 

@@ -11,7 +11,8 @@ use crate::Member;
 /// that many bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Handshake {
-    Peer(Member),
+    /// From this worker to the member with this incarnation. Later frames are those of the exchange.
+    Peer(Member, u64),
     /// The worker answers with frames of whole replies, [`TimingFrame`](crate::TimingFrame)s, and an
     /// empty frame after each [`KEEPALIVE`](Self::KEEPALIVE) of silence.
     Gateway(GatewayId),
@@ -38,6 +39,18 @@ pub enum Handshake {
 impl Handshake {
     pub const KEEPALIVE: Duration = Duration::from_millis(250);
 
+    /// Whether the worker with this incarnation may accept the connection. Whatever can affect its
+    /// epochs must name it, and only those who have read it in a view can do that.
+    pub fn is_for(&self, incarnation: u64) -> bool {
+        match self {
+            Self::Peer(_, wanted)
+            | Self::Previews(wanted)
+            | Self::Reads(_, wanted)
+            | Self::SharedReads(wanted) => *wanted == incarnation,
+            Self::Gateway(_) | Self::ReplyRelay(..) | Self::Probe | Self::WorkerStats => true,
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }
@@ -45,4 +58,10 @@ impl Handshake {
     pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
         postcard::from_bytes(frame).map_err(|_| Malformed("handshake"))
     }
+}
+
+#[test]
+fn a_peer_that_dials_an_earlier_process_at_this_address_is_refused() {
+    let handshake = Handshake::decode(&Handshake::Peer(Member::default(), 7).encode()).unwrap();
+    assert!(handshake.is_for(7) && !handshake.is_for(8));
 }

@@ -412,3 +412,19 @@ fn a_worker_that_fails_whenever_it_is_admitted_is_admitted_ever_more_rarely() {
     }
     assert!((10..18).contains(&views), "{views} views in two minutes");
 }
+
+#[test]
+fn a_worker_of_another_cluster_neither_joins_nor_delays_an_eviction_or_a_start() {
+    for number in [2, 9] {
+        let mut other = Rig::running(1).view().clone();
+        (other.number, other.members) = (number, Vec::new());
+        let mut rig = Rig::empty(2);
+        (0..3).for_each(|worker| rig.start(worker));
+        rig.workers[2].foreign_view = Some(other);
+        assert_eq!((rig.run(2000), rig.members()), (1, vec![0, 1]));
+        rig.kill(1);
+        assert_eq!((rig.run(200), rig.members()), (1, vec![0]));
+        rig.kill(0);
+        assert_eq!(rig.run(10_000), 0);
+    }
+}

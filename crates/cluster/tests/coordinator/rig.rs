@@ -41,6 +41,8 @@ pub(crate) struct Worker {
     pub(crate) preloads: bool,
     /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
     pub(crate) engine: EngineState,
+    /// The newest view of another cluster, whose log it follows.
+    pub(crate) foreign_view: Option<View>,
 }
 
 pub(crate) struct Rig {
@@ -142,6 +144,7 @@ impl Rig {
             stuck: None,
             leaving: false,
             preloads: true,
+            foreign_view: None,
             engine: EngineState::Responsive,
         };
         self.workers.splice(index..(index + 1).min(self.workers.len()), [worker]);
@@ -268,7 +271,10 @@ impl Rig {
                 self.workers[i].liveness.service_answered(now, service);
             }
         }
-        if self.reaches(me, Node::Log) && self.workers[i].view < self.log.view_number() {
+        if let Some(view) = self.workers[i].foreign_view.clone() {
+            self.workers[i].view = view.number;
+            self.workers[i].liveness.set_view(now, &view);
+        } else if self.reaches(me, Node::Log) && self.workers[i].view < self.log.view_number() {
             self.workers[i].view = self.log.view_number();
             self.workers[i].liveness.set_view(now, self.log.view().expect("there is a view"));
         }

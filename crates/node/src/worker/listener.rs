@@ -55,22 +55,23 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
     let Handlers { incarnation, links, inbox, gateways, health, status_recorder, spans } = handlers;
     let mut socket = links.accept(socket).await?;
-    match timeout(TUNING.network.handshake_timeout, frames::read_handshake(&mut socket)).await?? {
-        Handshake::Peer(peer) => inbox.send(InboxMessage::Link(peer, socket.into_polled()?)).await,
+    let handshake = timeout(TUNING.network.handshake_timeout, frames::read_handshake(&mut socket));
+    match handshake.await?? {
+        // It was meant for an earlier process at this address, which may have used another log.
+        handshake if !handshake.is_for(incarnation) => {}
+        Handshake::Peer(peer, _) => {
+            inbox.send(InboxMessage::Link(peer, socket.into_polled()?)).await
+        }
         Handshake::Gateway(gateway) => gateways.attach(gateway, socket),
         Handshake::ReplyRelay(gateway, incarnation) => {
             let member = status_recorder.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
             reply_relay::relay(&links, &member, gateway, socket).await?;
         }
-        Handshake::Previews(wanted) if wanted == incarnation => {
-            previews::receive(socket, &inbox).await?
-        }
-        Handshake::SharedReads(wanted) if wanted == incarnation => spans.serve(socket).await?,
-        Handshake::Reads(gateway, wanted) if wanted == incarnation => {
+        Handshake::Previews(_) => previews::receive(socket, &inbox).await?,
+        Handshake::SharedReads(_) => spans.serve(socket).await?,
+        Handshake::Reads(gateway, _) => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;
         }
-        // These were meant for an earlier process at this address, which may have used another log.
-        Handshake::Previews(_) | Handshake::SharedReads(_) | Handshake::Reads(..) => {}
         Handshake::Probe => health.answer_probes(socket),
         Handshake::WorkerStats => {
             let worker_stats = status_recorder.read().encode();

@@ -221,7 +221,7 @@ impl Peers {
 }
 
 async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: Inbox) {
-    let handshake = Handshake::Peer(me).encode();
+    let handshake = Handshake::Peer(me, peer.incarnation).encode();
     let attempt = || async {
         let mut socket = network.dial(&peer.address).await?;
         frames::write(&mut socket, &handshake).await?;
