@@ -10,7 +10,7 @@ use super::Fault;
 use super::heartbeats::ClusterHealth;
 use super::slowness::Baseline;
 use crate::tuning::TUNING;
-use crate::{Activity, Heartbeat, Member};
+use crate::{Activity, Heartbeat, Member, ProbeReport};
 
 /// Returns since when each member, by its incarnation, has failed each check.
 pub(super) fn run(
@@ -97,8 +97,8 @@ fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
 /// The members to evict so that the rest all reach each other, each with its longest silence.
 ///
 /// A ping needs both directions, so a one-way failure is simply a broken link. The end that the
-/// coordinator cannot hear is evicted first, then the end with the most broken links, and then the
-/// later one in the view.
+/// coordinator cannot hear is evicted first. Next is one that no prober reaches, since gateways would
+/// not reach it either. Then come the end with the most broken links, and the later one in the view.
 fn ends_of_broken_links<'a>(
     health: &ClusterHealth<'a>,
     mut gone: Vec<&'a Member>,
@@ -111,12 +111,19 @@ fn ends_of_broken_links<'a>(
             health.reports_on(member).filter(|it| it.1.silence >= TUNING.detection.broken_link / 2);
         links.extend(broken.map(|(prober, report)| ([prober, member], report.silence)));
     }
+    let is_unreachable = |member: &Member| {
+        let is_broken = |it: &ProbeReport| it.silence >= TUNING.detection.broken_link / 2;
+        let mut reports = health.reports_on(member).peekable();
+        reports.peek().is_some() && reports.all(|(_, report)| is_broken(report))
+    };
     let mut ends = Vec::new();
     loop {
         links.retain(|(ends, _)| !gone.iter().any(|member| ends.contains(member)));
         let of = |member| links.iter().filter(move |(ends, _)| ends.contains(&member));
         let worst = (health.members.iter().filter(|member| of(member).next().is_some()))
-            .max_by_key(|member| (!health.is_heard(member), of(member).count()));
+            .max_by_key(|member| {
+                (!health.is_heard(member), is_unreachable(member), of(member).count())
+            });
         let Some(worst) = worst else { return ends };
         ends.extend(of(worst).map(|(_, silence)| (worst, *silence)).max());
         gone = vec![worst];

@@ -428,3 +428,13 @@ fn a_worker_of_another_cluster_neither_joins_nor_delays_an_eviction_or_a_start()
         assert_eq!(rig.run(10_000), 0);
     }
 }
+
+#[test]
+fn of_two_machines_the_one_that_takes_no_connections_is_evicted() {
+    for (each, bad) in (1..=4).flat_map(|each| [(each, 0), (each, 1)]) {
+        let mut rig = Rig::running_on_machines(2 * each, each);
+        let machine = |number: usize| number * each..(number + 1) * each;
+        rig.workers[machine(bad)].iter_mut().for_each(|worker| worker.drops_connections = true);
+        assert_eq!((rig.run(1500), rig.members()), (1, Vec::from_iter(machine(1 - bad))));
+    }
+}

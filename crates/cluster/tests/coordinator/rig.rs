@@ -41,6 +41,8 @@ pub(crate) struct Worker {
     pub(crate) preloads: bool,
     /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
     pub(crate) engine: EngineState,
+    /// Nobody can connect to it, although its own connections work.
+    pub(crate) drops_connections: bool,
     /// The newest view of another cluster, whose log it follows.
     pub(crate) foreign_view: Option<View>,
 }
@@ -144,6 +146,7 @@ impl Rig {
             stuck: None,
             leaving: false,
             preloads: true,
+            drops_connections: false,
             foreign_view: None,
             engine: EngineState::Responsive,
         };
@@ -253,6 +256,8 @@ impl Rig {
             let round_trip = Duration::from_millis(1) + self.workers[i].delay + other.delay;
             if other.dead || other.member != peer {
                 self.workers[i].liveness.peer_refused(peer.incarnation);
+            } else if other.drops_connections {
+                continue;
             } else if self.reaches(Node::Worker(i), Node::Worker(index(&peer))) {
                 let waited =
                     self.workers[i].asked.remove(&peer.incarnation).map(|at| self.now - at);
