@@ -1,5 +1,6 @@
 //! Which change of members is wanted, and for how long it must be wanted before it is proposed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::heartbeats::ClusterHealth;
@@ -13,6 +14,31 @@ pub(super) struct Change {
     pub(super) members: Vec<Member>,
     pub(super) reason: Reason,
     pub(super) delay: Duration,
+}
+
+/// The spares for a bootstrap. Each newcomer starts the wait again, so that workers that start
+/// together are all in the view. One that comes and goes must not keep the others waiting.
+#[derive(Debug)]
+pub(super) struct Gathering {
+    names: BTreeSet<String>,
+    began: Duration,
+    last_arrival: Duration,
+}
+
+impl Gathering {
+    pub(super) fn new(now: Duration) -> Self {
+        Self { names: BTreeSet::new(), began: now, last_arrival: now }
+    }
+
+    /// The time from which the delay of `bootstrap` counts.
+    pub(super) fn last_arrival(&mut self, now: Duration, bootstrap: &Change) -> Duration {
+        let known = self.names.len();
+        self.names.extend(bootstrap.members.iter().map(|member| member.name.clone()));
+        if self.names.len() > known && now - self.began < TUNING.views.max_gathering {
+            self.last_arrival = now;
+        }
+        self.last_arrival
+    }
 }
 
 impl Coordinator {

@@ -43,7 +43,7 @@ use epochwright_engine::Secret;
 
 use self::balance::Balance;
 pub use self::balance::Imbalance;
-use self::change::Change;
+use self::change::{Change, Gathering};
 use self::heartbeats::HeartbeatTable;
 use self::moves::Moves;
 use self::probation::Probation;
@@ -91,6 +91,8 @@ pub struct Coordinator {
     balance: Balance,
     /// The change that is wanted, and when it falls due.
     pending: Option<(Change, Duration)>,
+    /// While a bootstrap is wanted.
+    gathering: Option<Gathering>,
     /// The earliest time for the next test of the log.
     next_log_test: Duration,
 }
@@ -117,6 +119,7 @@ impl Coordinator {
             moves: Moves::default(),
             balance: Balance::default(),
             pending: None,
+            gathering: None,
             next_log_test: Duration::ZERO,
         }
     }
@@ -208,9 +211,14 @@ impl Coordinator {
         self.heartbeats.advance(now);
         self.suspicions.note_stall(std::mem::take(&mut self.clock.pause));
         let wanted = if self.is_caught_up() { self.wanted_change(now) } else { None };
+        let bootstrap = wanted.as_ref().filter(|change| change.reason == Reason::Bootstrap);
+        self.gathering.take_if(|_| bootstrap.is_none() || self.pending.is_none());
+        let since = bootstrap.map_or(now, |change| {
+            self.gathering.get_or_insert_with(|| Gathering::new(now)).last_arrival(now, change)
+        });
         if wanted.as_ref() != self.pending.as_ref().map(|(change, _)| change) {
             self.pending = wanted.map(|change| {
-                let due = now + change.delay;
+                let due = since + change.delay;
                 (change, due)
             });
         }

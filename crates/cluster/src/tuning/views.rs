@@ -33,6 +33,8 @@ pub struct Views {
     /// How long a bootstrap waits for expected workers, or for a cut from members that may still be
     /// alive.
     pub(crate) bootstrap_timeout: Duration,
+    /// Spares that arrive this long after the first no longer delay a bootstrap.
+    pub(crate) max_gathering: Duration,
     /// How often a coordinator repeats its intent, so that it does not expire.
     pub(crate) intent_interval: Duration,
     /// An intent expires after this long without a repeat, so that nobody has to withdraw it.
@@ -82,6 +84,7 @@ pub(super) const VIEWS: Views = Views {
     equal_counts_delay: Duration::from_secs(20),
     bootstrap_delay: Duration::from_secs(1),
     bootstrap_timeout: Duration::from_secs(3),
+    max_gathering: Duration::from_secs(12),
     intent_interval: Duration::from_secs(1),
     intent_ttl: Duration::from_secs(3),
     ready_timeout: Duration::from_secs(3),

@@ -438,3 +438,30 @@ fn of_two_machines_the_one_that_takes_no_connections_is_evicted() {
         assert_eq!((rig.run(1500), rig.members()), (1, Vec::from_iter(machine(1 - bad))));
     }
 }
+
+#[test]
+fn a_spare_that_keeps_stalling_or_restarting_does_not_prevent_a_bootstrap() {
+    let upsets: [fn(&mut Rig); _] = [
+        |rig| rig.frozen = vec![Worker(2)],
+        |rig| {
+            rig.kill(2);
+            rig.start(2);
+        },
+        |rig| {
+            rig.kill(rig.workers.len() - 1);
+            rig.start(rig.workers.len());
+        },
+    ];
+    for (upset, rounds) in upsets.into_iter().zip([2, 2, 6]) {
+        let mut rig = Rig::running(4);
+        (0..4).for_each(|worker| rig.kill(worker));
+        (0..3).for_each(|worker| rig.start(worker));
+        for _ in 0..rounds {
+            rig.run(1900);
+            upset(&mut rig);
+            rig.run(600);
+            rig.frozen.clear();
+        }
+        assert!(rig.view().number > 1 && rig.members().starts_with(&[0, 1]));
+    }
+}
