@@ -100,6 +100,8 @@ impl Node {
         match self.lifecycle {
             Lifecycle::Serving | Lifecycle::Replaced => self.watch(restart, others),
             Lifecycle::Leaving => {
+                // A worker that restarts itself keeps its process ID, and forgets earlier signals.
+                self.signal(Signal::SIGTERM);
                 if !self.is_running() {
                     info!("{} has left", self.process.name);
                     (self.lifecycle, self.early_deaths) = (Lifecycle::Gone, 0);
@@ -164,5 +166,40 @@ impl Node {
                 self.mark_dead(true);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::readiness::wait_until;
+
+    #[test]
+    fn a_leaving_worker_that_restarts_itself_is_told_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let log_file = folder.path().join("log");
+        let script = "trap 'exec sleep 100' TERM; echo ready >&2; while sleep 0.05; do :; done";
+        let process = Process {
+            name: "worker-0".into(),
+            role: Role::Worker,
+            pid: 0,
+            command: ["sh", "-c", script].map(String::from).into(),
+            data_dir: None,
+            log_file: log_file.clone(),
+            namespace: None,
+            metrics: None,
+        };
+        let (mut node, timeout) = (Node::start(process).unwrap(), Duration::from_secs(30));
+        assert!(wait_until(timeout, || std::fs::metadata(&log_file).is_ok_and(|it| it.len() > 0)));
+        node.lifecycle = Lifecycle::Leaving;
+        node.signal(Signal::SIGTERM);
+        let has_left = wait_until(timeout, || {
+            node.poll(true, &[]);
+            node.lifecycle == Lifecycle::Gone
+        });
+        node.kill();
+        assert!(has_left);
     }
 }

@@ -24,7 +24,7 @@ use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
 use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
 use tokio::runtime::Handle;
-pub(super) use watchdog::replace_process;
+pub(super) use watchdog::{IS_STOPPING, replace_process};
 
 use self::crash_marker::CrashMarker;
 use self::monitor::CallMonitor;

@@ -9,6 +9,8 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -16,6 +18,7 @@ use std::time::Duration;
 use anyhow::Context;
 use epochwright_cluster::{CrashKind, EngineState, TUNING as CLUSTER_TUNING};
 use epochwright_engine::Running;
+use nix::sys::signal::{Signal, raise};
 use nix::unistd::{SysconfVar, sysconf};
 
 use super::{CallGuard, crash_handlers, report_crash};
@@ -141,8 +144,16 @@ fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: Crash
     replace_process()
 }
 
+/// Set once the worker has been told to stop.
+pub(in crate::worker) static IS_STOPPING: AtomicBool = AtomicBool::new(false);
+
 /// Restarts the program with the same arguments. The cluster sees that as a crash.
 pub(in crate::worker) fn replace_process() -> ! {
+    if IS_STOPPING.load(Relaxed) {
+        // A new process would forget that, and take partitions again. `exit` would run the handler
+        // that reports a call.
+        let _ = raise(Signal::SIGKILL);
+    }
     // `/proc/self/exe` works even if the file was replaced, but it changes the process's name, so
     // it is the fallback.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
