@@ -21,6 +21,7 @@ pub(super) struct Moves {
 struct SeenIntent {
     intent: Intent,
     fingerprint: u64,
+    /// When it was first read, or when a worker last reported that it does not fit.
     first_read: Duration,
     ready_since: Option<Duration>,
     last_read: Duration,
@@ -50,6 +51,12 @@ impl Moves {
         members: &[Member],
         plan: impl FnOnce() -> View,
     ) -> Option<ControlRecord> {
+        // A view that does not fit would stop all commits, so it is never forced.
+        if let Some(seen) = &mut self.current
+            && health.any_worker(|worker| worker.condition.lacks_memory)
+        {
+            (seen.first_read, seen.ready_since) = (now, None);
+        }
         if now < self.quiet_until {
             return None;
         }
@@ -85,7 +92,8 @@ impl SeenIntent {
                 worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
             })
         };
-        let ready = self.intent.ready || view.members.iter().all(is_prepared);
+        let fits = !health.any_worker(|worker| worker.condition.lacks_memory);
+        let ready = (self.intent.ready && fits) || view.members.iter().all(is_prepared);
         (ready != self.intent.ready || now - self.last_read >= TUNING.views.intent_interval)
             .then(|| ControlRecord::Intent(Intent { view: view.clone(), ready }))
     }

@@ -83,6 +83,7 @@ impl Probation {
             let can_save =
                 !matches!(spare.self_check.store_test, StoreTest::Open | StoreTest::Failed);
             if can_save
+                && !spare.condition.lacks_memory
                 && reaches_all(spare, health)
                 && (record.has_passed || baseline.keeps_up(spare))
             {

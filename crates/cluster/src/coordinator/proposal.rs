@@ -35,6 +35,8 @@ pub enum Fault {
     RecoveryWithoutStore,
     /// A checkpoint waits for its part, although the store works.
     StuckSaving,
+    /// Its partitions do not fit in its memory, and all other members have much more.
+    TooSmall,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

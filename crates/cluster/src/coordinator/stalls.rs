@@ -7,7 +7,8 @@
 //!
 //! - whose engine has stopped taking events, and is not running the application's functions;
 //! - that waits for frames which have been sent. Then one end of that link must go;
-//! - that waits for the log, or for the store, although that works for others; or
+//! - that waits for the log, or for the store, although that works for others;
+//! - that has much less memory than the others, and too little for its partitions; or
 //! - that cannot be heard, and so cannot say what it waits for.
 //!
 //! Long work is not a stall. A member that is loading, receiving a large frame or running functions
@@ -62,6 +63,7 @@ impl Stalls {
             self.links(now, health, &heard),
             self.log(now, health, &heard),
             store(health, &heard),
+            too_small(&heard),
             self.unheard(health, &heard),
         ];
         let timed = blamed.into_iter().flatten().map(|(index, fault, not_before)| {
@@ -196,6 +198,16 @@ fn store(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Blamed {
         }
     }
     blamed
+}
+
+/// The members that cannot hold their partitions, while the others can and have twice the memory.
+fn too_small(heard: &Heard<'_>) -> Blamed {
+    let conditions = heard.iter().map(|(index, entry)| (*index, entry.heartbeat.condition));
+    let (full, others): (Vec<_>, Vec<_>) =
+        conditions.partition(|(_, it)| it.activity == Activity::OutOfMemory);
+    let least = others.iter().map(|(_, it)| it.state_bytes).min().unwrap_or(0);
+    let small = full.iter().filter(|(_, it)| it.state_bytes < least.div_ceil(2));
+    small.map(|(index, _)| (*index, Fault::TooSmall, Duration::ZERO)).collect()
 }
 
 /// The members that a checkpoint waits for, while another has saved its part and can still write.

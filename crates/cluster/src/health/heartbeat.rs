@@ -35,6 +35,10 @@ pub struct Condition {
     pub leaving: bool,
     /// The fingerprint of the intent that it is ready for.
     pub prepared: Option<u64>,
+    /// It has too little memory for what the current intent gives it.
+    pub lacks_memory: bool,
+    /// Its memory for state.
+    pub state_bytes: u64,
     pub wait: Wait,
     /// The last hop whose frames it has sent in this view.
     pub sent: Option<Position>,

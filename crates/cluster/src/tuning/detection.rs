@@ -34,6 +34,8 @@ pub(crate) fn timeout(fault: Fault) -> Option<Backoff> {
         // A stall is noticed after one to three seconds, and these times come on top.
         Fault::BlockedEngine | Fault::StuckLink | Fault::StuckOnLog => (ms(7000), 1, ms(7000)),
         Fault::RecoveryWithoutStore => (ms(6000), 1, ms(6000)),
+        // Shorter than the pause between its attempts to load.
+        Fault::TooSmall => (ms(3000), 1, ms(3000)),
         Fault::Unheard => (ms(8000), 1, ms(8000)),
         // Longer than a write waits for a gateway of the store that has failed.
         Fault::StuckSaving => (ms(13_000), 1, ms(13_000)),

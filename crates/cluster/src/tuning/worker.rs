@@ -77,6 +77,9 @@ pub(crate) struct Worker {
     /// Large values get at least this fraction of the memory for state, however large the rows are,
     /// so that calls can still read them.
     pub(crate) min_value_divisor: usize,
+    /// A preload that did not fit waits this many times as long as a load, since it is not urgent
+    /// and each attempt gets calls refused for a moment.
+    pub(crate) preload_pause_factor: u32,
     /// A cluster that has run more epochs than this since its checkpoint is active even without
     /// writes. An idle one runs fewer.
     pub(crate) max_idle_epochs: u32,
@@ -134,6 +137,7 @@ pub(super) const WORKER: Worker = Worker {
     unreadable_value_pause: Duration::from_secs(2),
     max_slow_fetch_bytes: limits::FIELD_BYTES,
     min_value_divisor: 8,
+    preload_pause_factor: 6,
     max_idle_epochs: 200,
     max_lease_gap: Duration::from_millis(500),
     low_memory_redo_divisor: 8,

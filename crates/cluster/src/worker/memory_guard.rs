@@ -10,7 +10,8 @@
 //! every worker refuse new calls. If memory still grows, for example because a view gives it more
 //! rows than it can hold, it cancels its loads. The view cannot start then, and the worker reports
 //! that it is [out of memory](crate::Activity::OutOfMemory) until more workers join, or a later
-//! attempt fits.
+//! attempt fits. A planned move never gets that far: a worker whose preload does not fit reports
+//! that, and the move waits.
 
 use std::time::Duration;
 
@@ -39,11 +40,18 @@ pub(super) struct MemoryGuard {
     /// Cancelling a load frees memory, which does not mean that the load would now fit. So loads
     /// pause.
     loads_paused_until: Option<Duration>,
+    /// The intent whose preload did not fit, by its fingerprint, and when to try it again.
+    too_large: Option<(u64, Duration)>,
 }
 
 impl MemoryGuard {
-    pub(super) fn allows_preloads(&self) -> bool {
-        self.loads_paused_until.is_none()
+    pub(super) fn allows_preloads(&self, cx: &Context) -> bool {
+        self.loads_paused_until.is_none() && !self.is_intent_too_large(cx)
+    }
+
+    pub(super) fn is_intent_too_large(&self, cx: &Context) -> bool {
+        let both = self.too_large.zip(cx.planned_view.as_ref());
+        both.is_some_and(|((fingerprint, _), planned)| fingerprint == planned.fingerprint)
     }
 
     pub(super) fn advance(
@@ -56,6 +64,24 @@ impl MemoryGuard {
         let now = cx.now.elapsed;
         if cx.pressure >= Pressure::Short {
             cx.redo_logs.make_room();
+        }
+        // A member that is short of memory makes every worker refuse calls. A spare may be short for
+        // as long as its preload needs buffers.
+        let is_member = !matches!(phase, Phase::Spare);
+        let is_short = cx.pressure >= Pressure::Short && (is_member || preloads.is_close());
+        self.too_large.take_if(|(_, until)| *until <= now);
+        if (is_short || cx.pressure == Pressure::Full)
+            && preloads.is_unclaimed()
+            && let Some(planned_view) = &cx.planned_view
+        {
+            tracing::warn!(
+                partitions = planned_view.gains.len(),
+                "too little memory for the partitions of a planned move, so they stay where they \
+                 are; add workers, or give them more memory"
+            );
+            let pause = cx.settings.load_pause * TUNING.worker.preload_pause_factor;
+            self.too_large = Some((planned_view.fingerprint, now + pause));
+            preloads.abandon(cx);
         }
         if cx.pressure == Pressure::Full {
             preloads.abandon(cx);

@@ -157,7 +157,8 @@ impl Worker {
         let Self { context, phase, owned_partitions, preloads, memory_guard, .. } = self;
         let retry = memory_guard.advance(context, phase, owned_partitions, preloads);
         // A view that is being joined may claim the preload, so it is not abandoned yet.
-        if !matches!(self.phase, Phase::Joining) && self.memory_guard.allows_preloads() {
+        if !matches!(self.phase, Phase::Joining) && self.memory_guard.allows_preloads(&self.context)
+        {
             self.preloads.advance(&mut self.context, &mut self.owned_partitions);
         }
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
@@ -205,6 +206,8 @@ impl Worker {
             step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
             leaving: self.shutdown.is_some(),
             prepared: self.preloads.prepared(&self.context),
+            lacks_memory: self.memory_guard.is_intent_too_large(&self.context),
+            state_bytes: self.context.settings.state_bytes as u64,
             wait: self.wait().unwrap_or_default(),
             sent: membership.and_then(Membership::sent),
             read: caught_up.then(|| self.context.history.next_offset()),

@@ -465,3 +465,29 @@ fn a_spare_that_keeps_stalling_or_restarting_does_not_prevent_a_bootstrap() {
         assert!(rig.view().number > 1 && rig.members().starts_with(&[0, 1]));
     }
 }
+
+#[test]
+fn a_move_that_does_not_fit_waits_for_more_memory() {
+    let mut rig = Rig::running(2);
+    (rig.workers[0].preloads, rig.workers[0].lacks_memory) = (false, true);
+    rig.workers[1].leaving = true;
+    assert_eq!(rig.run(300_000), 0);
+    (rig.workers[0].preloads, rig.workers[0].lacks_memory) = (true, false);
+    rig.start(2);
+    assert_eq!((rig.run(2000), rig.members()), (1, vec![0, 2]));
+}
+
+#[test]
+fn a_newcomer_that_is_too_small_stays_out_and_does_not_keep_others_out() {
+    let mut rig = Rig::running(2);
+    (2..4).for_each(|worker| rig.start(worker));
+    (rig.workers[2].preloads, rig.workers[2].lacks_memory) = (false, true);
+    assert_eq!((rig.run(10_000), rig.run(300_000), rig.members()), (1, 0, vec![0, 1, 3]));
+}
+
+#[test]
+fn a_member_that_is_out_of_memory_is_evicted_if_the_others_have_much_more() {
+    let mut rig = Rig::running(3);
+    (rig.workers[1].stuck, rig.workers[1].state_bytes) = (Some(Activity::OutOfMemory), 1 << 28);
+    assert_eq!((rig.run(4000), rig.members()), (1, vec![0, 2]));
+}

@@ -41,6 +41,9 @@ pub(crate) struct Worker {
     pub(crate) preloads: bool,
     /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
     pub(crate) engine: EngineState,
+    /// No intent that has it as a member fits in its memory.
+    pub(crate) lacks_memory: bool,
+    pub(crate) state_bytes: u64,
     /// Nobody can connect to it, although its own connections work.
     pub(crate) drops_connections: bool,
     /// The newest view of another cluster, whose log it follows.
@@ -146,6 +149,8 @@ impl Rig {
             stuck: None,
             leaving: false,
             preloads: true,
+            lacks_memory: false,
+            state_bytes: 1 << 30,
             drops_connections: false,
             foreign_view: None,
             engine: EngineState::Responsive,
@@ -224,6 +229,10 @@ impl Rig {
         let (epoch, step) = if activity == Activity::Running { (self.epoch, 1) } else { (0, 0) };
         let condition =
             Condition { view, activity, epoch, step, leaving, prepared, ..Condition::default() };
+        let is_planned =
+            self.intent.as_ref().and_then(|it| it.view.index_of(&worker.member)).is_some();
+        let (lacks_memory, state_bytes) = (worker.lacks_memory && is_planned, worker.state_bytes);
+        let condition = Condition { lacks_memory, state_bytes, ..condition };
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);
         if worker.cpu_probe_ends.take_if(|end| *end <= now).is_some() {

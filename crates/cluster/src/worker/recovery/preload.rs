@@ -52,6 +52,14 @@ impl Preloads {
         is_ready.then_some(planned_view.fingerprint)
     }
 
+    pub(crate) fn is_unclaimed(&self) -> bool {
+        self.current.as_ref().is_some_and(|preload| !preload.is_claimed)
+    }
+
+    pub(crate) fn is_close(&self) -> bool {
+        self.current.as_ref().is_some_and(|preload| preload.is_close)
+    }
+
     /// Call this for every announcement, or else abandon the preload.
     pub(crate) fn announced(&mut self, cx: &mut Context) {
         if let Some(preload) = self.current.as_mut().filter(|preload| !preload.is_claimed) {
