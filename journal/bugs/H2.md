@@ -4,7 +4,7 @@
 
 **Cause.** The only probe of the store was a read.
 
-**Fix.** It is part of the rule of [H1](H1.md). While a checkpoint is late, members test the store with a write. A member whose part is missing is evicted after 15 s, if another has saved its part and keeps passing that test. A large part gets more time. The evicted worker stays out until its own test passes.
+**Fix.** It is part of the rule of [H1](H1.md). While a checkpoint is late, members test the store with a write. A member whose part is missing is evicted after 15 s, if another keeps passing that test, and either that one has saved its part or this one fails the test. A large part gets more time. The evicted worker stays out until its own test passes.
 
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `ReadOnlyStore`, `StuckStore`, and `Outage(Store)`, which must evict nobody.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A member that no coordinator hears was blamed only when cuts stopped.
 
-**Fix.** The rule of [H2](H2.md) also blames a member that cannot be heard, when another has saved its part of the late checkpoint.
+**Fix.** The rule of [H2](H2.md) also blames a member that cannot be heard, when a checkpoint is late and another member can write to the store.
 
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `Unheard(Store)`.
 

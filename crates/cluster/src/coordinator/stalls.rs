@@ -210,31 +210,30 @@ fn too_small(heard: &Heard<'_>) -> Blamed {
     small.map(|(index, _)| (*index, Fault::TooSmall, Duration::ZERO)).collect()
 }
 
-/// The members that a checkpoint waits for, while another has saved its part and can still write.
-/// Each comes with the extra time that the size of its part allows.
+/// The members that a checkpoint waits for, while another can write to the store. One that can write
+/// too is blamed only once such a member has saved its part. Each comes with the extra time that the
+/// size of its part allows.
 fn unsaved(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Vec<(usize, Duration)> {
     let part = |entry: &Entry| {
         let condition = entry.heartbeat.condition;
         condition.checkpoint.filter(|_| condition.view == health.number)
     };
-    let tested = heard.values().filter(|it| it.has_passed_store_test());
-    let saved = tested.filter_map(|it| part(it)).filter(|it| it.is_saved);
-    let Some(saved) = saved.max_by_key(|it| (it.epoch, it.bytes)) else { return Vec::new() };
+    let writers = heard.values().filter(|it| it.has_passed_store_test()).filter_map(|it| part(it));
+    let Some(best) = writers.max_by_key(|it| (it.epoch, it.is_saved, it.bytes)) else {
+        return Vec::new();
+    };
     let late = (0..health.members.len()).filter_map(|index| {
-        let bytes = match heard.get(&index) {
-            None => saved.bytes,
-            Some(entry) => {
-                // An engine in a long step has not heard that its part was saved.
-                let own = part(entry).filter(|_| entry.is_responsive_in(health.number))?;
-                let has_failed = entry.heartbeat.self_check.store_test == StoreTest::Failed;
-                (own.epoch == saved.epoch && !own.is_saved).then_some(if has_failed {
-                    0
-                } else {
-                    own.bytes
-                })?
-            }
+        let Some(entry) = heard.get(&index) else { return Some((index, best.bytes)) };
+        // An engine in a long step has not heard that its part was saved.
+        let own = part(entry).filter(|_| entry.is_responsive_in(health.number))?;
+        let bytes = match entry.heartbeat.self_check.store_test {
+            _ if own.is_saved || own.epoch != best.epoch => return None,
+            StoreTest::Failed => 0,
+            StoreTest::Passed if !best.is_saved => return None,
+            _ => own.bytes,
         };
-        Some((index, Duration::from_secs(bytes / TUNING.detection.min_save_rate)))
+        Some((index, bytes))
     });
-    late.collect()
+    let allowance = |bytes| Duration::from_secs(bytes / TUNING.detection.min_save_rate);
+    late.map(|(index, bytes)| (index, allowance(bytes))).collect()
 }
