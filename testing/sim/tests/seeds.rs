@@ -280,3 +280,8 @@ fn many_more_seeds_go_on_from_a_backup() {
         assert!(counts.get(rarity) >= Some(&3), "too few {rarity}: {counts:#?}");
     }
 }
+
+#[test]
+fn a_screened_batch_that_waits_for_the_store_leaves_few_epochs_to_replay() {
+    assert_eq!(poison(469_534, false).failure, None);
+}
