@@ -4,7 +4,7 @@
 
 **Cause.** Coordinators judged workers only by probes. Those run on their own thread and use small packets, so they passed.
 
-**Fix.** Each heartbeat says what the worker waits for, what it has sent, and what its engine's thread is doing. `coordinator/stalls.rs` follows those waits to the member that holds up the others, and that member is evicted 8 to 20 s after the last progress. A member is blamed only while another process shows that the same thing can be done. Running functions, loading and receiving a large frame count as progress. An evicted worker sends large pings, and waits 4 s or more before it returns.
+**Fix.** Each heartbeat says what the worker waits for, what it has sent, and what its engine's thread is doing. `coordinator/stalls.rs` follows those waits to the member that holds up the others, and that member is evicted 8 to 20 s after the last progress. A member is blamed only while another process shows that the same thing can be done. Running functions, loading and receiving a large frame count as progress. An evicted worker must get one large ping through to its peers, and waits 4 s or more before it returns.
 
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`, keep each of twelve such faults in place for 40 s, often with a crash on top. Two more stop all writes to the log or the store, and must evict nobody. `tests/coordinator/stalls.rs` checks that long work evicts nobody.
 

@@ -123,7 +123,7 @@ pub struct Detection {
     pub(crate) store_test_interval: Duration,
     /// How long such a test may take, and how late an epoch or a checkpoint must be to cause one.
     pub store_test_timeout: Duration,
-    /// The size of that test's object, and of an evicted worker's pings. It exceeds any packet.
+    /// The size of that test's object, and of an evicted worker's first pings. It exceeds any packet.
     pub test_bytes: usize,
     /// A worker gets one more second to save its part of a checkpoint for each this many bytes.
     pub(crate) min_save_rate: u64,

@@ -264,15 +264,17 @@ impl Shared {
             peer.address,
             Some(Handshake::Probe.encode().into()),
         );
-        let mut pings = self.pings.subscribe();
+        let (mut pings, mut is_proven) = (self.pings.subscribe(), false);
         loop {
-            // An evicted worker must show that large packets get through, before it returns.
-            let was_evicted =
-                self.was_member.load(Relaxed) && self.condition.lock().activity == Activity::Spare;
-            let ping = vec![0; if was_evicted { TUNING.detection.test_bytes } else { 0 }];
+            // Before an evicted worker returns, it must show that a large packet gets through.
+            let is_member = self.condition.lock().activity != Activity::Spare;
+            is_proven &= !is_member;
+            let is_large = self.was_member.load(Relaxed) && !is_member && !is_proven;
+            let ping = vec![0; if is_large { TUNING.detection.test_bytes } else { 0 }];
             let is_refused = match connection.request(ping.into()).await {
                 Ok((answer, round_trip)) if answer.starts_with(&peer.incarnation.to_be_bytes()) => {
                     self.liveness.lock().peer_answered(peer.incarnation, round_trip);
+                    is_proven |= is_large;
                     false
                 }
                 Ok(_) => true,
