@@ -472,9 +472,10 @@ fn a_move_that_does_not_fit_waits_for_more_memory() {
     (rig.workers[0].preloads, rig.workers[0].lacks_memory) = (false, true);
     rig.workers[1].leaving = true;
     assert_eq!(rig.run(300_000), 0);
-    (rig.workers[0].preloads, rig.workers[0].lacks_memory) = (true, false);
     rig.start(2);
-    assert_eq!((rig.run(700), rig.members()), (1, vec![0, 2]));
+    assert_eq!(rig.run(2000), 0);
+    (rig.workers[0].preloads, rig.workers[0].lacks_memory) = (true, false);
+    assert_eq!((rig.run(200), rig.members()), (1, vec![0, 2]));
 }
 
 #[test]
