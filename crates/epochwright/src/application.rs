@@ -11,10 +11,11 @@ use schemars::generate::SchemaSettings;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::error::unwind;
 use crate::export::FieldWriter;
 use crate::frame::Frame;
 use crate::scratch::Scratch;
-use crate::{Entity, Error, Functions, Result, abort, arguments, hash_order, stack};
+use crate::{Entity, Error, Functions, Result, arguments, hash_order, stack};
 
 /// One function, as `#[functions]` describes it.
 #[doc(hidden)]
@@ -133,18 +134,18 @@ impl Application {
 
     /// The ID of `E`'s function with this index.
     #[inline]
-    pub(crate) fn function_id<E: Entity>(&self, index: usize) -> Result<FunctionId> {
+    pub(crate) fn function_id<E: Entity>(&self, index: usize) -> FunctionId {
         match self.types.iter().find(|(id, _)| *id == TypeId::of::<E>()) {
-            Some((_, first)) => Ok(FunctionId(first + index as u16)),
+            Some((_, first)) => FunctionId(first + index as u16),
             None => unlisted(type_name::<E>()),
         }
     }
 }
 
 #[cold]
-fn unlisted(entity: &str) -> Result<FunctionId> {
+fn unlisted(entity: &str) -> ! {
     let message = format!("add `{entity}` to the entity types in `main!` or `application!`");
-    abort("unlisted_entity", message)
+    unwind(Stop::abort("unlisted_entity", message))
 }
 
 impl epochwright_engine::Application for Application {

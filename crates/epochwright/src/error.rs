@@ -32,6 +32,13 @@ pub fn abort<T>(code: impl Into<String>, message: impl Into<String>) -> Result<T
     Err(Error::new(code, message))
 }
 
+/// Ends the running function. The engine takes the payload as its outcome.
+///
+/// An abort that the engine has not seen must go this way: a function could ignore an [`Error`].
+pub(crate) fn unwind(stop: Stop) -> ! {
+    std::panic::resume_unwind(Box::new(stop))
+}
+
 /// Collects the results of many calls, or fails with the first error.
 ///
 /// It means the same as a loop with `?`, but the calls travel together, so a thousand of them take

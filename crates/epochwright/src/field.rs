@@ -13,6 +13,7 @@ use epochwright_engine::{FieldId, Scope, Stop, Stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::error::unwind;
 use crate::frame::Frame;
 use crate::hash_order;
 use crate::layout::{Layout, Parts, decode, encode};
@@ -100,8 +101,7 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
 
     /// `Deref` cannot fail, so this unwinds, and the engine takes the payload as the outcome.
     fn load(layout: &Layout<T>) -> Value<T> {
-        Frame::with(|frame| Self::read(frame.scope, layout))
-            .unwrap_or_else(|stop| std::panic::resume_unwind(Box::new(stop)))
+        Frame::with(|frame| Self::read(frame.scope, layout)).unwrap_or_else(|stop| unwind(stop))
     }
 
     fn read(scope: &mut dyn Scope, layout: &Layout<T>) -> Result<Value<T>, Stop> {

@@ -5,9 +5,10 @@ use std::ops::Deref;
 
 use epochwright_engine::{Invocation, Stop};
 
+use crate::Functions;
+use crate::error::unwind;
 use crate::frame::Frame;
 use crate::route::Route;
-use crate::{Error, Functions};
 
 /// A timer that has its time, and waits for its call. Its methods are the functions of `E`, the
 /// entity that sets it, and each schedules that function.
@@ -63,7 +64,7 @@ impl Route for Later<'_> {
     fn call<E: Functions, T>(&self, index: usize, arguments: &[u8]) {
         let Self { time, name, key } = *self;
         abort_on_error(Frame::with(|frame| {
-            let function = frame.application.function_id::<E>(index).map_err(|Error(stop)| stop)?;
+            let function = frame.application.function_id::<E>(index);
             let call = Invocation { function, key, arguments, result_used: false };
             frame.scope.schedule(name, time, call)
         }));
@@ -76,5 +77,5 @@ pub(crate) fn cancel(name: &str) {
 
 /// A bad timer is a mistake in the code, as a panic is, so functions need not pass an error on.
 fn abort_on_error(result: Result<(), Stop>) {
-    result.unwrap_or_else(|stop| std::panic::resume_unwind(Box::new(stop)));
+    result.unwrap_or_else(|stop| unwind(stop));
 }

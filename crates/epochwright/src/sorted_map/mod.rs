@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 pub use self::key::{AsKey, Key, Prefix};
 pub use self::range::Range;
 use self::range::successor;
+use crate::error::unwind;
 use crate::field::unreadable;
 use crate::frame::Frame;
 use crate::hash_order;
@@ -189,9 +190,4 @@ impl<K: Key, V: Value> SortedMap<K, V> {
 
 fn with_scope<T>(operation: impl FnOnce(&mut dyn Scope) -> Result<T, Stop>) -> T {
     Frame::with(|frame| operation(frame.scope)).unwrap_or_else(|stop| unwind(stop))
-}
-
-/// As for other fields, the engine takes the payload as the function's outcome.
-fn unwind(stop: Stop) -> ! {
-    std::panic::resume_unwind(Box::new(stop))
 }
