@@ -15,8 +15,7 @@ use serde::de::DeserializeOwned;
 
 use crate::error::unwind;
 use crate::frame::Frame;
-use crate::hash_order;
-use crate::layout::{Layout, Parts, decode, encode};
+use crate::layout::{Layout, Parts, decode};
 use crate::scratch::Scratch;
 
 /// What a field's type must be able to do.
@@ -68,11 +67,8 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
     #[inline]
     pub fn save(this: &Self) {
         if this.changed.take() {
-            hash_order::refuse_in(&**this, || format!("the field `{}`", this.layout.name));
             let mut bytes = Scratch::default();
-            if let Err(error) = encode(&**this, &mut bytes) {
-                panic!("the field `{}` cannot be stored: {error}", this.layout.name);
-            }
+            this.layout.encode(this, &mut bytes);
             Frame::with(|frame| frame.scope.write(FieldId(ID), &bytes));
         }
     }

@@ -2,12 +2,14 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use epochwright_engine::{Claim, FieldId, FieldSchema};
+use epochwright_engine::{Claim, FieldId, FieldSchema, Stop};
 use serde::Serialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 
+use crate::error::unwind;
 use crate::item_counts::loses_items;
 use crate::sorted_map::field::changed_kind;
+use crate::{hash_order, stored};
 
 /// One field, as `#[entity]` describes it.
 pub struct Layout<T: 'static> {
@@ -17,6 +19,8 @@ pub struct Layout<T: 'static> {
     pub conversions: &'static [&'static str],
     /// The types that it had before, newest first.
     pub earlier: &'static [(FieldId, Decode<T>)],
+    /// False if the type can tell that two values differ.
+    pub is_same: fn(&T, &T) -> bool,
 }
 
 /// Reads a stored value, and converts it if it is of an earlier type.
@@ -29,25 +33,10 @@ pub enum Parts {
     Refuse,
 }
 
-/// rmp-serde reads nothing that is nested this deeply, although it writes it.
-const UNREADABLE_DEPTH: usize = 1024;
-
-/// Appends a value in its stored form. Fails if it could never be read again.
-#[inline]
-pub(crate) fn encode(value: &impl Serialize, out: &mut Vec<u8>) -> Result<(), String> {
-    let start = out.len();
-    rmp_serde::encode::write_named(out, value).map_err(|error| error.to_string())?;
-    // Each level takes at least one byte.
-    if out.len() - start >= UNREADABLE_DEPTH {
-        decode::<IgnoredAny>(&out[start..], Parts::Skip)?;
-    }
-    Ok(())
-}
-
 #[inline]
 pub fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Result<T, String> {
     if let Parts::Skip = unknown {
-        return rmp_serde::from_slice(bytes).map_err(|error| error.to_string());
+        return stored::read(bytes);
     }
     let (mut lost, mut stored) = (None, rmp_serde::Deserializer::from_read_ref(bytes));
     let value = serde_ignored::deserialize(&mut stored, |path| lost = Some(path.to_string()));
@@ -72,6 +61,16 @@ impl<T: Serialize + DeserializeOwned> Layout<T> {
     pub fn schema(&self) -> FieldSchema {
         let parts = self.conversions.iter().map(|name| name.to_string()).collect();
         FieldSchema { name: self.name.into(), stored: self.stored.into(), claim: self.claim, parts }
+    }
+
+    /// Appends a value in its stored form, or aborts if that would not be read back as it is.
+    #[inline]
+    pub(crate) fn encode(&self, value: &T, out: &mut Vec<u8>) {
+        hash_order::refuse_in(value, || format!("the field `{}`", self.name));
+        if let Err(problem) = stored::encode(value, self.is_same, out) {
+            let message = format!("the field `{}` cannot hold this: {problem}", self.name);
+            unwind(Stop::abort("bad_field", message));
+        }
     }
 
     /// Whether all of `bytes` can be read, if `id` is `current` or one of the earlier ones.

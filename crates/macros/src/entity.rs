@@ -194,6 +194,13 @@ impl Field {
                 claim: #claim,
                 conversions: &[#(#conversions),*],
                 earlier: &[#(#earlier),*],
+                is_same: |a, b| {
+                    #[allow(unused_imports)]
+                    use ::epochwright::glue::{WithDebug as _, WithEq as _, WithoutDebug as _, WithoutEq as _};
+                    let probe = &::epochwright::glue::Probe::<#value_type>::NEW;
+                    // A value that holds a NaN is not equal to itself.
+                    probe.is_equal(a, b) || !probe.is_equal(a, a) && probe.printed(a) == probe.printed(b)
+                },
             };
         };
         Ok(Self {

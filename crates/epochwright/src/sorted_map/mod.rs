@@ -26,7 +26,6 @@ use self::range::successor;
 use crate::error::unwind;
 use crate::field::unreadable;
 use crate::frame::Frame;
-use crate::hash_order;
 use crate::layout::{Layout, Parts};
 use crate::scratch::Scratch;
 
@@ -84,13 +83,10 @@ impl<K: Key, V: Value> SortedMap<K, V> {
 
     /// Adds an entry or replaces it. It does not read the old value, and so does not return it.
     pub fn insert(&mut self, key: impl AsKey<K>, value: V) {
-        let Layout { name, conversions, .. } = self.layout;
-        hash_order::refuse_in(&value, || format!("the field `{name}`"));
+        let conversions = self.layout.conversions.len();
         let mut bytes = Scratch::default();
-        bytes.push(conversions.len().try_into().expect("a map has at most 255 conversions"));
-        if let Err(error) = crate::layout::encode(&value, &mut bytes) {
-            panic!("a value of the field `{name}` cannot be stored: {error}");
-        }
+        bytes.push(conversions.try_into().expect("a map has at most 255 conversions"));
+        self.layout.encode(&value, &mut bytes);
         self.put(&key, Some(&bytes));
     }
 
