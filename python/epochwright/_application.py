@@ -31,6 +31,7 @@ def application(
         name: (
             [it for it in vars(entity).values() if isinstance(it, _native.Field)],
             [it._storage.native for it in vars(entity).values() if isinstance(it, SortedMap)],
+            entity._shapes,
         )
         for name, entity in by_name.items()
     }

@@ -20,6 +20,7 @@ from ._entity import Entity
 from ._hashing import check_sets
 from ._json import to_json as to_json
 from ._reference import reference_type
+from ._shape import shape
 from ._sharing import check_records, is_mutable
 from ._sorted_map import SortedMap, Storage
 from ._watch import watch
@@ -86,6 +87,7 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
                 "stored, and all keys share it. If it is a constant, give it the hint `ClassVar`"
             )
     entity._field_schemas = _schema.dropped_entries(dropped)
+    entity._shapes = {}
     names_by_id: dict[int, str] = {}
     for name, hint in hints.items():
         if ClassVar not in (hint, typing.get_origin(hint)):
@@ -95,10 +97,11 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
             field: _native.Field | SortedMap[Any, Any]
             if SortedMap in (hint, typing.get_origin(hint)):
                 field = _sorted_map(instance, schema, hint, own.convert)
-                ids = field._storage.native.ids
+                ids, value_type = field._storage.native.ids, field._storage.value_type
             else:
                 field = _field(entity, schema, hint, own.convert)
-                ids = field.ids
+                ids, value_type = field.ids, hint
+            entity._shapes.update(zip(ids, _schema.shapes(value_type, own.convert), strict=True))
             for field_id in ids:
                 if (other := names_by_id.setdefault(field_id, name)) != name:
                     raise TypeError(
@@ -138,7 +141,7 @@ def _field(
         codec=codec,
         watch=None if _is_immutable(kinds.type_info(hint)) else watch,
         converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
-        check_parts=_schema.refuse_lost_parts,
+        check_parts=functools.partial(_schema.refuse_lost_parts, shape=shape(hint)),
     )
 
 

@@ -135,6 +135,7 @@ class Entity(metaclass=_EntityType):
     _own_options: ClassVar[dict[str, FieldOptions]]
     _own_dropped: ClassVar[tuple[str, ...]]
     _field_schemas: ClassVar[list[dict[str, Any]]]
+    _shapes: ClassVar[dict[int, str]]
     _reference: ClassVar[Callable[[str], Any]]
     # `functools.cache` on a method would mix up the keys.
     __hash__ = None  # type: ignore[assignment]

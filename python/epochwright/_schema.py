@@ -3,15 +3,16 @@
 The rules are the engine's, in `schema.rs`.
 """
 
-import collections
-import contextlib
 import dataclasses
 import inspect
 import typing
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, TypeVar
 
 import msgspec
+
+from . import _native, _stored
+from ._shape import shape
 
 T = TypeVar("T")
 Conversion = Callable[[Any], Any]
@@ -58,12 +59,13 @@ def converter(
     conversions: Sequence[Conversion], encode: Callable[[Any], bytes]
 ) -> Callable[[bytes, bool], bytes]:
     """From a value that was stored before the first of these to its encoding after the last."""
-    decode = msgspec.msgpack.Decoder(_old_type(conversions[0])).decode
+    old_type = _old_type(conversions[0])
+    decode, old_shape = msgspec.msgpack.Decoder(old_type).decode, shape(old_type)
 
     def convert(stored: bytes, check_parts: bool) -> bytes:
         value = decode(stored)
         if check_parts:
-            refuse_lost_parts(stored, value)
+            refuse_lost_parts(stored, value, old_shape)
         for conversion in conversions:
             value = conversion(value)
         return encode(value)
@@ -78,26 +80,13 @@ def _old_type(conversion: Conversion) -> Any:
     return typing.get_type_hints(conversion, include_extras=True).get(parameter, Any)
 
 
-def refuse_lost_parts(stored: bytes, value: Any) -> None:
-    """Raises if decoding `stored` as `value` skipped a part of a record, or dropped a repeat."""
-    again = msgspec.msgpack.encode(value)
-    # A dict whose keys are records has no untyped form.
-    with contextlib.suppress(TypeError, msgspec.DecodeError):
-        if again != stored and (lost := _paths(stored) - _paths(again)):
-            raise ValueError(f"its part `{min(lost)}` would be lost")
+def shapes(hint: Any, conversions: Sequence[Conversion]) -> list[str]:
+    """The shape of each type that a field has had, oldest first."""
+    return [shape(it) for it in (*map(_old_type, conversions), hint)]
 
 
-def _paths(encoded: bytes) -> collections.Counter[str]:
-    """Counts the paths of its keys and items. Those inside an item lack its index: sets reorder."""
-
-    def walk(value: Any, prefix: str) -> Iterator[str]:
-        if isinstance(value, dict):
-            for key, part in value.items():
-                yield f"{prefix}{key}"
-                yield from walk(part, f"{prefix}{key}.")
-        elif isinstance(value, list):
-            for index, item in enumerate(value):
-                yield f"{prefix}[{index}]"
-                yield from walk(item, f"{prefix}[].")
-
-    return collections.Counter(walk(msgspec.msgpack.decode(encoded), ""))
+def refuse_lost_parts(stored: bytes, value: Any, shape: str = "") -> None:
+    """Raises unless `value`, which a type of this shape decoded from `stored`, has all of it."""
+    # The first encoding is the quick one, and differs from the second only for some datetimes.
+    if msgspec.msgpack.encode(value) != stored:
+        _native.check_kept(stored, _stored.encode(value), shape)

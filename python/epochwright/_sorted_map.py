@@ -15,6 +15,7 @@ from msgspec import inspect as kinds
 
 from . import _native, _schema, _stored
 from ._entity import START_OF_TIME
+from ._shape import shape
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -197,6 +198,7 @@ class Storage:
         self._codec = _stored.Codec(self.value_type)
         self._decode = self._codec.decode
         self._converters = [_schema.converter(convert[n:], _encode) for n in range(len(convert))]
+        self._shape = shape(self.value_type)
         self._version = bytes([len(convert)])
         self.native = _native.MapField(
             msgspec.json.encode(schema),
@@ -263,7 +265,7 @@ class Storage:
 
     def _check_value(self, stored: bytes) -> None:
         converted = self._convert(stored, True)
-        _schema.refuse_lost_parts(converted, self._decode(converted))
+        _schema.refuse_lost_parts(converted, self._decode(converted), self._shape)
 
     def _refuse(self, problem: object) -> NoReturn:
         _abort("bad_field", f"the field `{self.name}` cannot hold this: {problem}")

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright::glue::{FieldWriter, changed_kind};
+use epochwright::glue::{FieldWriter, changed_kind, check_kept_encoded};
 use epochwright_engine::{
     Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, StoredEntity, TypeSchema,
 };
@@ -27,8 +27,8 @@ const REPORT_GAP: Duration = Duration::from_secs(1);
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Application(pub(crate) Arc<Functions>);
 
-/// One entity type's plain fields, and its sorted maps.
-type TypeFields = (Vec<Py<Field>>, Vec<Py<MapField>>);
+/// One entity type's plain fields, its sorted maps, and their shapes by ID.
+type TypeFields = (Vec<Py<Field>>, Vec<Py<MapField>>, BTreeMap<u32, String>);
 
 pub(crate) struct Functions {
     version: String,
@@ -79,6 +79,12 @@ impl Application {
     }
 }
 
+/// Raises unless `again`, the encoding of what `stored` was decoded as, has all of `stored`.
+#[pyfunction]
+pub(crate) fn check_kept(stored: &[u8], again: &[u8], shape: &str) -> PyResult<()> {
+    check_kept_encoded(stored, again, shape).map_err(PyValueError::new_err)
+}
+
 pub(crate) fn bad_json(error: serde_json::Error) -> PyErr {
     PyValueError::new_err(error.to_string())
 }
@@ -103,7 +109,7 @@ impl Functions {
 
     /// The plain field or the sorted map that is stored under this ID.
     fn find_field(&self, entity: &str, id: FieldId) -> (Option<&Field>, Option<&MapField>) {
-        let Some((fields, maps)) = self.fields.get(entity) else { return (None, None) };
+        let Some((fields, maps, _)) = self.fields.get(entity) else { return (None, None) };
         let field = fields.iter().map(Py::get).find(|field| field.ids.contains(&id.0));
         (field, maps.iter().map(Py::get).find(|map| map.ids.contains(&id.0)))
     }
@@ -155,6 +161,10 @@ impl epochwright_engine::Application for Functions {
         attach(|py| isolated(py, || function.parse(py, arguments).map(drop)))
     }
 
+    fn shape(&self, entity: &str, id: FieldId) -> &str {
+        self.fields.get(entity).and_then(|(.., shapes)| shapes.get(&id.0)).map_or("", |it| it)
+    }
+
     fn check_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<(), String> {
         match self.find_field(entity, id) {
             (Some(field), _) => attach(|py| isolated(py, || field.check(py, id, value))),
@@ -176,7 +186,7 @@ impl epochwright_engine::Application for Functions {
     }
 
     fn export(&self, entity: &str, stored: &StoredEntity, out: &mut Vec<u8>) -> Result<(), String> {
-        let (fields, maps) = self.fields.get(entity).ok_or("no such type")?;
+        let (fields, maps, _) = self.fields.get(entity).ok_or("no such type")?;
         let write_fields = |py: Python<'_>, out: &mut FieldWriter| {
             for field in fields.iter().map(Py::get) {
                 out.field(&field.name, |out| write_json(py, field.read_stored(py, stored), out))?;

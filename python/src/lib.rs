@@ -86,7 +86,7 @@ fn warn(text: &str) {
 mod _native {
     #[pymodule_export]
     use super::{
-        application::Application,
+        application::{Application, check_kept},
         client::Connection,
         collisions::{collides, json_entries},
         compare::Comparer,

@@ -1,6 +1,7 @@
 //! A list of entity types, in the form that the engine runs.
 
 use std::any::{TypeId, type_name};
+use std::collections::BTreeMap;
 
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
@@ -41,6 +42,7 @@ pub struct Application {
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
     schema: Vec<TypeSchema>,
+    shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     exports: Vec<(&'static str, Export)>,
     /// These two are indexed by function ID.
@@ -57,6 +59,7 @@ impl Application {
             version: release.into(),
             types: Vec::new(),
             schema: Vec::new(),
+            shapes: BTreeMap::new(),
             field_checks: Vec::new(),
             exports: Vec::new(),
             functions: Vec::new(),
@@ -77,6 +80,7 @@ impl Application {
         );
         self.types.push((TypeId::of::<E>(), self.functions.len() as u16));
         self.declare(E::schema());
+        self.shapes.insert(E::NAME, E::shapes().into_iter().collect());
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
         self.exports.push((E::NAME, E::export_fields));
         for declaration in E::DECLARATIONS {
@@ -177,6 +181,10 @@ impl epochwright_engine::Application for Application {
             let Function { entity, name, .. } = &self.functions[usize::from(function.0)];
             format!("{problem}; {entity}.{name} takes {{{}}}", declaration.parameters.join(", "))
         })
+    }
+
+    fn shape(&self, entity: &str, field: FieldId) -> &str {
+        self.shapes.get(entity).and_then(|shapes| shapes.get(&field)).map_or("", |shape| shape)
     }
 
     fn check_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<(), String> {

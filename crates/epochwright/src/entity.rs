@@ -101,6 +101,10 @@ pub trait Entity: Sized + 'static {
     #[doc(hidden)]
     fn field_types(generator: &mut schemars::SchemaGenerator) -> Vec<serde_json::Value>;
 
+    /// The shape of each type that its fields have had.
+    #[doc(hidden)]
+    fn shapes() -> Vec<(FieldId, String)>;
+
     #[doc(hidden)]
     fn check_field(id: FieldId, value: &[u8]) -> Result<(), String>;
 

@@ -7,7 +7,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::unwind;
-use crate::item_counts::loses_items;
 use crate::sorted_map::field::changed_kind;
 use crate::{hash_order, stored};
 
@@ -34,7 +33,7 @@ pub enum Parts {
 }
 
 #[inline]
-pub fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Result<T, String> {
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Result<T, String> {
     if let Parts::Skip = unknown {
         return stored::read(bytes);
     }
@@ -47,14 +46,16 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Result<T, St
     }
 }
 
-/// For a value that no conversion is declared for.
-fn decode_unconverted<T: Serialize + DeserializeOwned>(
+/// Like [`decode`], but [`Parts::Refuse`] also compares the value with what is stored.
+pub(crate) fn decode_whole<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
     unknown: Parts,
 ) -> Result<T, String> {
     let value = decode(bytes, unknown)?;
-    let again = rmp_serde::to_vec_named(&value).map_err(|error| error.to_string())?;
-    if loses_items(bytes, &again) { Err("repeated items would be lost".into()) } else { Ok(value) }
+    if let Parts::Refuse = unknown {
+        stored::check_kept(bytes, &value)?;
+    }
+    Ok(value)
 }
 
 impl<T: Serialize + DeserializeOwned> Layout<T> {
@@ -76,7 +77,7 @@ impl<T: Serialize + DeserializeOwned> Layout<T> {
     /// Whether all of `bytes` can be read, if `id` is `current` or one of the earlier ones.
     pub fn check(&self, current: FieldId, id: FieldId, bytes: &[u8]) -> Result<(), String> {
         let mut types =
-            self.earlier.iter().copied().chain([(current, decode_unconverted::<T> as Decode<T>)]);
+            self.earlier.iter().copied().chain([(current, decode_whole::<T> as Decode<T>)]);
         let Some((_, decode)) = types.find(|(known, _)| *known == id) else { return Ok(()) };
         self.check_with(|| decode(bytes, Parts::Refuse))
     }
@@ -89,7 +90,7 @@ impl<T: Serialize + DeserializeOwned> Layout<T> {
     /// Whether all of a sorted map's value can be read.
     pub(crate) fn check_entry_value(&self, stored: &[u8]) -> Result<(), String> {
         self.check_with(|| {
-            let (decode, bytes) = self.entry_decoder(stored, decode_unconverted)?;
+            let (decode, bytes) = self.entry_decoder(stored, decode_whole)?;
             decode(bytes, Parts::Refuse)
         })
     }

@@ -2,6 +2,10 @@
 
 use std::fmt::Debug;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::layout::{Parts, decode, decode_whole};
 use crate::schema::Probe;
 
 pub trait WithEq<T> {
@@ -40,3 +44,22 @@ pub trait WithoutDebug<T> {
 }
 
 impl<T> WithoutDebug<T> for &Probe<T> {}
+
+/// For the old type of a conversion.
+pub trait WithSerialize<T> {
+    fn decode(&self, bytes: &[u8], unknown: Parts) -> Result<T, String>;
+}
+
+impl<T: Serialize + DeserializeOwned> WithSerialize<T> for Probe<T> {
+    fn decode(&self, bytes: &[u8], unknown: Parts) -> Result<T, String> {
+        decode_whole(bytes, unknown)
+    }
+}
+
+pub trait WithoutSerialize<T: DeserializeOwned> {
+    fn decode(&self, bytes: &[u8], unknown: Parts) -> Result<T, String> {
+        decode(bytes, unknown)
+    }
+}
+
+impl<T: DeserializeOwned> WithoutSerialize<T> for &Probe<T> {}

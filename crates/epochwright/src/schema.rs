@@ -19,6 +19,12 @@ impl<T: ?Sized> Probe<T> {
     pub const NEW: Self = Self(PhantomData);
 }
 
+impl<T> Probe<T> {
+    pub fn of_parameter<R>(_: &impl FnOnce(T) -> R) -> Self {
+        Self::NEW
+    }
+}
+
 pub trait Described {
     fn schema(&self, generator: &mut SchemaGenerator) -> Value;
 }

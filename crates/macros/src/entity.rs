@@ -37,6 +37,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let exports = fields.iter().map(|field| &field.export);
     let definitions = fields.iter().map(|field| &field.layout);
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
+    let probes = fields.iter().flat_map(|field| &field.probes);
     let wrapped = fields.iter().map(|Field { declared, wrapper, .. }| {
         let syn::Field { attrs, vis, ident, ty, .. } = declared;
         quote_spanned! {ty.span()=>
@@ -92,6 +93,12 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
                 ::std::vec![#((&::epochwright::glue::Probe::<#types>::NEW).schema(generator)),*]
             }
 
+            fn shapes() -> ::std::vec::Vec<(::epochwright::glue::FieldId, ::std::string::String)> {
+                #[allow(unused_imports)]
+                use ::epochwright::glue::{Described as _, Undescribed as _};
+                ::std::vec![#((#all_ids, ::epochwright::glue::shape(|__generator| (&#probes).schema(__generator)))),*]
+            }
+
             #[allow(unused_variables)]
             fn check_field(id: ::epochwright::glue::FieldId, value: &[u8]) -> ::core::result::Result<(), ::std::string::String> {
                 #(#field_checks?;)*
@@ -137,6 +144,8 @@ struct Field {
     name: String,
     /// The `FieldId` of each type that it has had, oldest first.
     ids: Vec<TokenStream>,
+    /// A `Probe` of each of those types.
+    probes: Vec<TokenStream>,
     /// A constant `Layout`, and its definition.
     layout_name: Ident,
     layout: TokenStream,
@@ -163,8 +172,13 @@ impl Field {
             quote!(::epochwright::glue::FieldId::named(#stored)#(.converted(#applied))*)
         }));
         let earlier = (0..convert.len()).rev().map(|first| {
-            let (id, remaining) = (&ids[first], &convert[first..]);
-            quote!((#id, |bytes, parts| ::epochwright::glue::decode(bytes, parts)#(.map(#remaining))*))
+            let (id, first, later) = (&ids[first], &convert[first], &convert[first + 1..]);
+            quote!((#id, |__bytes, __parts| {
+                #[allow(unused_imports)]
+                use ::epochwright::glue::{WithSerialize as _, WithoutSerialize as _};
+                let __first = #first;
+                (&::epochwright::glue::Probe::of_parameter(&__first)).decode(__bytes, __parts).map(__first)#(.map(#later))*
+            }))
         });
         let (ty, layout_name) = (&declared.ty, format_ident!("__layout_{name}"));
         let is_map = last_segment(ty).is_some_and(|segment| segment.ident == "SortedMap");
@@ -187,6 +201,18 @@ impl Field {
             entry_check = quote!(Self::#layout_name.check_not_entry(id));
             export = quote!(Self::#layout_name.export(const { #id }, stored, out));
         }
+        let earlier_probes = (0..convert.len()).map(|at| {
+            let (first, later) = (&convert[at], &convert[at + 1..]);
+            // Only its result may say which type a generic conversion takes.
+            quote!({
+                let __first = #first;
+                let _: ::core::option::Option<#value_type> = ::core::option::Option::None.map(__first)#(.map(#later))*;
+                ::epochwright::glue::Probe::of_parameter(&__first)
+            })
+        });
+        let probes = earlier_probes
+            .chain([quote!(::epochwright::glue::Probe::<#value_type>::NEW)])
+            .collect();
         let layout = quote! {
             const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {
                 name: #name,
@@ -207,6 +233,7 @@ impl Field {
             declared,
             name,
             ids,
+            probes,
             layout_name,
             layout,
             wrapper,

@@ -57,12 +57,19 @@ pub trait Application: Send + Sync {
     /// Says what to fix if `arguments`, a JSON object, do not fit the function.
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String>;
 
+    /// The [`Shape`](crate::Shape) of the type that reads a field's values under this ID. The values
+    /// of a sorted map have the ID that a plain field would have after the same conversions.
+    fn shape(&self, _entity: &str, _field: FieldId) -> &str {
+        ""
+    }
+
     /// Returns which field cannot take all of `value`, and why. The ID is one of those in the schema.
     fn check_field(&self, _entity: &str, _field: FieldId, _value: &[u8]) -> Result<(), String> {
         Ok(())
     }
 
-    /// The same for one entry of a field that was stored as a sorted map.
+    /// The same for one entry of a field that was stored as a sorted map. If the field has ever had a
+    /// conversion, the value begins with the number of those that it has been through.
     fn check_entry(
         &self,
         _entity: &str,
@@ -127,6 +134,10 @@ pub trait Scope {
 
     /// Sets a field of the running entity. Changed fields must be written before each `call`.
     fn write(&mut self, field: FieldId, value: &[u8]);
+
+    /// Removes what a field of the running entity holds under an earlier ID, which a `write` under its
+    /// present one has just replaced.
+    fn erase(&mut self, _field: FieldId) {}
 
     /// Adds to a field of the running entity without reading it, which spares the entity's owner
     /// from running the function again. The function must not be holding the field's value.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::application::{Application, version_hash};
-use super::schema::{Claim, Named, TypeSchema};
+use super::schema::{Claim, FieldSchema, Named, TypeSchema};
 
 /// How many versions are remembered. Going back to an older one may need `stored_as`.
 const MAX_VERSIONS: usize = 32;
@@ -25,7 +25,19 @@ impl SchemaHistory {
         let mut types = merge(&self.types, application.schema());
         for new in types.iter_mut().filter(|new| new.is_live()) {
             let old = self.types.iter().find(|old| old.stored == new.stored);
-            new.parts = merge(old.map_or(&[], |old| &old.parts), &new.parts);
+            let old = old.map_or(&[][..], |old| &old.parts);
+            let fields = merge(old, &new.parts);
+            let shapes = Vec::from_iter(fields.iter().filter_map(|field| {
+                let declared = field.ids().map(|id| application.shape(&new.name, id).to_owned());
+                let parts = match field.is_live() {
+                    true => declared.collect(),
+                    false => shapes_of(old, field).to_vec(),
+                };
+                let (stored, claim) = (shapes_name(field), Claim::Explicit);
+                let has_any = parts.iter().any(|shape| !shape.is_empty());
+                has_any.then(|| Named { name: String::new(), stored, claim, parts })
+            }));
+            new.parts = [fields, shapes].concat();
         }
         let version = version_hash(application.version());
         let mut versions = self.versions.clone();
@@ -43,6 +55,23 @@ impl SchemaHistory {
     pub(crate) fn has_run(&self, application: &dyn Application) -> bool {
         self.versions.contains(&version_hash(application.version()))
     }
+}
+
+/// A field's [shapes](crate::Shape) are recorded beside it, as the parts of a field of this name, which
+/// no application can have. So checkpoints from before there were shapes have the same format.
+fn shapes_name(field: &FieldSchema) -> String {
+    format!("\0{}", field.stored)
+}
+
+/// The real fields among those that are recorded for a type.
+pub(crate) fn fields(recorded: &[FieldSchema]) -> impl Iterator<Item = &FieldSchema> {
+    recorded.iter().filter(|field| !field.stored.starts_with('\0'))
+}
+
+/// The shape for each of a field's IDs, or none at all.
+pub(crate) fn shapes_of<'a>(recorded: &'a [FieldSchema], field: &FieldSchema) -> &'a [String] {
+    let name = shapes_name(field);
+    recorded.iter().find(|it| it.stored == name).map_or(&[], |it| &it.parts)
 }
 
 fn merge<T: Clone>(recorded: &[Named<T>], declared: &[Named<T>]) -> Vec<Named<T>> {

@@ -1,16 +1,23 @@
 //! Whether one version of an application can take over what others have stored.
 //!
-//! Only data decides: a type or a field that was never written may change in any way.
+//! Only data decides: a type or a field that was never written may change in any way. Timers and
+//! the entries of sorted maps are data of their entity's type.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::model::key::EntityKey;
+use crate::model::application::live_types;
+use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD};
 use crate::model::row::small_fields;
+use crate::model::schema_history::{fields, shapes_of};
+use crate::model::timer::{TIMERS, Timer};
 use crate::run::Catalog;
 use crate::state::{EntryKey, split_field_key};
-use crate::{Application, Claim, FieldId, FieldSchema, Named, Partition, SchemaHistory, Secret};
+use crate::{
+    Application, Claim, FieldId, FieldSchema, Named, Partition, SchemaHistory, Secret, Shape,
+    TypeSchema,
+};
 
 /// A stored value that would be lost, be taken for something else, or not fit its field.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,11 +33,27 @@ pub struct Unreadable {
 /// Checks the entries of a snapshot one by one, so that the state need not fit in memory.
 pub struct SchemaCheck {
     application: Arc<dyn Application>,
-    /// By stored type and field, with its old type's name.
-    by_field: BTreeMap<([u8; 4], FieldId), (String, Reader)>,
+    by_type: BTreeMap<TypeTag, StoredType>,
 }
 
-/// The type that reads a stored field now, if any, or why none can.
+struct StoredType {
+    /// What the last version to have it called it.
+    name: String,
+    reader: Reader,
+    fields: BTreeMap<FieldId, StoredField>,
+}
+
+/// The values of one field that have been through the same conversions.
+struct StoredField {
+    name: String,
+    reader: Reader,
+    /// All the IDs of its field, by the number of conversions.
+    ids: Vec<FieldId>,
+    /// The shape that they have, and the one that they would be read by, unless those are the same.
+    shapes: Option<(Shape, Shape)>,
+}
+
+/// The type that reads stored data now, if any, or why none can.
 type Reader = Result<Option<String>, String>;
 
 impl SchemaCheck {
@@ -40,80 +63,164 @@ impl SchemaCheck {
     /// For a checkpoint with this `history`.
     pub fn new(application: Arc<dyn Application>, history: &SchemaHistory) -> Self {
         let is_return = history.has_run(&*application);
-        let mut by_field = BTreeMap::new();
-        for old_type in &history.types {
-            let new_type = successor("type", old_type, application.schema(), is_return);
-            for old in &old_type.parts {
-                for id in old.ids() {
-                    let reader = new_type.clone().and_then(|new_type| {
-                        let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
-                        let Some(new) = successor("field", old, parts, is_return)? else {
-                            return Ok(None);
-                        };
-                        check_conversions(old, new, id, is_return).map(|()| Some(name.clone()))
-                    });
-                    let field = (Catalog::tag(&old_type.stored), id);
-                    by_field.insert(field, (old_type.name.clone(), reader));
+        let by_type = history
+            .types
+            .iter()
+            .map(|old| (Catalog::tag(&old.stored), StoredType::new(old, &*application, is_return)));
+        Self { by_type: by_type.collect(), application }
+    }
+
+    /// For reading the type `entity` while another version is in charge. An upgrade may drop data, and
+    /// may bring dropped data back. This must find just the data that the other version has.
+    pub fn for_export(
+        application: Arc<dyn Application>,
+        history: &SchemaHistory,
+        entity: &str,
+    ) -> Result<Self, String> {
+        let ours = live_types(&*application).find(|it| it.name == entity).ok_or("no such type")?;
+        let (ours, live) = (ours.stored.clone(), history.types.iter().filter(|it| it.is_live()));
+        let mut namesakes = live.filter(|it| it.stored == ours || it.name == entity);
+        let Some(theirs) =
+            namesakes.next().filter(|it| it.stored == ours && namesakes.count() == 0)
+        else {
+            return Err(format!("the workers do not have this version's type `{entity}`"));
+        };
+        let mut check = Self::new(application, history);
+        let stored = check.by_type.get_mut(&Catalog::tag(&ours)).expect("it is in the history");
+        for old in fields(&theirs.parts) {
+            for id in old.ids() {
+                let reader = &mut stored.fields.get_mut(&id).expect("it is in the history").reader;
+                if reader.as_ref().is_ok_and(|it| it.is_some() != old.is_live()) {
+                    let name = &old.name;
+                    *reader = Err(format!("only one of the two versions has dropped `{name}`"));
                 }
             }
         }
-        Self { application, by_field }
+        Ok(check)
     }
 
     /// Checks one live entry of a snapshot. A malformed key is left for the load to find.
     pub fn check(&self, key: &[u8], value: &[u8]) -> Result<(), Unreadable> {
-        let (application, entity) =
-            (&self.application, |key| EntityKey::from_bytes(&Secret::PUBLIC, key));
+        let entity = |key| EntityKey::from_bytes(&Secret::PUBLIC, key);
         match key {
             [ENTITY, key @ ..] => {
                 let key = entity(key);
-                small_fields(value).try_for_each(|(id, value)| {
-                    self.read(&key, id, |reader| application.check_field(reader, id, value))
-                })
+                small_fields(value).try_for_each(|(id, value)| self.check_field(&key, id, value))
             }
-            [FIELD, rest @ ..] => {
-                split_field_key(&Secret::PUBLIC, rest).map_or(Ok(()), |(key, id)| {
-                    self.read(&key, id, |reader| application.check_field(reader, id, value))
-                })
-            }
-            [ENTRY, rest @ ..] => EntryKey::parse(rest).map_or(Ok(()), |it| {
-                self.read(&entity(it.entity), it.field, |reader| {
-                    application.check_entry(reader, it.field, it.key, value)
-                })
-            }),
+            [FIELD, rest @ ..] => split_field_key(&Secret::PUBLIC, rest)
+                .map_or(Ok(()), |(key, id)| self.check_field(&key, id, value)),
+            [ENTRY, rest @ ..] => EntryKey::parse(rest)
+                .map_or(Ok(()), |it| self.check_entry(&entity(it.entity), it.field, it.key, value)),
             _ => Ok(()),
         }
     }
 
     /// Checks what a partition holds in memory.
     pub fn check_partition(&self, partition: &Partition) -> Result<(), Unreadable> {
-        let application = &self.application;
         partition.rows().try_for_each(|(key, row)| {
-            let field =
-                |id, value: &[u8]| self.read(&key, id, |it| application.check_field(it, id, value));
-            small_fields(&row.small).try_for_each(|(id, value)| field(id, value))?;
+            small_fields(&row.small).try_for_each(|(id, it)| self.check_field(&key, id, it))?;
             for (id, large) in row.large_fields() {
-                large.value().map_or(Ok(()), |value| field(*id, &value))?;
+                large.value().map_or(Ok(()), |value| self.check_field(&key, *id, &value))?;
             }
             row.maps().trees().try_for_each(|(id, tree)| {
-                tree.iter().try_for_each(|(entry, value)| {
-                    self.read(&key, id, |it| application.check_entry(it, id, entry, value))
-                })
+                tree.iter().try_for_each(|(entry, value)| self.check_entry(&key, id, entry, value))
             })
         })
     }
 
-    /// Calls `decode` with the type that reads this field now, unless its data has been dropped.
-    fn read(
+    fn check_field(&self, key: &EntityKey, id: FieldId, value: &[u8]) -> Result<(), Unreadable> {
+        self.with_type(key, |stored| {
+            let Some(field) = stored.fields.get(&id) else { return Ok(()) };
+            let Some(reader) = field.reader.as_ref()? else { return Ok(()) };
+            self.application.check_field(reader, id, value)?;
+            field.check_meaning(value)
+        })
+    }
+
+    fn check_entry(
         &self,
         key: &EntityKey,
         id: FieldId,
-        decode: impl FnOnce(&str) -> Result<(), String>,
+        entry: &[u8],
+        value: &[u8],
     ) -> Result<(), Unreadable> {
-        let Some((entity, reader)) = self.by_field.get(&(key.tag(), id)) else { return Ok(()) };
-        let read = reader.as_ref().map_err(String::clone);
-        read.and_then(|reader| reader.as_deref().map_or(Ok(()), decode)).map_err(|problem| {
-            Unreadable { entity: entity.clone(), key: key.name().into(), problem }
+        self.with_type(key, |stored| {
+            if id == TIMERS {
+                return self.check_timer(stored, value);
+            }
+            let Some(map) = stored.fields.get(&id) else { return Ok(()) };
+            let Some(reader) = map.reader.as_ref()? else { return Ok(()) };
+            self.application.check_entry(reader, id, entry, value)?;
+            // The entry says how many conversions it has been through, and the history says which.
+            let Some((&conversions, value)) = value.split_first() else { return Ok(()) };
+            let Some(id) = map.ids.get(usize::from(conversions)) else { return Ok(()) };
+            stored.fields[id].reader.as_ref()?;
+            stored.fields[id].check_meaning(value)
+        })
+    }
+
+    /// A timer names two types by their stored names: the one that can cancel it, and the one it calls.
+    fn check_timer(&self, owner: &StoredType, timer: &[u8]) -> Result<(), String> {
+        let target = postcard::from_bytes(timer).ok().and_then(|timer: Timer| timer.target);
+        let target = target.and_then(|(tag, _)| self.by_type.get(&tag));
+        match (owner.reader.as_ref()?, target.map(|it| &it.reader)) {
+            (Some(_), Some(Err(problem))) => Err(format!("its timer calls a type, and {problem}")),
+            _ => Ok(()),
+        }
+    }
+
+    fn with_type(
+        &self,
+        key: &EntityKey,
+        check: impl FnOnce(&StoredType) -> Result<(), String>,
+    ) -> Result<(), Unreadable> {
+        let Some(stored) = self.by_type.get(&key.tag()) else { return Ok(()) };
+        check(stored).map_err(|problem| Unreadable {
+            entity: stored.name.clone(),
+            key: key.name().into(),
+            problem,
+        })
+    }
+}
+
+impl StoredType {
+    fn new(old_type: &TypeSchema, application: &dyn Application, is_return: bool) -> Self {
+        let new_type = successor("type", old_type, application.schema(), is_return);
+        let mut by_id = BTreeMap::new();
+        for old in fields(&old_type.parts) {
+            for (conversions, id) in old.ids().enumerate() {
+                let mut shapes = None;
+                let reader = new_type.clone().and_then(|new_type| {
+                    let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
+                    let Some(new) = successor("field", old, parts, is_return)? else {
+                        return Ok(None);
+                    };
+                    check_conversions(old, new, id, is_return)?;
+                    let was = shapes_of(&old_type.parts, old).get(conversions);
+                    let is = application.shape(name, id);
+                    if let Some(was) = was.filter(|was| !was.is_empty() && *was != is) {
+                        shapes = Some((Shape::parse(was)?, Shape::parse(is)?));
+                    }
+                    Ok(Some(name.clone()))
+                });
+                let (name, ids) = (old.name.clone(), old.ids().collect());
+                by_id.insert(id, StoredField { name, reader, ids, shapes });
+            }
+        }
+        let reader = new_type.map(|new| new.map(|new| new.name.clone()));
+        Self { name: old_type.name.clone(), reader, fields: by_id }
+    }
+}
+
+impl StoredField {
+    fn check_meaning(&self, value: &[u8]) -> Result<(), String> {
+        let Some((old, new)) = &self.shapes else { return Ok(()) };
+        old.check(new, value).map_err(|problem| {
+            format!(
+                "its field `{}` would be misread ({problem}). Give it its old type back, or a \
+                 conversion from that type",
+                self.name
+            )
         })
     }
 }

@@ -1,0 +1,337 @@
+//! What a field's stored bytes mean, where they do not say it themselves.
+//!
+//! An enum may be stored as its number, a record by the positions of its members, and a member that has
+//! its default not at all. A new version can decode such bytes without an error, write the same bytes
+//! again, and yet take them for something else. Only the old type could tell, and the new version does
+//! not have it. So each version describes its types, the [history](crate::SchemaHistory) keeps that, and
+//! an upgrade reads every stored value by both descriptions.
+//!
+//! The last version's shape is enough: when that version took over, all the stored values had the same
+//! meaning for it as for the one before.
+
+use rmpv::Value;
+use serde::Deserialize;
+
+/// A type and all the types inside it, which refer to each other by their index. It is stored as JSON.
+#[derive(Default, Deserialize)]
+pub struct Shape(Vec<Node>);
+
+/// One type. A union fills in a part for each of its alternatives.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Node {
+    /// An enum's members, with their values. An alias comes after the name that it stands for.
+    names: Vec<(String, serde_json::Value)>,
+    /// Its integers are sets of those members.
+    is_flag: bool,
+    items: Option<usize>,
+    /// For a tuple of a fixed length.
+    positions: Vec<usize>,
+    keys: Option<usize>,
+    values: Option<usize>,
+    records: Vec<Record>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Record {
+    /// The key and the value that tell it from a union's other records.
+    tag: Option<(String, serde_json::Value)>,
+    /// It is stored as a list, which begins with the tag's value.
+    is_positional: bool,
+    omits_defaults: bool,
+    members: Vec<Member>,
+}
+
+#[derive(Deserialize)]
+struct Member {
+    name: String,
+    node: usize,
+    /// A value without it is of another record of the union.
+    #[serde(default)]
+    is_required: bool,
+    /// What it is read as if it is not stored, in MessagePack.
+    default: Option<Vec<u8>>,
+}
+
+/// Any stored value.
+pub fn parse_stored(mut bytes: &[u8]) -> Result<Value, String> {
+    // The library counts each level twice. No value is stored with over 1,024 levels.
+    rmpv::decode::read_value_with_max_depth(&mut bytes, 2100)
+        .map_err(|error| format!("it cannot be compared: {error}"))
+}
+
+/// Whether `read` is exactly the number, the text or the other scalar that `stored` is.
+pub fn is_same_scalar(stored: &Value, read: &Value) -> bool {
+    use Value::{Binary, F32, F64, Integer, String};
+    let whole = |it: &Value| it.as_i64().map(i128::from).or(it.as_u64().map(i128::from));
+    match (stored, read) {
+        (F32(_) | F64(_), F32(_) | F64(_)) => stored
+            .as_f64()
+            .zip(read.as_f64())
+            .is_some_and(|(a, b)| a == b || a.is_nan() && b.is_nan()),
+        (Integer(_), F32(_) | F64(_)) => {
+            read.as_f64().is_some_and(|it| it.fract() == 0.0 && whole(stored) == Some(it as i128))
+        }
+        (F32(_) | F64(_), Integer(_)) => is_same_scalar(read, stored),
+        (String(_) | Binary(_), String(_) | Binary(_)) => stored.as_slice() == read.as_slice(),
+        // A decimal is stored as text.
+        (Integer(_), String(text)) => text.as_str().and_then(|it| it.parse().ok()) == whole(stored),
+        (F32(_) | F64(_), String(text)) => {
+            text.as_str().and_then(|it| it.parse().ok()) == stored.as_f64()
+        }
+        _ => stored == read,
+    }
+}
+
+fn is_described(value: &Value, described: &serde_json::Value) -> bool {
+    match described.as_str() {
+        Some(text) => value.as_str() == Some(text),
+        None => {
+            value.is_number()
+                && (value.as_i64(), value.as_u64()) == (described.as_i64(), described.as_u64())
+        }
+    }
+}
+
+impl Shape {
+    /// The empty text says nothing about its type.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        if text.is_empty() {
+            return Ok(Self::default());
+        }
+        serde_json::from_str(text).map_err(|error| format!("it cannot be compared: {error}"))
+    }
+
+    /// Fails if a type of the shape `new` would take a value of this shape for something else.
+    pub(crate) fn check(&self, new: &Self, stored: &[u8]) -> Result<(), String> {
+        Shapes { old: self, new }.check(&parse_stored(stored)?, Some(0), Some(0))
+    }
+
+    /// Puts back the members that the encoding of a value has left out for having their defaults, and
+    /// ends each positional record with [`end_of_record`](Self::end_of_record).
+    pub fn complete(&self, value: &mut Value) {
+        self.complete_at(value, Some(0));
+    }
+
+    fn complete_at(&self, value: &mut Value, node: Option<usize>) {
+        let Some(node) = self.node(node) else { return };
+        let record = node.record(value);
+        if let Some(record) = record.filter(|record| record.omits_defaults) {
+            for member in record.absent(value) {
+                match (&mut *value, member.default()) {
+                    (Value::Map(entries), Some(it)) => entries.push((member.name[..].into(), it)),
+                    (Value::Array(items), Some(default)) => items.push(default),
+                    _ => {}
+                }
+            }
+        }
+        match value {
+            Value::Array(items) => {
+                for (at, item) in items.iter_mut().enumerate() {
+                    self.complete_at(item, node.item(record, at));
+                }
+                items.extend(record.map(|_| Self::end_of_record()));
+            }
+            Value::Map(entries) => entries.iter_mut().for_each(|(key, value)| {
+                self.complete_at(value, node.value(record, key));
+                self.complete_at(key, node.keys);
+            }),
+            _ => {}
+        }
+    }
+
+    /// Tells a record, which may gain members, from a list.
+    pub fn end_of_record() -> Value {
+        Value::Ext(127, b"end".into())
+    }
+
+    fn node(&self, index: Option<usize>) -> Option<&Node> {
+        self.0.get(index?)
+    }
+}
+
+impl Node {
+    fn record(&self, value: &Value) -> Option<&Record> {
+        self.records.iter().find(|record| match (value, &record.tag) {
+            (Value::Array(items), tag) if record.is_positional => {
+                tag.iter().all(|(_, tag)| items.first().is_some_and(|it| is_described(it, tag)))
+            }
+            (Value::Map(_), tag) if !record.is_positional => {
+                // A record that has only now been given a tag reads values that lack one.
+                let is_its = |(key, tag): &(String, _)| {
+                    member_of(value, key).is_none_or(|it| is_described(it, tag))
+                };
+                let is_there =
+                    |it: &Member| !it.is_required || member_of(value, &it.name).is_some();
+                tag.iter().all(is_its) && record.members.iter().all(is_there)
+            }
+            _ => false,
+        })
+    }
+
+    fn item(&self, record: Option<&Record>, at: usize) -> Option<usize> {
+        match record {
+            Some(record) => record.at(at).map(|member| member.node),
+            None => self.positions.get(at).copied().or(self.items),
+        }
+    }
+
+    fn value(&self, record: Option<&Record>, key: &Value) -> Option<usize> {
+        match record {
+            Some(record) => record.named(key.as_str()?).map(|member| member.node),
+            None => self.values,
+        }
+    }
+
+    fn value_of(&self, name: &str) -> Option<&serde_json::Value> {
+        self.names.iter().find(|(known, _)| known == name).map(|(_, value)| value)
+    }
+
+    fn names_of<'a>(&'a self, value: &'a serde_json::Value) -> impl Iterator<Item = &'a str> {
+        self.names.iter().filter(move |(_, known)| known == value).map(|(name, _)| &name[..])
+    }
+
+    fn single_flags(&self) -> u64 {
+        let values = self.names.iter().filter_map(|(_, value)| value.as_u64());
+        values.filter(|bits| bits.count_ones() == 1).fold(0, |all, bit| all | bit)
+    }
+
+    /// Fails if `stored` is a member of this enum, and another one of the `new` enum.
+    fn check_member(&self, new: &Self, stored: &Value) -> Result<(), String> {
+        let bits = stored.as_u64().filter(|_| self.is_flag).unwrap_or(0);
+        let is_in = |value: &serde_json::Value| {
+            is_described(stored, value)
+                || value.as_u64().is_some_and(|it| it != 0 && it & !bits == 0)
+        };
+        for (_, value) in
+            self.names.iter().filter(|(_, value)| !new.names.is_empty() && is_in(value))
+        {
+            let name = self.names_of(value).next().expect("it has this one");
+            // A name for several flags means no more than they do.
+            let is_sum = |bits: u64| bits.count_ones() > 1 && bits & !self.single_flags() == 0;
+            if self.is_flag && value.as_u64().is_some_and(is_sum) {
+                continue;
+            }
+            let has_moved = new.value_of(name).is_some_and(|now| now != value);
+            let is_kept = self.names_of(value).any(|name| new.value_of(name) == Some(value));
+            // Text says what it means, so its member may be renamed.
+            let is_renamed =
+                value.is_string() && new.names_of(value).all(|name| self.value_of(name).is_none());
+            if has_moved || !(is_kept || is_renamed) {
+                let now =
+                    new.names_of(value).next().map_or("nothing".into(), |it| format!("`{it}`"));
+                return Err(format!(
+                    "the stored member `{name}` of an enum would be read as {now}. Keep `{name} = \
+                     {value}`, as an alias if it has a new name"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn member_of<'a>(record: &'a Value, name: &str) -> Option<&'a Value> {
+    record.as_map()?.iter().find(|(key, _)| key.as_str() == Some(name)).map(|(_, value)| value)
+}
+
+impl Record {
+    fn named(&self, name: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
+    fn at(&self, position: usize) -> Option<&Member> {
+        self.members.get(position.checked_sub(self.tag.is_some().into())?)
+    }
+
+    fn absent(&self, stored: &Value) -> Vec<&Member> {
+        match stored {
+            Value::Array(items) => (items.len()..).map_while(|at| self.at(at)).collect(),
+            _ => self.members.iter().filter(|it| member_of(stored, &it.name).is_none()).collect(),
+        }
+    }
+}
+
+impl Member {
+    fn default(&self) -> Option<Value> {
+        parse_stored(self.default.as_ref()?).ok()
+    }
+}
+
+struct Shapes<'a> {
+    old: &'a Shape,
+    new: &'a Shape,
+}
+
+impl Shapes<'_> {
+    fn check(&self, stored: &Value, old: Option<usize>, new: Option<usize>) -> Result<(), String> {
+        let unknown = Node::default();
+        let Some(old) = self.old.node(old) else { return Ok(()) };
+        let new = self.new.node(new).unwrap_or(&unknown);
+        let (was, is) = (old.record(stored), new.record(stored));
+        was.map_or(Ok(()), |was| self.check_absent(stored, was, is))?;
+        match stored {
+            Value::Array(items) => items.iter().enumerate().try_for_each(|(at, item)| {
+                let name = |record: Option<&Record>| Some(record?.at(at)?.name.clone());
+                match name(was).zip(name(is)) {
+                    Some((was, is)) if was != is => Err(format!(
+                        "its part `{was}` is stored by position, and would be read as `{is}`"
+                    )),
+                    _ => self.check(item, old.item(was, at), new.item(is, at)),
+                }
+            }),
+            Value::Map(entries) => entries.iter().try_for_each(|(key, value)| {
+                self.check(key, old.keys, new.keys)?;
+                self.check(value, old.value(was, key), new.value(is, key))
+            }),
+            _ => old.check_member(new, stored),
+        }
+    }
+
+    /// A member that is not stored has been read as its default.
+    fn check_absent(
+        &self,
+        stored: &Value,
+        was: &Record,
+        is: Option<&Record>,
+    ) -> Result<(), String> {
+        for old in was.absent(stored) {
+            let (name, Some(default)) = (&old.name, old.default()) else { continue };
+            match is.and_then(|is| is.named(name)) {
+                Some(new) if new.default().is_some_and(|now| includes(&now, &default)) => {
+                    self.check(&default, Some(old.node), Some(new.node))?;
+                }
+                Some(_) => {
+                    return Err(format!(
+                        "its part `{name}` is not stored, and would change with its default"
+                    ));
+                }
+                // It may only have been added, so a version from before that must be able to return.
+                None if is.is_some_and(|is| {
+                    is.members.iter().all(|it| was.named(&it.name).is_some())
+                }) => {}
+                None if was.omits_defaults => {
+                    return Err(format!("its part `{name}`, which has its default, would be lost"));
+                }
+                None => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether `new` is `old`, apart from members that records have gained.
+fn includes(new: &Value, old: &Value) -> bool {
+    match (new, old) {
+        (Value::Array(new), Value::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| includes(new, old))
+        }
+        (Value::Map(new), Value::Map(old)) => {
+            new.is_empty() == old.is_empty()
+                && old
+                    .iter()
+                    .all(|(key, old)| new.iter().any(|it| it.0 == *key && includes(&it.1, old)))
+        }
+        _ => is_same_scalar(old, new),
+    }
+}

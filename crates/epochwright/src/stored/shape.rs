@@ -1,0 +1,110 @@
+//! The [`Shape`](epochwright_engine::Shape) of a Rust type, from its JSON Schema.
+//!
+//! Serde stores the names of members and of variants. So all that a shape adds is the default of each
+//! member that a stored value may lack.
+
+use std::collections::BTreeMap;
+
+use schemars::SchemaGenerator;
+use serde_json::{Map, Value, json};
+
+/// `describe` gives the type's schema. The result is empty if no member has a default.
+pub fn shape(describe: impl FnOnce(&mut SchemaGenerator) -> Value) -> String {
+    let mut generator = SchemaGenerator::default();
+    let root = describe(&mut generator);
+    let definitions = &generator.take_definitions(false);
+    let mut nodes =
+        Nodes { definitions, all: Vec::new(), indexes: BTreeMap::new(), has_any: false };
+    nodes.index(&root);
+    if nodes.has_any { Value::from(nodes.all).to_string() } else { String::new() }
+}
+
+struct Nodes<'a> {
+    definitions: &'a Map<String, Value>,
+    all: Vec<Value>,
+    /// By the text of a schema.
+    indexes: BTreeMap<String, usize>,
+    has_any: bool,
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
+
+impl<'a> Nodes<'a> {
+    fn index(&mut self, schema: &'a Value) -> usize {
+        let (at, text) = (self.all.len(), schema.to_string());
+        if let Some(known) = self.indexes.get(&text) {
+            return *known;
+        }
+        self.indexes.insert(text, at);
+        self.all.push(Value::Null);
+        let (mut node, mut records) = (json!({}), Vec::new());
+        for parts in self.alternatives(schema, &[]) {
+            for part in &parts {
+                let patterns = part["patternProperties"].as_object().into_iter().flatten();
+                let values = patterns.map(|(_, it)| it).chain([&part["additionalProperties"]]);
+                for (name, inner) in
+                    values.map(|it| ("values", it)).chain([("items", &part["items"])])
+                {
+                    if inner.is_object() {
+                        node[name] = self.index(inner).into();
+                    }
+                }
+                if let Some(items) = part["prefixItems"].as_array() {
+                    node["positions"] = items.iter().map(|item| self.index(item)).collect();
+                }
+            }
+            records.extend(self.record(&parts));
+        }
+        if !records.is_empty() {
+            node["records"] = records.into();
+        }
+        self.all[at] = node;
+        at
+    }
+
+    /// Each way in which a value can fit `schema`, as the schemas that it then fits all at once.
+    fn alternatives(&self, schema: &'a Value, inside: &[&str]) -> Vec<Vec<&'a Value>> {
+        let mut choices = Vec::new();
+        let name = schema["$ref"].as_str().and_then(|path| path.rsplit('/').next());
+        if let Some((name, target)) = name.and_then(|name| self.definitions.get_key_value(name))
+            && !inside.contains(&&name[..])
+        {
+            choices.push(self.alternatives(target, &[inside, &[name]].concat()));
+        }
+        choices.extend(list(&schema["allOf"]).iter().map(|it| self.alternatives(it, inside)));
+        for union in [list(&schema["anyOf"]), list(&schema["oneOf"])] {
+            choices.push(union.iter().flat_map(|it| self.alternatives(it, inside)).collect());
+        }
+        choices.iter().filter(|it| !it.is_empty()).fold(vec![vec![schema]], |ways, choice| {
+            ways.iter().flat_map(|way| choice.iter().map(|it| [&way[..], it].concat())).collect()
+        })
+    }
+
+    fn record(&mut self, parts: &[&'a Value]) -> Option<Value> {
+        let (mut record, mut members) = (json!({}), Vec::new());
+        for part in parts {
+            for (name, schema) in part["properties"].as_object().into_iter().flatten() {
+                if schema["const"].is_string() {
+                    record["tag"] = json!([name, schema["const"]]);
+                    continue;
+                }
+                let mut member = json!({"name": name, "node": self.index(schema)});
+                let types = list(&schema["anyOf"]).iter().map(|it| &it["type"]);
+                let is_option = types.chain(list(&schema["type"])).any(|it| it == "null");
+                if list(&part["required"]).iter().any(|it| it == name) {
+                    member["is_required"] = true.into();
+                } else if is_option || schema.get("default").is_some() {
+                    member["default"] = rmp_serde::to_vec(&schema["default"]).ok().into();
+                    self.has_any = true;
+                }
+                members.push(member);
+            }
+        }
+        (!members.is_empty()).then(|| {
+            record["members"] = members.into();
+            record
+        })
+    }
+}

@@ -1,0 +1,264 @@
+"""An upgrade is accepted only if every stored value is read as what it was."""
+
+# Types are made as the tests run.
+# mypy: disable-error-code="valid-type"
+
+import contextlib
+import random
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pytest
+
+from cluster import run, up
+from epochwright import Client, Value
+from epochwright._schema import refuse_lost_parts
+from epochwright._shape import shape
+
+HEAD = """
+from dataclasses import dataclass
+from enum import Enum, Flag, IntEnum, StrEnum, auto
+from typing import NamedTuple
+from epochwright import Entity, SortedMap, Value, field
+"""
+STATE = "class T(Enum): NEW = auto(); PAID = auto()"
+SHIFTED = "class T(Enum): NEW = auto(); CANCELLED = auto(); PAID = auto()"
+OMITTING = "class T(Value, omit_defaults=True): "
+IN_RECORD = (
+    "\nclass A(Value, tag=True): n: int"
+    "\nclass B(Value, tag=True): by_state: tuple[tuple[int, T | None], ...]"
+)
+
+#: A type, a value, and the types that it is stored in. Then a harmless change, and harmful ones.
+CASES = [
+    (
+        STATE,
+        "T.PAID",
+        "T",
+        "class T(Enum): NEW = 7; SETTLED = 2; PAID = 2; CANCELLED = 3",
+        [SHIFTED, "class T(Enum): NEW = auto(); REFUNDED = auto()"],
+    ),
+    (STATE, "{T.PAID: 1}", "dict[T, int]", STATE + "; CANCELLED = auto()", [SHIFTED]),
+    (
+        STATE + IN_RECORD,
+        "B(((1, None), (2, T.PAID)))",
+        "A | B",
+        STATE + "; CANCELLED = auto()" + IN_RECORD,
+        [SHIFTED + IN_RECORD],
+    ),
+    (
+        "class T(Flag): A = auto(); B = auto(); C = auto()",
+        "T.A | T.B",
+        "T",
+        "class T(Flag): A = 1; B = 2; NEW = 4; C = 8",
+        ["class T(Flag): A = auto(); NEW = auto(); B = auto(); C = auto()"],
+    ),
+    (
+        "class T(StrEnum): A = 'a'; B = 'b'",
+        "T.A",
+        "T",
+        "class T(StrEnum): RENAMED = 'a'",
+        ["class T(StrEnum): A = 'b'; B = 'a'"],
+    ),
+    (
+        "class T(NamedTuple): row: int; seat: int",
+        "T(1, 2)",
+        "T",
+        "class T(NamedTuple): row: int; seat: int; note: str = ''",
+        ["class T(NamedTuple): seat: int; row: int"],
+    ),
+    (
+        OMITTING + "limit: int = 100; fee: int = 0",
+        "T(100, 5)",
+        "T",
+        OMITTING + "limit: int = 100; fee: int = 5; note: str = ''",
+        [
+            OMITTING + "limit: int = 500; fee: int = 0",
+            OMITTING + "most: int = 500; fee: int = 0",
+            "class T(Value): limit: int = 500; fee: int = 0",
+        ],
+    ),
+    (
+        "class T(Value): row: str; number: int",
+        "{T('A', 1): T('B', 2)}",
+        "dict[T, T]",
+        "class T(Value): row: str; number: float; note: str = ''",
+        ["class T(Value): row: str; place: int = 0"],
+    ),
+    ("T = int", "2**53 + 1", "T", "from decimal import Decimal as T", ["T = float"]),
+]
+
+
+def source(types: str, value: str, hint: str, is_map: bool, options: str = "") -> str:
+    declared = (
+        f"SortedMap[int, {hint}] = field(SortedMap()" if is_map else f"{hint} | None = field(None"
+    )
+    return (
+        f"{HEAD}{types}\n"
+        f"class Thing(Entity):\n"
+        f"    it: {declared}{options})\n"
+        f"    def write(self) -> None: self.it{'[0]' if is_map else ''} = {value}\n"
+        f"    def show(self) -> str: return repr(self.it{'[0]' if is_map else ''})\n"
+    )
+
+
+class Files:
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.data = folder, folder / "data"
+
+    def make(self, text: str) -> Path:
+        file = self.folder / f"v{len(list(self.folder.glob('*.py')))}.py"
+        file.write_text(text)
+        return file
+
+    def upgrade(self, text: str, *options: str) -> str:
+        """Why it is refused, if it is."""
+        done = run("upgrade", self.make(text), *options, "--dir", self.data)
+        return done.stderr if done.returncode else ""
+
+
+@pytest.mark.parametrize("is_map", [False, True])
+def test_only_a_harmless_change_of_a_type_is_accepted(tmp_path: Path, is_map: bool) -> None:
+    files = Files(tmp_path)
+    cases = [
+        case for case in CASES if not (is_map and ("dict" in case[2] or "NamedTuple" in case[0]))
+    ]
+
+    def application(types: list[str]) -> str:
+        """Each case has an entity type, and its own names for its classes."""
+        return "".join(
+            re.sub(r"\b(T|Thing)\b", rf"\g<1>{number}", source(own, case[1], case[2], is_map))
+            for number, (own, case) in enumerate(zip(types, cases, strict=True))
+        )
+
+    first = [case[0] for case in cases]
+    with (
+        up(files.make(application(first)), files.data) as cluster,
+        Client(cluster.gateways) as client,
+    ):
+        for number in range(len(cases)):
+            client.entity(f"thing{number}", "a").write()
+        assert not files.upgrade(application([case[3] for case in cases]), "--check")
+        for number, case in enumerate(cases):
+            for harmful in case[4]:
+                types = [*first[:number], harmful, *first[number + 1 :]]
+                refusal = files.upgrade(application(types), "--check")
+                assert f"`thing{number}/a`: its field `it`" in refusal, harmful
+
+
+def test_an_enum_is_remembered_through_a_drop_and_renumbered_by_a_conversion(
+    tmp_path: Path,
+) -> None:
+    files = Files(tmp_path)
+    first = source(STATE, "T.PAID", "T", False)
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        thing = client.entity("thing", "a")
+        thing.write()
+        assert not files.upgrade(HEAD + "class Thing(Entity, dropped=['it']):\n  def f(self): pass")
+
+        def returning(types: str, options: str = "") -> str:
+            return source(types, "T.PAID", "T", False, ", stored_as='it'" + options)
+
+        misread = "the stored member `PAID` of an enum would be read as `CANCELLED`"
+        assert misread in files.upgrade(returning(SHIFTED))
+        conversion = "\ndef by_name(old: {}) -> T: return T[old.name]"
+        converted = ", convert=[by_name]"
+        assert misread in files.upgrade(returning(SHIFTED + conversion.format("T"), converted))
+        both = STATE.replace("class T", "class Old") + "\n" + SHIFTED + conversion.format("Old")
+        assert not files.upgrade(returning(both, converted))
+        assert thing.show() == "<T.PAID: 3>"
+
+
+def test_assigning_a_converted_field_lets_a_purge_remove_its_earlier_value(tmp_path: Path) -> None:
+    files, secret = Files(tmp_path), random.Random(0).randbytes(200).hex()
+
+    def is_stored() -> bool:
+        assert run("purge", "--dir", files.data).returncode == 0
+        found = False
+        for file in (files.data / "store").rglob("*"):
+            # Clean-up goes on meanwhile.
+            with contextlib.suppress(OSError):
+                found |= secret.encode() in file.read_bytes()
+        return found
+
+    first = source("", repr(secret), "str", False)
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        conversion = "def length(old: str) -> int: return len(old)"
+        assert not files.upgrade(source(conversion, "0", "int", False, ", convert=[length]"))
+        assert is_stored()
+        client.entity("thing", "a").write()
+        assert not is_stored()
+
+
+#: A type, a second one, a function that makes values of the first, and one that says whether the
+#: second holds all of such a value.
+Change = tuple[Any, Any, Callable[[], Any], Callable[[Any], bool]]
+
+
+def generate_change(draw: random.Random, depth: int) -> Change:
+    if depth == 0:
+        numbers = [0, 7, 2**53, 2**53 + 1, -(2**62) - 1]
+        new: Any = draw.choice([int, int, float])
+        return int, new, lambda: draw.choice(numbers), lambda it: bool(new(it) == it)
+    old, new, make, keeps = generate_change(draw, depth - 1)
+
+    def several() -> tuple[Any, ...]:
+        return tuple(make() for _ in range(draw.randrange(4)))
+
+    def record(*members: tuple[Any, ...]) -> Any:
+        return msgspec.defstruct("Record", list(members), bases=(Value,))
+
+    was = record(("part", old))
+    changes: list[Change] = [
+        (tuple[old, ...], tuple[new, ...], several, lambda it: all(map(keeps, it))),
+        (
+            frozenset[old],
+            frozenset[new],
+            lambda: frozenset(several()),
+            lambda it: all(map(keeps, it)),
+        ),
+        (
+            tuple[old, ...],
+            frozenset[new],
+            several,
+            lambda it: all(map(keeps, it)) and len(set(it)) == len(it),
+        ),
+        (
+            was,
+            record(("part", new), ("more", int, 1)),
+            lambda: was(make()),
+            lambda it: keeps(it.part),
+        ),
+        (was, record(("renamed", int, 0)), lambda: was(make()), lambda _: False),
+    ]
+    return draw.choice(changes)
+
+
+@pytest.mark.parametrize("place", ["field", "key", "beside_a_record_key"])
+def test_generated_changes_are_refused_just_if_they_lose_something(place: str) -> None:
+    class Seat(Value):
+        row: int
+
+    draw, outcomes = random.Random(place), set()
+    for _ in range(1000):
+        _, new, make, keeps = generate_change(draw, draw.randrange(4))
+        value = make()
+        hint, whole = {
+            "field": (new, value),
+            "key": (dict[new, int], {value: 1}),
+            "beside_a_record_key": (dict[Seat, new], {Seat(1): value}),
+        }[place]
+        stored = msgspec.msgpack.encode(whole)
+        read = msgspec.msgpack.decode(stored, type=hint)
+        try:
+            refuse_lost_parts(stored, read, shape(hint))
+            is_accepted = True
+        except ValueError:
+            is_accepted = False
+        assert is_accepted == keeps(value), (whole, read)
+        outcomes.add(is_accepted)
+    assert outcomes == {False, True}
