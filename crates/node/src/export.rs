@@ -21,6 +21,8 @@ use tokio::task::spawn_blocking;
 use crate::remote::{ClusterArgs, Pinned, position_line, with_retries};
 use crate::tuning::TUNING;
 
+const OTHER_VERSION: &str = "run `export` with the version that the workers run";
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The entity type
@@ -55,10 +57,14 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
         let pinned = cluster.pin_checkpoint().await?;
         let version = pinned.control.last_cut().map(|cut| cut.application);
         let is_foreign = version != Some(version_hash(application.version()));
-        let check = is_foreign.then(|| SchemaCheck::new(application, pinned.control.schema()));
-        let export = Export { exporter, with_timers: args.timers, check };
-        let written =
-            Arc::new(export).write(&snapshots, &pinned, &args.prefix, &mut output.writer).await;
+        let check = is_foreign
+            .then(|| SchemaCheck::for_export(application, pinned.control.schema(), &args.entity));
+        let written = async {
+            let check = check.transpose().map_err(anyhow::Error::msg).context(OTHER_VERSION)?;
+            let export = Export { exporter, with_timers: args.timers, check };
+            Arc::new(export).write(&snapshots, &pinned, &args.prefix, &mut output.writer).await
+        };
+        let written = written.await;
         pinned.lease.release().await;
         written.map(|()| position_line(&pinned.checkpoint))
     });
@@ -117,9 +123,7 @@ impl Export {
     /// Returns the number of entities, and their lines.
     fn encode(&self, partition: &Partition) -> anyhow::Result<(usize, Vec<u8>)> {
         if let Some(check) = &self.check {
-            check
-                .check_partition(partition)
-                .context("run `export` with the version that the workers run")?;
+            check.check_partition(partition).context(OTHER_VERSION)?;
         }
         let (mut entities, mut lines) = (Exporter::entities(partition, usize::MAX), Vec::new());
         entities.retain(|entity| self.with_timers || entity.exists());
