@@ -59,7 +59,7 @@ impl Running {
     ) -> Self {
         let DueTimer { id, stored } = DueTimer::decode(&bytes);
         let (timer, catalog) = (Timer::decode(stored), &runner.catalog);
-        let function = catalog.find_stored(timer.tag(root.bytes()), timer.function);
+        let function = catalog.of_timer(&timer, &root);
         let (request, queue) = (id.request(&catalog.secret, &root), timer.queue(root.bytes()));
         Self { order, history, request, root, queue, function, bytes }
     }

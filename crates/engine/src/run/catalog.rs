@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
+use crate::model::timer::Timer;
 use crate::{Application, FieldId, Function, FunctionId, Secret};
 
 pub(crate) struct Catalog {
@@ -60,9 +61,14 @@ impl Catalog {
         self.functions.get(usize::from(id.0)).map(|(function, tag)| (&function.name[..], *tag))
     }
 
-    /// The reverse of [`stored`](Self::stored). It finds internal functions too.
-    pub(crate) fn find_stored(&self, tag: TypeTag, name: &str) -> FunctionId {
-        let found = self.functions.iter().position(|it| it.1 == tag && it.0.name == name);
+    /// The function that a timer of the entity `owner` calls, which may be internal. The timers of a
+    /// dropped type call none, since nothing could cancel them.
+    pub(crate) fn of_timer(&self, timer: &Timer, owner: &EntityKey) -> FunctionId {
+        let tag = timer.tag(owner.bytes());
+        if tag != owner.tag() && self.any_of(owner.tag()) == Self::MISSING {
+            return Self::MISSING;
+        }
+        let found = self.functions.iter().position(|it| it.1 == tag && it.0.name == timer.function);
         found.map_or(Self::MISSING, |at| FunctionId(at as u16))
     }
 

@@ -109,7 +109,7 @@ impl Oracle {
         }
         let entity = EntityKey::from_bytes(&self.catalog.secret, entity);
         let invocation = Invocation {
-            function: self.catalog.find_stored(timer.tag(entity.bytes()), timer.function),
+            function: self.catalog.of_timer(&timer, &entity),
             key: timer.target.map_or(entity.name(), |(_, key)| key),
             arguments: timer.arguments,
             result_used: false,
@@ -282,6 +282,10 @@ impl Scope for Serial<'_> {
     fn write(&mut self, field: FieldId, value: &[u8]) {
         self.written.insert(self.place(field), Some(Value::Plain(value.to_vec())));
         self.revision += 1;
+    }
+
+    fn erase(&mut self, field: FieldId) {
+        self.written.insert(self.place(field), None);
     }
 
     fn delete(&mut self) {
