@@ -337,6 +337,7 @@ impl Fields {
                     store().map_err(|error| field.unfit(py, &error))?;
                 check_limit()?;
                 scope.write(field.id, bytes.as_bytes(py));
+                field.ids[..field.converters.len()].iter().for_each(|id| scope.erase(FieldId(*id)));
                 (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);
                 slot.as_read = Some(read);
             }

@@ -69,7 +69,10 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
         if this.changed.take() {
             let mut bytes = Scratch::default();
             this.layout.encode(this, &mut bytes);
-            Frame::with(|frame| frame.scope.write(FieldId(ID), &bytes));
+            Frame::with(|frame| {
+                frame.scope.write(FieldId(ID), &bytes);
+                this.layout.earlier.iter().for_each(|(id, _)| frame.scope.erase(*id));
+            });
         }
     }
 

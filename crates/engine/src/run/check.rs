@@ -211,6 +211,12 @@ impl Scope for Check<'_> {
         self.output += value.len();
     }
 
+    fn erase(&mut self, field: FieldId) {
+        if self.verdict.is_none() {
+            self.copy.row.remove(field);
+        }
+    }
+
     fn delete(&mut self) {
         if self.verdict.is_none() {
             self.count_removal(None);

@@ -53,6 +53,10 @@ impl Scope for Execution<'_, '_> {
         self.grow(bytes).ok();
     }
 
+    fn erase(&mut self, field: FieldId) {
+        self.copy().row.remove(field);
+    }
+
     fn add(&mut self, field: IntegerField, amount: i64) -> bool {
         let TouchedEntity { copy, accesses, .. } = &mut self.run.touches[self.current];
         let copy = copy.as_mut().expect("a running entity");
