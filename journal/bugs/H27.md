@@ -4,8 +4,8 @@
 
 **Cause.** The failed roll left an empty segment, and appends went on in the old one. A later start took the empty file for the oldest segment.
 
-**Fix.** A roll is finished before the next append, as for [L15](L15.md). A start never takes a file without records for the oldest segment, unless it is also the newest. That covers a file whose creation failed halfway, and those that earlier builds left.
+**Fix.** A roll writes the draft of `extent` first, so a full disk usually leaves nothing behind, and appends go on. One that gets further is finished before the next append, as for [L15](L15.md). A start never takes a file without records for the oldest segment, unless it is also the newest. That covers a file whose creation failed halfway, and those that earlier builds left.
 
-**Test.** `what_a_failed_roll_has_left_is_not_taken_for_the_oldest_segment`, in `crates/log/tests/log/bad_machine.rs`.
+**Test.** `what_a_failed_roll_has_left_is_not_taken_for_the_oldest_segment` and `a_roll_that_finds_the_disk_full_holds_up_no_append`, in `crates/log/tests/log/bad_machine.rs`.
 
 **Cost.** None.

@@ -4,8 +4,8 @@
 
 **Cause.** The file `extent` already named the new segment, although the roll had reported an error. The log went on appending to the old one.
 
-**Fix.** A roll that has made its segment must be finished before the stream takes another record. Each append tries it again, with the same file. A trim also deletes the files that an earlier trim failed to delete.
+**Fix.** A roll that may have replaced `extent` must be finished before the stream takes another record. Each append tries it again, with the same file. A trim also deletes the files that an earlier trim failed to delete.
 
 **Test.** `a_record_that_follows_a_failed_roll_is_kept`, in `crates/log/tests/log/bad_machine.rs`.
 
-**Cost.** After a failed roll, the stream refuses appends until the disk takes its small `extent` file.
+**Cost.** After such a failure, the stream refuses appends until the disk takes its small `extent` file.

@@ -108,14 +108,23 @@ impl Drop for Lock {
 
 /// Replaces the file at `path`, atomically and durably.
 pub(super) fn save(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
+    save_draft(path, value)?;
+    adopt_draft(path)
+}
+
+/// The first half of [`save`]. It leaves the file at `path` as it is, even if it fails.
+pub(super) fn save_draft(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
     let mut contents = Vec::new();
     frame::encode(0, &postcard::to_stdvec(value).map_err(io::Error::other)?, &mut contents);
     path.toggle_binding(&mut contents);
-    let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
+    let mut file = File::create(path.with_extension("draft"))?;
     file.write_all(&contents)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
+    file.sync_all()
+}
+
+/// The second half. If it fails, a restart may find either the old file or the new one.
+pub(super) fn adopt_draft(path: &LogPath) -> io::Result<()> {
+    fs::rename(path.with_extension("draft"), path)?;
     sync_parent(path)
 }
 

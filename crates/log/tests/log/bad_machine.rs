@@ -114,6 +114,17 @@ async fn a_record_that_follows_a_failed_roll_is_kept() {
 }
 
 #[tokio::test]
+async fn a_roll_that_finds_the_disk_full_holds_up_no_append() {
+    let mut machine = Machine::new();
+    let log = machine.restart("1day").await;
+    log.append(Stream::Control, numbered(0)).await.unwrap();
+    std::os::unix::fs::symlink("/dev/full", machine.path("log/control/extent.draft")).unwrap();
+    log.roll(Stream::Control).await.unwrap_err();
+    assert_eq!(log.append(Stream::Control, numbered(1)).await, Ok(1));
+    assert_eq!(machine.restart("1day").await.bounds(Stream::Control).await, Ok(0..2));
+}
+
+#[tokio::test]
 async fn what_a_failed_roll_has_left_is_not_taken_for_the_oldest_segment() {
     let mut machine = Machine::new();
     let log = machine.restart("1day").await;
