@@ -61,6 +61,15 @@ pub trait Topics: Send + Sync {
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>>;
 
+    /// Tells the cluster's time since 1970, from which later messages take their age.
+    fn set_time(&self, _now: Duration) {}
+
+    /// Drops the events that have passed their retention at this time since 1970. The embedded log
+    /// needs neither call, since it measures ages itself.
+    async fn expire(&self, _now: Duration) -> Result<(), LogError> {
+        Ok(())
+    }
+
     /// Every topic that exists.
     async fn names(&self) -> Result<Vec<String>, LogError>;
 

@@ -76,6 +76,8 @@ pub(crate) struct NetworkTuning {
     /// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that
     /// must discard a segment of each at once stalls every append.
     pub(crate) trim_spread: Duration,
+    /// How often worker 0 drops old events from Kafka. Each pass takes a few requests for each topic.
+    pub(crate) expiry_interval: Duration,
     /// The pause between attempts to publish events grows up to this, because each attempt may
     /// cost Kafka a new producer.
     pub(crate) max_publish_pause: Duration,
@@ -207,6 +209,8 @@ pub(crate) struct StoreTuning {
     /// A compaction waits this long after it has met a damaged object, which the next job will meet
     /// again. It is about the time between minor compactions, so those do not fall behind.
     pub(crate) damage_pause: Duration,
+    /// A worker that has not seen worker 0's first snapshot for this long suspects another store.
+    pub(crate) first_worker_wait: Duration,
 }
 
 /// Reads of the store that one worker makes for others during a load.
@@ -405,6 +409,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         inbox_record_bytes: 8 << 20,
         early_reader_lifetime: Duration::from_secs(2),
         trim_spread: Duration::from_millis(1800),
+        expiry_interval: Duration::from_secs(60),
     },
     heap: HeapTuning {
         probe_bytes: 31 << 20,
@@ -459,6 +464,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         parallel_lookup_batches: 4,
         late_checkpoint: Duration::from_secs(1),
         damage_pause: Duration::from_secs(4),
+        first_worker_wait: Duration::from_secs(1),
     },
     shared_reads: SharedReadsTuning {
         answer_timeout: Duration::from_millis(500),

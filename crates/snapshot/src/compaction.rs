@@ -103,6 +103,24 @@ impl Compaction {
     /// Reads, merges and stores about one slice. Returns the bytes read, which the caller uses for
     /// pacing, or `None` once the job is done. After a transient error, call it again.
     pub async fn step(&mut self) -> Result<Option<u64>, Error> {
+        match self.merge_some().await {
+            Err(error) if !error.is_transient() && self.is_overtaken() => {
+                self.skip();
+                Ok(Some(0))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Whether a checkpoint has saved one of the present stacks again, which makes its inputs garbage.
+    fn is_overtaken(&self) -> bool {
+        let tasks = self.running.as_ref().map(|group| &group.tasks).or(self.waiting.front());
+        let manifest = &mut self.writer.state.lock().manifest;
+        let is_replaced = |task: &Task| !manifest.stack_mut(task.stack).contains(&task.inputs[0]);
+        tasks.into_iter().flatten().any(is_replaced)
+    }
+
+    async fn merge_some(&mut self) -> Result<Option<u64>, Error> {
         let group = match &mut self.running {
             Some(group) => group,
             None => {
@@ -191,7 +209,8 @@ impl Group {
         for (task, output) in self.tasks.iter().zip(self.outputs) {
             let stack = manifest.stack_mut(task.stack);
             let start = stack.windows(task.inputs.len()).position(|window| window == task.inputs);
-            let start = start.expect("no other job touches this one's inputs");
+            // No other job touches these inputs, but a checkpoint may have saved the stack again.
+            let Some(start) = start else { continue };
             stack.splice(start..start + task.inputs.len(), output);
             writer.snapshots.value_indexes.remove(&task.inputs);
         }

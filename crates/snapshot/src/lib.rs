@@ -61,6 +61,7 @@ mod store;
 mod tuning;
 mod value_index;
 mod values;
+mod vouch;
 mod writer;
 
 use std::sync::Arc;

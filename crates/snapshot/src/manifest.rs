@@ -106,6 +106,15 @@ impl Manifest {
         }
     }
 
+    /// Empties these stacks, and returns the segments that they had.
+    pub(crate) fn clear(&mut self, stacks: &[StackId]) -> Vec<Segment> {
+        let old = Vec::from_iter(stacks.iter().flat_map(|id| std::mem::take(self.stack_mut(*id))));
+        if !old.is_empty() {
+            self.forget_unused_objects();
+        }
+        old
+    }
+
     pub(crate) fn forget_unused_objects(&mut self) {
         let used: BTreeSet<_> = self.segments().map(|segment| segment.object).collect();
         self.objects.retain(|object, _| used.contains(object));

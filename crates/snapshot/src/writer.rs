@@ -44,6 +44,8 @@ pub struct Staged {
     object: Bytes,
     contents: Contents,
     segments: Vec<(StackId, Segment)>,
+    /// The stacks that it holds in full, in place of their older segments.
+    replaced: Vec<StackId>,
 }
 
 impl Snapshots {
@@ -123,10 +125,14 @@ impl Writer {
         }
 
         let contents = Contents::of(&object);
+        let replaced = Vec::from_iter(changes.iter().flat_map(|&(partition, ref changes)| {
+            changes.whole_kinds.iter().map(move |&kind| StackId { partition, kind })
+        }));
         let mut manifest = self.state.lock().manifest.clone();
+        manifest.clear(&replaced);
         manifest.push(contents, &segments);
         manifest.append_to(name, &mut object);
-        Staged { writer: self, epoch, object: object.into(), contents, segments }
+        Staged { writer: self, epoch, object: object.into(), contents, segments, replaced }
     }
 }
 
@@ -160,6 +166,7 @@ impl Staged {
         let mut state = self.writer.state.lock();
         if state.stored < Some(self.epoch) {
             state.stored = Some(self.epoch);
+            self.writer.snapshots.value_indexes.remove(&state.manifest.clear(&self.replaced));
             state.manifest.push(self.contents, &self.segments);
             state.policy.count_checkpoint(self.epoch);
         }

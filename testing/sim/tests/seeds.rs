@@ -70,6 +70,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "replies: set aside",
         "requests that took effect late",
         "slow reads of the control log",
+        "stacks saved again",
         "starts of a log that moved back",
         "upgrades",
         "upgrades given up",

@@ -86,6 +86,8 @@ pub(crate) struct Worker {
     /// The longest time between checkpoints while a command waits for them, whatever gap the
     /// operator has set. It is the usual gap.
     pub(crate) max_lease_gap: Duration,
+    /// How much of what the store has lost is saved again in one checkpoint. Epochs wait while it is copied.
+    pub(crate) save_again_bytes: u64,
     /// A worker that is short of memory cuts its redo logs to this fraction of their limit, since a
     /// replay needs no memory.
     pub(crate) low_memory_redo_divisor: usize,
@@ -140,6 +142,7 @@ pub(super) const WORKER: Worker = Worker {
     preload_pause_factor: 6,
     max_idle_epochs: 200,
     max_lease_gap: Duration::from_millis(500),
+    save_again_bytes: 16 << 20,
     low_memory_redo_divisor: 8,
     spill_divisor: 10,
     spill_bytes: 512 << 10,

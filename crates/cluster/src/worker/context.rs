@@ -7,6 +7,7 @@ use epochwright_engine::{Engine, Epoch, SchemaHistory};
 
 use super::checkpoint::history::History;
 use super::checkpoint::redo_log::RedoLogs;
+use super::checkpoint::store_watch::StoreWatch;
 use super::control_relay::ControlRelay;
 use super::epoch::clock::Clock;
 use super::epoch::load_meter::LoadMeter;
@@ -26,6 +27,7 @@ pub(super) struct Context {
     pub(super) clock: Clock,
     pub(super) engine: Engine,
     pub(super) history: History,
+    pub(super) store: StoreWatch,
     pub(super) relay: ControlRelay,
     pub(super) reads: ReadQueue,
     pub(super) redo_logs: RedoLogs,
@@ -63,6 +65,7 @@ impl Context {
             clock: Clock::default(),
             engine,
             history: History::default(),
+            store: StoreWatch::default(),
             relay: ControlRelay::default(),
             reads: ReadQueue::default(),
             planned_view: None,
@@ -88,7 +91,7 @@ impl Context {
     }
 
     pub(super) fn is_draining(&self) -> bool {
-        self.is_handing_over || self.now.elapsed < self.draining_until
+        self.is_handing_over || self.store.stops_input || self.now.elapsed < self.draining_until
     }
 
     /// Whether another version of the application took the newest checkpoint.

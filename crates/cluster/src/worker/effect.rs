@@ -74,6 +74,13 @@ pub enum Effect {
     /// Mark the store as this cluster's, unless it is another's. It outlives the view. Every other
     /// use of the store finds damage unless the store is marked with the secret of that use's view.
     ClaimStore(Secret),
+    /// Find the newest epoch of which this cluster's store has a snapshot. It outlives the view.
+    InspectStore(Secret),
+    /// Check that the store has every object of this checkpoint.
+    Audit {
+        view: ViewNumber,
+        checkpoint: Checkpoint,
+    },
     /// Prepare to save, and to compact, this worker's snapshots in `view`.
     OpenSnapshots {
         view: View,
@@ -115,7 +122,7 @@ pub enum Effect {
         schema: Option<SchemaHistory>,
     },
     CancelPreload,
-    /// Cancel the shard readers, and all that `OpenSnapshots` began.
+    /// Cancel the shard readers, an audit, and all that `OpenSnapshots` began.
     LeaveView,
 
     /// Delete everything before the trim point. If that fails, the next trim makes up for it.

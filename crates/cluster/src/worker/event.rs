@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
-use super::{PeerFrame, PeerMessage, Pressure};
+use super::{Loss, PeerFrame, PeerMessage, Pressure};
 use crate::{Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,6 +89,18 @@ pub enum Event {
 
     /// The store belongs to this cluster, or the reason why it does not.
     Claimed(Result<Secret, String>),
+    /// The newest epoch in the store, or 0, or the reason why the store is not this cluster's.
+    Inspected(Result<Epoch, String>),
+    Audited {
+        view: ViewNumber,
+        checkpoint: Epoch,
+        loss: Option<Loss>,
+    },
+    /// This worker has stored its first snapshot of the view, and has waited in vain to see that of
+    /// worker 0. `Saved` follows only if it does.
+    FirstSnapshotUnseen {
+        view: ViewNumber,
+    },
     /// Some or all of the partitions of a load.
     Loaded {
         checkpoint: Epoch,

@@ -54,6 +54,13 @@ pub enum Halt {
     )]
     Snapshot(String),
 
+    #[error(
+        "the log is an old copy: it ends with epoch {logged}, but the store has a snapshot of epoch \
+         {stored}. Going on would undo calls that were answered. Put the newer log back, or restore \
+         a backup into a new cluster"
+    )]
+    OldLog { logged: Epoch, stored: Epoch },
+
     #[error("this new log cannot use its store: {0}")]
     Claim(String),
 }

@@ -18,7 +18,7 @@
 //! - Neither a reply nor a snapshot leaves until this worker has itself read that epoch's accepted
 //!   cut. An evicted worker therefore sends nothing.
 //! - A log's first cut is made only once the store is marked as this cluster's. So any cut proves
-//!   the mark, and only a log without a cut waits for the store.
+//!   the mark. A process also checks once that the store is not ahead of the log (`store_watch`).
 //! - A view attempts each epoch once. A worker never enters the same view twice.
 //! - The members of a view have read the same log up to it, so they agree on the checkpoint and on
 //!   the cuts to replay without communicating.
@@ -45,6 +45,7 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch, Secret};
 
 pub use crate::tuning::Settings;
+pub use checkpoint::store_watch::{Loss, LostStack};
 pub use effect::{Effect, TrimPoint};
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::status::{PeerFrame, PeerSummary};
@@ -56,6 +57,7 @@ pub use peer_message::PeerMessage;
 
 use crate::{Activity, Condition, Member, ProgressCounter, View, ViewNumber, Wait};
 use checkpoint::owned_partitions::OwnedPartitions;
+use checkpoint::store_watch::StoreWatch;
 use context::Context;
 use epoch::membership::Membership;
 use epoch::running::Running;
@@ -161,6 +163,7 @@ impl Worker {
         {
             self.preloads.advance(&mut self.context, &mut self.owned_partitions);
         }
+        self.inspect_store();
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
         self.phase = phase;
@@ -248,6 +251,16 @@ impl Worker {
             && cx.history.log().version().is_some_and(|it| it != cx.application)
     }
 
+    /// The cluster's time since 1970. Until this view has a cut, the last one may be days old, and
+    /// this worker's clock stands in if it is later.
+    pub fn time(&self) -> Duration {
+        let Context { history, now, .. } = &self.context;
+        Duration::from_micros(match history.last_cut() {
+            Some(cut) if cut.view == history.view_number() => cut.stamp.time,
+            last => last.map_or(0, |cut| cut.stamp.time).max(now.unix_micros),
+        })
+    }
+
     pub fn engine(&self) -> &Engine {
         &self.context.engine
     }
@@ -270,6 +283,18 @@ impl Worker {
         Some(due)
     }
 
+    fn inspect_store(&mut self) {
+        let is_claimed =
+            self.context.history.last_cut().is_some() || matches!(self.claim, StoreClaim::Made(_));
+        let is_joining = matches!(self.phase, Phase::Joining);
+        if is_claimed
+            && (is_joining || matches!(self.phase, Phase::Spare))
+            && let Err(halt) = StoreWatch::inspect(&mut self.context, is_joining)
+        {
+            self.halt_unless_view_is_over(halt);
+        }
+    }
+
     fn proceed(&mut self, phase: Phase) -> Result<(Phase, Wake), Halt> {
         let cx = &mut self.context;
         match phase {
@@ -281,6 +306,9 @@ impl Worker {
                     {
                         cx.effects.push_back(Effect::ClaimStore(secret));
                     }
+                    return Ok((Phase::Joining, None));
+                }
+                if !cx.store.is_log_current() {
                     return Ok((Phase::Joining, None));
                 }
                 self.entered = cx.history.view_number();

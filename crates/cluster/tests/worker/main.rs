@@ -49,6 +49,7 @@ impl Runner for World {
                 let settings = Settings {
                     idle_epoch_gap: Duration::from_secs(10),
                     unconfirmed_epochs: 3,
+                    awaits_first_checkpoint: false,
                     // Scenarios take milliseconds, so every view in them is a short one.
                     screening: Duration::from_millis(
                         arguments.lookup_parse("screening-ms")?.unwrap_or(0),

@@ -16,6 +16,8 @@ use crate::model::prefetch::prefetch_end;
 pub struct Changes {
     /// The cluster's time at the checkpoint. The snapshot may drop the replies that have expired.
     pub time: u64,
+    /// The kinds of which these writes include every live entry, so that older ones are not needed.
+    pub whole_kinds: Vec<u8>,
     appended: Vec<u8>,
     /// Large values are shared with the state, not copied.
     shared: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,

@@ -132,6 +132,11 @@ impl Replies {
         self.end
     }
 
+    /// Each ID and reply that has not been evicted.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.entries(self.start.bytes)
+    }
+
     /// The IDs of the replies after `mark`.
     pub(super) fn ids_after(&self, mark: Mark) -> impl Iterator<Item = &[u8]> {
         self.entries(mark.bytes).map(|(id, _)| id)

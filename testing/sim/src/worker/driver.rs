@@ -232,6 +232,8 @@ impl Driver {
                 self.store_tasks.close();
             }
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
+            Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),
+            Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),
             Effect::ExpectShards(_) | Effect::Discard(_) => {}
             Effect::Observe(Observation::View(view)) => {

@@ -2,8 +2,9 @@
 
 use std::rc::Rc;
 
-use epochwright_cluster::worker::{Event, Snapshot, TrimPoint};
+use epochwright_cluster::worker::{Event, Loss, LostStack, Snapshot, TrimPoint};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
+use epochwright_engine::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
 use epochwright_engine::{Absent, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex};
 use epochwright_snapshot::{Check, Error, LoadProgress, Snapshots, Writer};
 use futures::StreamExt;
@@ -12,6 +13,8 @@ use futures::channel::mpsc;
 use super::{Host, shared_reads};
 use crate::log::Stream;
 use crate::scheduler::Scope;
+
+const KINDS: [u8; 8] = [DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID];
 
 pub(super) struct StoreTasks {
     snapshots: Snapshots,
@@ -43,6 +46,40 @@ impl StoreTasks {
         host.spawn(&host.process.scope, async move |host| {
             let claimed = persist(&host, async || snapshots.claim(secret).await).await;
             host.tell(Event::Claimed(claimed.map(|()| secret).map_err(|error| error.to_string())));
+        });
+    }
+
+    pub(super) fn inspect(&self, host: &Host, secret: Secret) {
+        let snapshots = self.snapshots.clone();
+        host.spawn(&host.process.scope, async move |host| {
+            let newest = persist(&host, async || snapshots.newest_epoch(secret).await).await;
+            host.tell(Event::Inspected(newest.map_err(|error| error.to_string())));
+        });
+    }
+
+    pub(super) fn audit(&self, host: &Host, view: ViewNumber, checkpoint: Checkpoint) {
+        let snapshots = self.snapshots.clone();
+        host.spawn(&self.writing, async move |host| {
+            let loss = persist(&host, async || snapshots.find_loss(&checkpoint).await).await;
+            let mut loss = loss.expect("damage is reported as a loss");
+            let world = &host.world;
+            if loss.is_some() && world.log.borrow().control.view_number() == view {
+                world.fail(format!("checkpoint {} fails its audit: {loss:?}", checkpoint.epoch));
+            }
+            // A false alarm has stacks saved again, and later loads show whether they are right.
+            if world.is_fault_period() && world.one_in(6) {
+                world.count("stacks saved again");
+                let partitions = (0..world.config.partitions).filter(|_| world.one_in(2));
+                let stacks = partitions.flat_map(|partition| {
+                    KINDS.map(|kind| {
+                        let object = checkpoint.epoch.to_string();
+                        LostStack { partition, kind, bytes: 1 << 19, object }
+                    })
+                });
+                let (detail, stops_recovery) = ("bad luck".into(), world.one_in(4));
+                loss = Some(Loss { detail, stops_recovery, stacks: stacks.collect() });
+            }
+            host.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss });
         });
     }
 
@@ -163,11 +200,17 @@ impl StoreTasks {
                 host.spawn(&scope, |host| look_up_replies(host, inner, view.number, reader, asked));
                 let (inner, reader) = (Rc::clone(&scope), writer.clone());
                 host.spawn(&scope, |host| fetch(host, inner, view.number, reader, wanted));
+                let mut is_shared = false;
                 while let Some(snapshot) = queue.next().await {
                     let epoch = snapshot.epoch();
                     writer.purge(snapshot.purge_through());
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
                     persist(&host, async || staged.store().await).await?;
+                    let sees_first = async || writer.sees_first_worker(epoch).await;
+                    while !is_shared && !persist(&host, &sees_first).await? {
+                        host.world.sleep_random(1..20).await;
+                    }
+                    is_shared = true;
                     host.world.scheduler.sleep(host.world.checkpoint_delay.get()).await;
                     host.tell(Event::Saved { view: view.number, epoch });
                     compact(&host, &scope, view.number, &writer);

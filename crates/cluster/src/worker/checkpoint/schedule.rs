@@ -40,6 +40,10 @@ pub(crate) struct CheckpointSchedule {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
     Saving,
+    /// It is stored, but worker 0's part is not to be seen.
+    Alone,
+    /// The same, although worker 0 has reported its part.
+    Apart,
     Saved,
     Reported,
 }
@@ -99,14 +103,27 @@ impl CheckpointSchedule {
     }
 
     pub(crate) fn saved(&mut self, epoch: Epoch) {
-        if self.flight == Some((epoch, Part::Saving)) {
-            self.flight = Some((epoch, Part::Saved));
+        if let Some((taken, part @ (Part::Saving | Part::Alone | Part::Apart))) = &mut self.flight
+            && *taken == epoch
+        {
+            *part = Part::Saved;
         }
     }
 
     pub(crate) fn part(&self) -> Option<CheckpointPart> {
         let (epoch, part) = self.flight?;
         Some(CheckpointPart { epoch, bytes: self.bytes_in_flight, is_saved: part != Part::Saving })
+    }
+
+    pub(crate) fn first_snapshot_unseen(&mut self) {
+        if let Some((_, part @ Part::Saving)) = &mut self.flight {
+            *part = Part::Alone;
+        }
+    }
+
+    /// Whether this worker's store lacks what worker 0 has stored.
+    pub(crate) fn is_apart(&self) -> bool {
+        matches!(self.flight, Some((_, Part::Apart)))
     }
 
     pub(crate) fn has_unreported_save(&self) -> bool {
@@ -124,6 +141,14 @@ impl CheckpointSchedule {
 
     /// The checkpoint that an epoch with this status announces.
     pub(crate) fn completed(&mut self, status: &EpochStatus, workers: u16) -> Option<Epoch> {
+        // No other worker reports its first part before it has seen that of worker 0.
+        if let Some((_, part @ Part::Alone)) = self.flight.as_mut().filter(|_| status.saved > 0) {
+            *part = Part::Apart;
+            tracing::error!(
+                "this worker cannot see the snapshot that the view's first worker has stored, so \
+                 the cluster takes no calls. Give every worker the same store"
+            );
+        }
         let (epoch, _) = self.flight.take_if(|_| status.saved == workers)?;
         self.time_in_flight = Duration::ZERO;
         Some(epoch)

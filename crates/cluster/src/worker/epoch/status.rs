@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{StepSummary, Topic};
+use epochwright_engine::{PartitionId, StepSummary, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Reading;
@@ -33,6 +33,10 @@ pub(crate) struct EpochStatus {
     pub(crate) checkpoint: bool,
     /// From worker 0: drain from the next epoch on, so that another version can take over.
     pub(crate) hands_over: bool,
+    /// From worker 0: the partitions and kinds that this checkpoint must save again in full.
+    pub(crate) lost: Vec<(PartitionId, u8)>,
+    /// Some worker knows that the store would not do for a recovery, so the cluster drains.
+    pub(crate) is_store_unsound: bool,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(crate) saved: u16,
     /// The largest number of earlier epochs whose replies one worker still holds.
@@ -62,6 +66,8 @@ impl Merge for PeerSummary {
         ours.is_late |= theirs.is_late;
         ours.checkpoint |= theirs.checkpoint;
         ours.hands_over |= theirs.hands_over;
+        ours.lost.extend(&theirs.lost);
+        ours.is_store_unsound |= theirs.is_store_unsound;
         ours.busy_permille += theirs.busy_permille;
         ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
         ours.draining += theirs.draining;

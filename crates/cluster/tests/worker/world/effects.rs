@@ -67,6 +67,13 @@ impl World {
                 self.tell(name, Event::Claimed(Err("it is another cluster's".into())));
             }
             Effect::ClaimStore(secret) => self.tell(name, Event::Claimed(Ok(secret))),
+            Effect::InspectStore(_) => {
+                let newest = self.store.keys().map(|&(_, epoch, _)| epoch).max();
+                self.tell(name, Event::Inspected(Ok(newest.unwrap_or(0))));
+            }
+            Effect::Audit { view, checkpoint } => {
+                self.tell(name, Event::Audited { view, checkpoint: checkpoint.epoch, loss: None });
+            }
             Effect::Save(snapshot) => self.save(name, snapshot),
             Effect::Load { checkpoint, partitions, schema } => {
                 self.load(name, &checkpoint, &partitions);

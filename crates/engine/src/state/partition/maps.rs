@@ -43,7 +43,7 @@ impl<'a> EntryKey<'a> {
     }
 
     /// Appends what follows the kind.
-    fn write(self, out: &mut Vec<u8>) {
+    pub(super) fn write(self, out: &mut Vec<u8>) {
         append(out, &(Bytes::new(self.entity), self.field.0.to_be_bytes()));
         out.extend_from_slice(self.key);
     }

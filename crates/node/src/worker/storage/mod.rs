@@ -10,7 +10,9 @@ mod shared_reads;
 use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, Pressure, Settings, Snapshot};
-use epochwright_cluster::{Checkpoint, Member, ProgressCounter, TUNING as CLUSTER_TUNING, View};
+use epochwright_cluster::{
+    Checkpoint, Member, ProgressCounter, TUNING as CLUSTER_TUNING, View, ViewNumber,
+};
 use epochwright_engine::{
     Absent, Application, Epoch, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
@@ -59,6 +61,7 @@ pub(super) struct Storage {
     loads: Vec<Task>,
     preload: Option<Task>,
     clean: Option<Task>,
+    audit: Option<Task>,
     mirrors: Mirrors,
     /// Tells the mirrors of the current view's checkpoints.
     announced: watch::Sender<Epoch>,
@@ -100,6 +103,7 @@ impl Storage {
             loads,
             preload,
             clean,
+            audit: None,
             mirrors: spans.mirrors,
             announced: watch::Sender::default(),
         }
@@ -157,6 +161,27 @@ impl Storage {
             let claimed = retry.until_available(|| snapshots.claim(secret)).await;
             inbox.tell(Event::Claimed(claimed.map(|()| secret).map_err(|e| e.to_string()))).await;
         });
+    }
+
+    pub(super) fn inspect(&self, secret: Secret) {
+        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
+        self.inbox.detach(|inbox| async move {
+            let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
+            inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
+        });
+    }
+
+    pub(super) fn audit(&mut self, view: ViewNumber, checkpoint: Checkpoint) {
+        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
+        let metrics = self.metrics.clone();
+        self.audit = Some(self.inbox.spawn(|inbox| async move {
+            let loss = retry.until_available(|| snapshots.find_loss(&checkpoint)).await;
+            let loss = loss.expect("damage is reported as a loss");
+            if loss.is_some() {
+                metrics.found_damage();
+            }
+            inbox.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss }).await;
+        }));
     }
 
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
@@ -224,6 +249,7 @@ impl Storage {
 
     pub(super) fn close(&mut self) {
         (self.saver, self.lookups, self.fetches) = (None, None, None);
+        self.audit = None;
         self.announced = watch::Sender::default();
     }
 

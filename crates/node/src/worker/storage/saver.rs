@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use epochwright_cluster::View;
 use epochwright_cluster::worker::{Event, Snapshot};
-use epochwright_engine::{Absent, Found, ReplyLookup};
+use epochwright_engine::{Absent, Epoch, Found, ReplyLookup};
 use epochwright_snapshot::{Compaction, Error, Writer};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
@@ -67,6 +67,7 @@ impl Saver {
         mut queued: mpsc::Receiver<Snapshot>,
     ) -> Result<(), Error> {
         let mut compactions = JoinSet::new();
+        let mut is_first = true;
         loop {
             tokio::select! {
                 snapshot = queued.recv() => {
@@ -86,6 +87,9 @@ impl Saver {
                         tracing::info!(epoch, bytes, ?encoding, ?storing, "stored a checkpoint late");
                     }
                     self.metrics.saved(staged.bytes() as u64, began.elapsed());
+                    if std::mem::take(&mut is_first) {
+                        self.await_first_worker(writer, epoch).await?;
+                    }
                     self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
                 }
                 Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked"),
@@ -97,6 +101,19 @@ impl Saver {
                 compactions.spawn(compact(compaction, pacer, self.retry, metrics));
             }
         }
+    }
+
+    /// Keeps a checkpoint from being announced if its parts are in different stores.
+    async fn await_first_worker(&self, writer: &Writer, epoch: Epoch) -> Result<(), Error> {
+        let began = Instant::now();
+        while !self.retry.until_available(|| writer.sees_first_worker(epoch)).await? {
+            let (waited, limit) = (began.elapsed(), TUNING.store.first_worker_wait);
+            if waited > limit {
+                self.inbox.tell(Event::FirstSnapshotUnseen { view: self.view.number }).await;
+            }
+            sleep((waited / 4).min(limit / 4)).await;
+        }
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Bad code, damaged data and bad machines, on real processes.
 
+mod agreement;
 mod bad_calls;
 mod damage;
 mod diagnosis;

@@ -1,0 +1,190 @@
+//! Makes the log and the store vouch for each other.
+//!
+//! - **The log is no older than the store.** A snapshot is stored only after its cut. So a process
+//!   lists the store once, and enters no view while the store has an epoch that the log lacks.
+//! - **The newest checkpoint is whole.** Worker 0 *audits* it before each trim. If objects are
+//!   gone, their owners save those stacks again from memory. If a recovery would need them, the
+//!   cluster drains and trims nothing until an audit passes.
+//! - **The members share one store.** In a view's first checkpoint, a worker's part counts as saved
+//!   only once that worker can see worker 0's part. If it cannot, the cluster drains too. A new log
+//!   takes no input before its first checkpoint.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochwright_engine::{Epoch, PartitionId};
+
+use crate::ViewNumber;
+use crate::tuning::TUNING;
+use crate::worker::{Context, Effect, Halt, Wake};
+
+/// One partition's entries of one [kind](epochwright_engine::kind).
+pub(crate) type Stack = (PartitionId, u8);
+
+/// What an audit has found missing from a checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Loss {
+    pub detail: String,
+    /// It is false if only large values are gone. Those fail only the calls that read them.
+    pub stops_recovery: bool,
+    /// The stacks that lack a segment. It is empty if a manifest is gone.
+    pub stacks: Vec<LostStack>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostStack {
+    pub partition: PartitionId,
+    pub kind: u8,
+    /// The stored size of the whole stack.
+    pub bytes: u64,
+    /// The last of its objects that is gone.
+    pub object: String,
+}
+
+#[derive(Default)]
+pub(crate) struct StoreWatch {
+    inspection: Inspection,
+    /// The view in which an audit is running.
+    auditing: Option<ViewNumber>,
+    /// The checkpoint of the last audit that stopped the cluster, and when to audit it again.
+    failed: Option<(Epoch, Duration)>,
+    /// The newest checkpoint from which an audit has shown that the cluster can recover.
+    whole: Epoch,
+    /// What was logged last.
+    reported: Option<String>,
+    unsaved: Vec<LostStack>,
+    needs_checkpoint: bool,
+    /// Memory may lack a stack too. So it is saved once in each view for each object that it loses.
+    saved_again: BTreeMap<Stack, (ViewNumber, String)>,
+    /// Some worker said in the last epoch that the store is unsound.
+    pub(crate) stops_input: bool,
+}
+
+#[derive(Default)]
+enum Inspection {
+    #[default]
+    Unasked,
+    Asked {
+        is_joining: bool,
+    },
+    /// It failed while this worker was a spare, and is repeated when a view needs it.
+    Postponed,
+    Done(Result<Epoch, String>),
+    Passed,
+}
+
+impl StoreWatch {
+    pub(crate) fn is_log_current(&self) -> bool {
+        matches!(self.inspection, Inspection::Passed)
+    }
+
+    /// A spare asks too, so that no view has to wait for the listing. An error holds only if the
+    /// view is still the newest, since a newer one would have stored later epochs.
+    pub(crate) fn inspect(cx: &mut Context, is_joining: bool) -> Result<(), Halt> {
+        let Some(view) = cx.history.view() else { return Ok(()) };
+        let logged = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        cx.store.inspection = match (std::mem::take(&mut cx.store.inspection), is_joining) {
+            (Inspection::Unasked, _) | (Inspection::Postponed, true) => {
+                cx.effects.push_back(Effect::InspectStore(view.secret));
+                Inspection::Asked { is_joining }
+            }
+            (Inspection::Done(Ok(stored)), _) if stored <= logged => Inspection::Passed,
+            (Inspection::Done(Ok(stored)), true) => return Err(Halt::OldLog { logged, stored }),
+            (Inspection::Done(Err(detail)), true) => return Err(Halt::Snapshot(detail)),
+            (Inspection::Done(Err(_)), false) => Inspection::Postponed,
+            (unchanged, _) => unchanged,
+        };
+        Ok(())
+    }
+
+    pub(crate) fn inspected(&mut self, newest: Result<Epoch, String>) {
+        self.inspection = match (&self.inspection, newest) {
+            (Inspection::Asked { is_joining: false }, Err(_)) => Inspection::Postponed,
+            (_, newest) => Inspection::Done(newest),
+        };
+    }
+
+    /// Whether the cluster can recover without anything up to the checkpoint at `epoch`. If that is
+    /// not known, an audit of the newest checkpoint begins.
+    pub(crate) fn has_superseded(cx: &mut Context, epoch: Epoch) -> bool {
+        if cx.store.whole <= epoch && cx.store.failed.is_none() {
+            Self::audit(cx);
+        }
+        cx.store.whole > epoch
+    }
+
+    /// Repeats an audit that failed, also if this is no longer worker 0.
+    pub(crate) fn advance(cx: &mut Context) -> Wake {
+        let (checkpoint, again) = cx.store.failed?;
+        if checkpoint == cx.history.base() && cx.now.elapsed < again {
+            return Some(again);
+        }
+        Self::audit(cx);
+        None
+    }
+
+    fn audit(cx: &mut Context) {
+        let view = cx.history.view_number();
+        if let Some(checkpoint) = cx.history.checkpoint()
+            && cx.store.auditing.replace(view) != Some(view)
+        {
+            cx.effects.push_back(Effect::Audit { view, checkpoint: checkpoint.clone() });
+        }
+    }
+
+    pub(crate) fn audited(cx: &mut Context, checkpoint: Epoch, loss: Option<Loss>) {
+        let (store, view) = (&mut cx.store, cx.history.view_number());
+        let was_failing = store.failed.take().is_some();
+        store.auditing = None;
+        let Loss { detail, stops_recovery, mut stacks } = loss.unwrap_or_default();
+        let is_news = !detail.is_empty() && store.reported.as_ref() != Some(&detail);
+        if stops_recovery {
+            store.failed = Some((checkpoint, cx.now.elapsed + cx.settings.trim_gap));
+            if is_news {
+                tracing::error!(
+                    "no worker could recover from checkpoint {checkpoint}, so the cluster takes no \
+                     calls until the workers have saved it again from memory or it is put back. Do \
+                     not stop them meanwhile: {detail}"
+                );
+            }
+        } else {
+            store.whole = checkpoint;
+            if was_failing {
+                tracing::info!(checkpoint, "the store has a whole checkpoint again");
+            }
+            if is_news {
+                tracing::error!("large values are lost, unless memory still has them: {detail}");
+            }
+        }
+        store.reported = Some(detail);
+        // Any new checkpoint replaces a manifest. If that one's is gone too, the usual ones will do.
+        store.needs_checkpoint = stops_recovery && stacks.is_empty() && !was_failing;
+        stacks.retain(|it| {
+            let last = store.saved_again.get(&(it.partition, it.kind));
+            last.is_none_or(|(at, object)| (*at, object) != (view, &it.object))
+        });
+        store.unsaved = stacks;
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failed.is_some()
+    }
+
+    pub(crate) fn wants_checkpoint(&self) -> bool {
+        self.needs_checkpoint || !self.unsaved.is_empty()
+    }
+
+    /// The stacks that the checkpoint which is being requested must save again.
+    pub(crate) fn take_unsaved(&mut self, view: ViewNumber) -> Vec<Stack> {
+        let (mut stacks, mut bytes) = (Vec::new(), 0);
+        while bytes < TUNING.worker.save_again_bytes
+            && let Some(lost) = self.unsaved.pop()
+        {
+            bytes += lost.bytes;
+            stacks.push((lost.partition, lost.kind));
+            self.saved_again.insert((lost.partition, lost.kind), (view, lost.object));
+        }
+        self.needs_checkpoint = false;
+        stacks
+    }
+}

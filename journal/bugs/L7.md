@@ -1,0 +1,14 @@
+# L7: an old copy of the log, or another log's files, were believed
+
+**How it showed.** With an old copy of the embedded log, a seat was sold twice, although the store held a later checkpoint. A topic's files from another cluster were served as this one's.
+
+**Cause.** A worker compared only the cluster's secret with the store. The log's files were bound to their names, which every log shares.
+
+**Fix.** A snapshot is stored only after its cut, so a snapshot beyond the log's last cut proves that the log is old. Each worker process lists the store once, and enters no view until the log has reached the newest epoch there.
+It stops, and says why, if its view is still the newest. This works on Kafka too. A new embedded log also binds every file to its random nonce.
+
+**Test.** `a_log_that_is_older_than_its_store_is_refused` in `testing/apps/rogue/tests/containment/agreement.rs`, and `a_stream_of_another_log_is_refused` in `crates/log/tests/log/embedded.rs`.
+
+**Cost.** One listing when a worker starts. A new process now needs the store for its first view, even if it has nothing to load. A new embedded log has format 2, which earlier builds refuse. Logs of format 1 are still read, and stay in that format.
+
+**What cannot be noticed.** If a copy lacks only the calls since the last stored snapshot, and every node has been restarted, nothing is left that knows of those calls. Two logs of format 1 still take each other's files.

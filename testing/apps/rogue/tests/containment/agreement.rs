@@ -1,0 +1,153 @@
+//! A cluster confirms nothing while its log and its store disagree.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::rig::{Rig, Started, eventually, line};
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn kill_all(rig: &Rig) {
+    rig.cluster.manifest().processes.iter().for_each(|node| rig.cluster.kill(&node.name).unwrap());
+}
+
+/// Starts every node but the workers.
+fn start_others(rig: &Rig) -> Vec<Started> {
+    let nodes = rig.cluster.manifest().processes.iter().filter(|it| !it.name.starts_with("worker"));
+    nodes.map(|node| Started::by(&mut rig.command(&node.name))).collect()
+}
+
+/// Starts both workers, the second with the store `other`.
+fn start_apart(rig: &Rig) -> [Started; 2] {
+    let mut words = rig.process("worker-1").command.clone();
+    let store = words.iter().position(|word| word == "--store").unwrap() + 1;
+    words[store] = rig.path("other").to_str().unwrap().into();
+    [&mut rig.command("worker-0"), Command::new(&words[0]).args(&words[1..])].map(Started::by)
+}
+
+fn await_line(rig: &Rig, words: &str) {
+    let workers = rig.cluster.manifest().with_role(epochwright_local::Role::Worker);
+    let names = Vec::from_iter(workers.map(|worker| &worker.name));
+    eventually(words, || names.iter().any(|name| rig.log(name).contains(words)).then_some(()));
+}
+
+fn is_refused(rig: &Rig, id: &str) -> bool {
+    rig.client.attempt(&[line(id, "probe", "add", json!({}))]).is_none()
+}
+
+fn await_refusals(rig: &Rig) {
+    let mut ids = (0..).map(|number| format!("probe-{number}"));
+    eventually("a refusal", || is_refused(rig, &ids.next()?).then_some(()));
+    assert!(is_refused(rig, "refused"));
+}
+
+/// Moves every object to the folder `away`.
+fn empty_store(rig: &Rig) {
+    fs::create_dir(rig.path("away")).unwrap();
+    for entry in fs::read_dir(rig.path("store")).unwrap().flatten() {
+        if !entry.file_name().to_string_lossy().contains('#') {
+            fs::rename(entry.path(), rig.path("away").join(entry.file_name())).ok();
+        }
+    }
+}
+
+#[test]
+fn a_log_that_is_older_than_its_store_is_refused() {
+    let rig = Rig::start(1);
+    assert_eq!(rig.client.call("first", "", "add")["result"], 1);
+    kill_all(&rig);
+    copy(&rig.path("log-0"), &rig.path("old"));
+    copy(&rig.path("store"), &rig.path("old-store"));
+    let nodes = (start_others(&rig), Started::by(&mut rig.command("worker-0")));
+    let second = rig.client.call("second", "", "add");
+    rig.await_checkpoint();
+    drop(nodes);
+
+    // Clean-up has not yet deleted what the old log needs.
+    copy(&rig.path("old-store/."), &rig.path("store"));
+    fs::rename(rig.path("log-0"), rig.path("new")).unwrap();
+    fs::rename(rig.path("old"), rig.path("log-0")).unwrap();
+    let others = start_others(&rig);
+    let words = rig.final_output("worker-0", &mut rig.command("worker-0"));
+    assert!(words.contains("the log is an old copy"), "{words}");
+    drop(others);
+
+    fs::remove_dir_all(rig.path("log-0")).unwrap();
+    fs::rename(rig.path("new"), rig.path("log-0")).unwrap();
+    let _nodes = (start_others(&rig), Started::by(&mut rig.command("worker-0")));
+    assert_eq!(rig.client.call("second", "", "add"), second);
+}
+
+#[test]
+fn what_the_store_loses_is_saved_again_from_memory() {
+    let rig = Rig::start(2);
+    let call = |number: u32| rig.client.call(&format!("add-{number}"), &number.to_string(), "add");
+    let replies = Vec::from_iter((0..30).map(call));
+    rig.await_checkpoint();
+    empty_store(&rig);
+    eventually("the repair", || {
+        rig.await_checkpoint();
+        let logs = rig.log("worker-0") + &rig.log("worker-1");
+        logs.contains("a whole checkpoint again").then_some(())
+    });
+
+    kill_all(&rig);
+    let workers = ["worker-0", "worker-1"].map(|name| Started::by(&mut rig.command(name)));
+    let _nodes = (start_others(&rig), workers);
+    assert_eq!(Vec::from_iter((0..30).map(call)), replies);
+    assert_eq!(rig.client.call("again", "7", "add")["result"], 2);
+}
+
+/// A worker that has loaded its partitions has only the hashes of their replies' IDs.
+#[test]
+fn a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back() {
+    let rig = Rig::start(1);
+    let first = rig.client.call("first", "", "add");
+    rig.await_checkpoint();
+    rig.cluster.kill("worker-0").unwrap();
+    let worker = Started::by(&mut rig.command("worker-0"));
+    rig.await_checkpoint();
+    empty_store(&rig);
+    rig.client.call("second", "", "add");
+    await_line(&rig, "no worker could recover");
+    await_refusals(&rig);
+
+    copy(&rig.path("away/."), &rig.path("store"));
+    assert_eq!(rig.client.call("third", "", "add")["result"], 3);
+    drop(worker);
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("first", "", "add"), first);
+}
+
+#[test]
+fn a_new_cluster_whose_workers_have_different_stores_commits_nothing() {
+    let rig = Rig::start(2);
+    kill_all(&rig);
+    ["log-0", "store"].iter().for_each(|name| fs::remove_dir_all(rig.path(name)).unwrap());
+    let _nodes = (start_others(&rig), start_apart(&rig));
+    assert!(is_refused(&rig, "first"));
+    await_line(&rig, "Give every worker the same store");
+    assert!(is_refused(&rig, "first"));
+}
+
+#[test]
+fn a_worker_with_a_copy_of_the_store_takes_nothing_along() {
+    let rig = Rig::start(2);
+    assert_eq!(rig.client.call("first", "", "add")["result"], 1);
+    rig.await_checkpoint();
+    kill_all(&rig);
+    copy(&rig.path("store"), &rig.path("other"));
+    let (_others, [_first, second]) = (start_others(&rig), start_apart(&rig));
+    // If one worker has run alone before the other came, the other lacks its checkpoint.
+    eventually("a complaint", || {
+        let logs = rig.log("worker-0") + &rig.log("worker-1");
+        ["the same store", "is missing"].iter().any(|it| logs.contains(it)).then_some(())
+    });
+    drop(second);
+    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+}
