@@ -66,7 +66,7 @@ pub struct UpArgs {
     /// Do not restart dead nodes; run a node's `command` from cluster.json to restart it
     #[arg(long)]
     pub(crate) no_restart: bool,
-    /// How long a topic keeps an event; on Kafka, set each topic's retention.ms [default: 1day]
+    /// How long a topic keeps an event; on Kafka, set each topic's delete.retention.ms [default: 1day]
     #[arg(long, value_name = "TIME", conflicts_with = "replicated")]
     pub(crate) event_retention: Option<humantime::Duration>,
     /// For benchmarks: make each step take this much longer on average, as a network would

@@ -66,7 +66,7 @@ async fn brokers(admin: &Arc<Client>, topic: &str) -> Result<Vec<i32>, LogError>
     fetched.map_err(LogError::unavailable)
 }
 
-async fn describe(
+pub(super) async fn describe(
     admin: &Client,
     resource: ResourceSpecifier<'_>,
 ) -> Result<ConfigResource, LogError> {
@@ -74,10 +74,10 @@ async fn describe(
     described.map_err(LogError::unavailable)?.remove(0).map_err(LogError::unavailable)
 }
 
-fn text<'a>(config: &'a ConfigResource, name: &str) -> Option<&'a str> {
+pub(super) fn text<'a>(config: &'a ConfigResource, name: &str) -> Option<&'a str> {
     config.get(name)?.value.as_deref()
 }
 
-fn millis(config: &ConfigResource, name: &str) -> Option<Duration> {
+pub(super) fn millis(config: &ConfigResource, name: &str) -> Option<Duration> {
     text(config, name)?.parse().ok().map(Duration::from_millis)
 }

@@ -6,6 +6,7 @@ mod embedded;
 mod embedded_process;
 mod kafka;
 mod kafka_cluster;
+mod kafka_expiry;
 mod kafka_security;
 mod topics;
 mod traffic;

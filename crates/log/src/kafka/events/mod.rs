@@ -1,9 +1,10 @@
 //! Topics of events on Kafka. The topic `tickets` is the ordinary Kafka topic
 //! `PREFIX-events-tickets`, with one message for each event.
 //!
-//! Kafka itself drops old events, by the topic's `retention.ms`. As with the streams, no client is
+//! The cluster drops old events itself (`expiry`). As with the streams, no client is
 //! trusted to recover from an outage: a producer or a consumer that fails is replaced.
 
+pub(super) mod expiry;
 mod publisher;
 mod reader;
 mod topic_id;
@@ -11,7 +12,7 @@ mod topic_id;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
@@ -33,6 +34,8 @@ pub(super) struct KafkaTopics {
     admin: Arc<Admin>,
     /// By topic, each with the time when it was last used.
     idle: Mutex<BTreeMap<String, (Publisher, Instant)>>,
+    /// The cluster's time, and when it was told.
+    time: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl KafkaTopics {
@@ -43,6 +46,7 @@ impl KafkaTopics {
             brokers,
             prefix: format!("{prefix}-events-"),
             idle: Mutex::default(),
+            time: Mutex::default(),
         }
     }
 
@@ -73,7 +77,8 @@ impl Topics for KafkaTopics {
             Some((publisher, _)) => publisher,
             None => Publisher::start(&self.brokers, &self.admin, self.kafka_name(topic)).await?,
         };
-        let ends = publisher.publish(messages).await?;
+        let time = self.time.lock().map(|(time, told)| time + told.elapsed());
+        let ends = publisher.publish(messages, time).await?;
         let mut idle = self.idle.lock();
         idle.retain(|_, (_, used)| used.elapsed() < TUNING.kafka.idle_publisher);
         idle.insert(topic.into(), (publisher, Instant::now()));
@@ -97,6 +102,18 @@ impl Topics for KafkaTopics {
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
         reader::start(&self.brokers, self.kafka_name(topic), from.to_vec())
+    }
+
+    fn set_time(&self, now: Duration) {
+        *self.time.lock() = Some((now, Instant::now()));
+    }
+
+    async fn expire(&self, now: Duration) -> Result<(), LogError> {
+        let mut outcome = Ok(());
+        for topic in self.names().await? {
+            outcome = outcome.and(self.expire_topic(&topic, now).await);
+        }
+        outcome
     }
 
     async fn names(&self) -> Result<Vec<String>, LogError> {

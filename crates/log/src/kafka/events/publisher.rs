@@ -47,13 +47,19 @@ impl Publisher {
         started.map_err(LogError::unavailable)
     }
 
-    pub(super) async fn publish(&self, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
+    /// Without a `time`, the messages get that of this machine.
+    pub(super) async fn publish(
+        &self,
+        messages: &[Message],
+        time: Option<Duration>,
+    ) -> Result<Vec<Offset>, LogError> {
         let deliveries: &Arc<DeliveryContext> = self.producer.context();
         *deliveries.progress.lock() =
             Progress { awaited: messages.len(), ends: vec![0; self.partitions], error: None };
         for Message { group, key, value } in messages {
             let record = BaseRecord::to(&self.topic).key(&key[..]).payload(&value[..]);
-            let record = record.partition((*group as usize % self.partitions) as i32);
+            let mut record = record.partition((*group as usize % self.partitions) as i32);
+            record.timestamp = time.map(|time| time.as_millis() as i64);
             self.producer.send(record).map_err(|(error, _)| LogError::unavailable(error))?;
         }
         let deadline = Instant::now() + TUNING.timeout;
