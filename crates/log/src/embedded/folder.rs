@@ -18,7 +18,7 @@ use crate::Stream;
 /// changes.
 const FORMAT: u8 = 2;
 
-/// It differs only in that its files are not bound to the log's nonce. A log keeps its format.
+/// It differs only in that its files are not bound to the file `nonce`. A log keeps its format.
 const UNBOUND_FORMAT: u8 = 1;
 
 /// The values that are fixed when a log is created.
@@ -51,23 +51,23 @@ impl Folder {
             let problem = format!("it has format {format}, and this version reads format {FORMAT}");
             return Err(io::Error::new(ErrorKind::InvalidData, problem));
         }
-        let identity = match is_new {
-            true => Identity { nonce: load_or_save(&path.child("nonce"), rand::random())?, shards },
-            false => load(&identity_path)?,
+        let path = match (format, is_new) {
+            (UNBOUND_FORMAT, _) => path,
+            (_, true) => path.of_log(load_or_save(&path.child("nonce"), rand::random())?),
+            (_, false) => path.of_log(load(&path.child("nonce"))?),
         };
-        let path = if format == FORMAT { path.of_log(identity.nonce) } else { path };
         if is_new {
             for stream in Stream::all(shards) {
                 StreamFiles::create(&path.child(&stream.to_string()))?;
             }
             sync_parent(&identity_path)?;
             sync_parent(&path.canonicalize()?)?;
-            save(&identity_path, &identity)?;
+            save(&identity_path, &Identity { nonce: rand::random(), shards })?;
         } else {
             // The last server may have died before it had synced the identity's name.
             sync_parent(&identity_path)?;
         }
-        Ok(Folder { path, identity, _lock })
+        Ok(Folder { path, identity: load(&identity_path)?, _lock })
     }
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
