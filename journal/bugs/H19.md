@@ -5,9 +5,10 @@
 **Cause.** The exception that is being handled belongs to the thread, and a callee may run on its caller's thread.
 
 **Fix.** All application code starts with an empty stack of handled exceptions. Clearing the current one is not enough, because Python looks past a running generator. So the thread's pointer to that stack is replaced. Its place is found at import, as the recursion counters' is.
+The stack of frames leaked in the same way, so `traceback` now stops at a call between entities.
 
-**Test.** `test_a_function_does_not_see_its_callers_exception` in `python/tests/test_plain_python.py`.
+**Test.** `test_a_function_does_not_see_its_callers_exception` and `test_nor_its_callers_stack`, in `python/tests/test_plain_python.py`.
 
 **Cost.** None.
 
-**Still open.** A function that inspects the stack of frames, as `traceback.format_stack()` does, still sees those of a caller on the same thread.
+**Still open.** A function that follows `f_back` by hand still reaches the frames of a caller on the same thread.

@@ -6,6 +6,7 @@
 
 **Fix.** Every module that is not Python's or an installed library's counts, wherever it lies, and so does an installed package that defines an entity type.
 The hash is made from the bytes that were compiled (`_sources.py`), and covers the modules' names. Cached bytecode is ignored, since it misses an edit that keeps a file's size and second.
+Comments and docstrings count too if the application can see them, through `__doc__`, `traceback` or `inspect`.
 
 **Test.** `test_every_source_file_is_in_the_version` and its neighbours in `python/tests/test_sources.py`.
 

@@ -13,6 +13,7 @@ import gc
 import importlib
 import inspect
 import io
+import itertools
 import os
 import random
 import socket
@@ -20,6 +21,7 @@ import ssl
 import sys
 import threading
 import time
+import traceback
 import uuid
 import zoneinfo
 from collections.abc import Callable
@@ -29,6 +31,7 @@ from typing import Any
 from . import _native
 from ._connection import Connection
 from ._native import is_running
+from ._reference import is_call_between_entities
 
 _CLOCK = "would differ in a replay; use self.now()"
 _CLOCKS = "time monotonic perf_counter process_time thread_time clock_gettime"
@@ -114,7 +117,7 @@ class _IgnoredInFunctions(_Guard):
 def _refuse(problem: str) -> None:
     """Aborts the transaction, even if the exception is caught, unless exempt code is running."""
     frame = inspect.currentframe()
-    while frame := frame.f_back if frame else None:
+    while (frame := frame.f_back if frame else None) and not is_call_between_entities(frame):
         if frame.f_globals.get("__name__") in _EXEMPT_MODULES:
             return
     _native.abort("not_deterministic", problem)
@@ -136,6 +139,7 @@ def guard() -> None:
 def _install() -> None:
     gc.callbacks.append(_native.note_collection)
     _set_caches_apart()
+    _hide_callers()
     _guard_clock()
     _guard_randomness()
     _guard_io()
@@ -161,6 +165,18 @@ def _apart(original: Any) -> Callable[..., Any]:
         return _native.call_apart(original, *args, **kwargs)
 
     return call
+
+
+def _hide_callers() -> None:
+    """Ends a function's stack at the function, whether or not it runs under its caller."""
+    walk_stack = traceback.walk_stack
+
+    @functools.wraps(walk_stack)
+    def own_stack(f: Any) -> Any:
+        frames = walk_stack(f or sys._getframe(1))
+        return itertools.takewhile(lambda entry: not is_call_between_entities(entry[0]), frames)
+
+    traceback.walk_stack = own_stack
 
 
 def _guard_clock() -> None:

@@ -6,6 +6,7 @@ So it covers the application's own code, and all that decides how a field is sto
 
 import ast
 import hashlib
+import re
 import sys
 import typing
 from collections.abc import Iterable, Iterator, Sequence
@@ -20,18 +21,22 @@ from ._sorted_map import SortedMap
 from ._sources import NOT_THE_APPLICATIONS, Sources
 
 _MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
+#: With these, a comment or a docstring can end up in a result, or move a line number that does.
+_READS_OWN_TEXT = re.compile(rb"\b__doc__\b|^\s*(import|from)\b.*\b(traceback|inspect)\b", re.M)
 
 
 def fingerprint(
     sources: Sources, imported: Iterable[ModuleType], entities: Sequence[type[Entity]]
 ) -> str:
-    """Ignores where the files are, and their layout, comments and docstrings."""
+    """Ignores where the files are, and their layout, comments and docstrings if it can."""
     modules = {
         it for it in imported if _file(it).is_file() and sources.owns(it.__name__, _file(it))
     }
     parts = [f"optimize = {sys.flags.optimize}"] if sys.flags.optimize else []
+    is_reflective = any(_READS_OWN_TEXT.search(it.code) for it in sources.modules.values())
     for name, source in sources.modules.items():
-        parts.append(("" if source.path == sources.main else name) + _essence(source.code))
+        text = repr(source.code) if is_reflective else _essence(source.code)
+        parts.append(("" if source.path == sources.main else name) + text)
     for entity in entities:
         declare(entity)
         classes = list(entity.__mro__)

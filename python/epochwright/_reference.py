@@ -8,7 +8,7 @@ Any other call counts as used, which costs time but is always right.
 import dis
 import sys
 from collections.abc import Callable, Collection
-from types import CodeType, MethodType, NoneType
+from types import CodeType, FrameType, MethodType, NoneType
 from typing import TYPE_CHECKING, Any
 
 from ._native import call_with_full_limit
@@ -51,6 +51,11 @@ def _caller(function: "Function", result_used: bool) -> Callable[..., Any]:
         return call(reference.key, encode(*args, **kwargs), result_used)
 
     return caller
+
+
+def is_call_between_entities(frame: FrameType) -> bool:
+    """This frame and those below it are missing when the callee's owner runs it alone."""
+    return frame.f_globals is globals() and frame.f_code.co_name == "caller"
 
 
 class _Choice:

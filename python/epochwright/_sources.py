@@ -54,7 +54,11 @@ class Sources(msgspec.Struct):
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
         if name not in self.modules:
-            finders = (finder for finder in sys.meta_path if finder is not self)
+            finders = (
+                finder
+                for finder in sys.meta_path
+                if finder is not self and hasattr(finder, "find_spec")
+            )
             spec = next(filter(None, (it.find_spec(name, path, target) for it in finders)), None)
             if spec is None and any(other.startswith(f"{name}.") for other in self.modules):
                 # It was a folder without `__init__.py`, and is gone.
@@ -94,28 +98,30 @@ class Sources(msgspec.Struct):
         while names := sorted((self.modules.keys() & sys.modules.keys()) - seen):
             seen.update(names)
             for name in names:
-                package = sys.modules[name].__package__ or ""
-                for node in _in_functions(ast.parse(self.modules[name].code), False):
-                    self._import_early(node, package)
+                self._import_early(name, self.modules[name])
         self.is_complete = True
 
-    def _import_early(self, node: ast.AST, package: str) -> None:
-        match node:
-            case ast.Import(names=aliases):
-                for alias in aliases:
-                    _try_import(alias.name, package)
-            case ast.ImportFrom(module=module, names=aliases, level=level):
-                _try_import("." * level + (module or ""), package, [it.name for it in aliases])
-            case ast.Call(
-                func=ast.Name(id="import_module" | "__import__")
-                | ast.Attribute(attr="import_module" | "__import__"),
-                args=arguments,
-            ):
-                match arguments:
-                    case [ast.Constant(value=str(name)), *_] if not name.startswith("."):
-                        _try_import(name, package)
-                    case _:
-                        self._cover(_known_start(arguments[0]) if arguments else "")
+    def _import_early(self, name: str, source: Source) -> None:
+        package = name if Path(source.path).stem == "__init__" else name.rpartition(".")[0]
+        known = {"__name__": name, "__package__": package}
+        tree = ast.parse(source.code)
+        callees = {id(it.func) for it in ast.walk(tree) if isinstance(it, ast.Call)}
+        if any(_is_importer(it) and id(it) not in callees for it in ast.walk(tree)):
+            # It is renamed or passed on, so its calls cannot be found.
+            self._cover("")
+        for node in _in_functions(tree, False):
+            match node:
+                case ast.Import(names=aliases):
+                    for alias in aliases:
+                        _try_import(alias.name, package)
+                case ast.ImportFrom(module=module, names=aliases, level=level):
+                    _try_import("." * level + (module or ""), package, [a.name for a in aliases])
+                case ast.Call() if _is_importer(node.func):
+                    start, is_whole = _name_in(node, known)
+                    if is_whole:
+                        _try_import(start, package)
+                    else:
+                        self._cover(start)
 
     def _cover(self, start: str) -> None:
         """Takes in every module of its own that a computed name with this start could mean."""
@@ -171,8 +177,8 @@ def _is_source(file: object) -> bool:
 
 @functools.cache
 def _holds_libraries(root: Path) -> bool:
-    is_standard = root.resolve() == Path(sysconfig.get_path("stdlib")).resolve()
-    is_site = root.name in ("site-packages", "dist-packages")
+    is_standard = root.resolve().is_relative_to(Path(sysconfig.get_path("stdlib")).resolve())
+    is_site = bool({"site-packages", "dist-packages"} & {*root.parts})
     return is_standard or is_site or any(root.glob("*.dist-info"))
 
 
@@ -194,14 +200,47 @@ def _in_functions(node: ast.AST, is_inside: bool) -> Iterator[ast.AST]:
         yield from _in_functions(child, is_inside or isinstance(node, _FUNCTIONS))
 
 
-def _known_start(name: ast.expr) -> str:
-    """How a computed name begins, such as `rules.` for `f"rules.{name}"`."""
-    match name:
-        case ast.JoinedStr(values=[first, *_]) | ast.BinOp(op=ast.Add(), left=first):
-            return _known_start(first)
-        case ast.Constant(value=str(text)) if not text.startswith("."):
-            return text
-    return ""
+def _is_importer(node: ast.AST) -> bool:
+    match node:
+        case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name, asname=str()):
+            return name in ("import_module", "__import__")
+    return False
+
+
+def _name_in(call: ast.Call, known: dict[str, str]) -> tuple[str, bool]:
+    """How the absolute name that this call imports begins, and whether that is all of it."""
+    arguments = [*call.args, *(keyword.value for keyword in call.keywords)]
+    start, is_whole = _known_start(arguments[0], known) if arguments else ("", False)
+    if start.startswith("."):
+        anchor, is_known = _known_start(arguments[-1], known)
+        if len(arguments) != 2 or not is_known or start.startswith(".."):
+            return "", False
+        start = anchor + start
+    # `__import__` may be given submodules too.
+    is_plain = ast.unparse(call.func).endswith("import_module")
+    return start, is_whole and (is_plain or len(arguments) == 1)
+
+
+def _known_start(text: ast.expr, known: dict[str, str]) -> tuple[str, bool]:
+    """How a string begins, such as `rules.` for `f"rules.{name}"`, and whether that is all."""
+    match text:
+        case ast.Constant(value=str(whole)):
+            return whole, True
+        case ast.Name(id=name) | ast.FormattedValue(value=ast.Name(id=name)) if name in known:
+            return known[name], True
+        case ast.JoinedStr(values=parts):
+            pass
+        case ast.BinOp(op=ast.Add()):
+            parts = [text.left, text.right]
+        case _:
+            return "", False
+    start = ""
+    for part in parts:
+        more, is_whole = _known_start(part, known)
+        start += more
+        if not is_whole:
+            return start, False
+    return start, True
 
 
 def _try_import(name: str, package: str, members: Sequence[str] = ()) -> None:

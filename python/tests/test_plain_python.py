@@ -7,6 +7,7 @@ import math
 import pickle
 import re
 import sys
+import traceback
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -64,6 +65,9 @@ class Fan(Entity):
     def look(self) -> None:
         self.seen += repr(sys.exception())
 
+    def look_at_stack(self) -> None:
+        self.seen = repr([frame.name for frame in traceback.extract_stack()])
+
     def get_seen(self) -> str:
         return self.seen
 
@@ -114,6 +118,12 @@ def test_a_function_does_not_see_its_callers_exception(workers: int) -> None:
     for key in KEYS:
         assert kit.entity(Fan, "a").send_while_handling(key) == "KeyError()"
         assert kit.entity(Fan, key).get_seen() == "NoneNone"
+
+
+def test_nor_its_callers_stack() -> None:
+    kit = Kit(Fan, workers=1)
+    kit.entity(Fan, "a").evaluate("Fan('b').look_at_stack()")
+    assert kit.entity(Fan, "b").get_seen() == "['look_at_stack']"
 
 
 @pytest.mark.parametrize(

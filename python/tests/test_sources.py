@@ -4,12 +4,14 @@ import os
 import py_compile
 import signal
 import subprocess
+import sysconfig
 from pathlib import Path
 
 import pytest
 
 from cluster import run, up, wait_until
 from epochwright import Aborted, Client
+from epochwright._sources import Sources
 
 APP = """
 import importlib
@@ -156,3 +158,38 @@ def test_stale_bytecode_is_not_run(tmp_path: Path) -> None:
         if release == "old":
             py_compile.compile(str(app))
     assert "new+" in version(app)
+
+
+@pytest.mark.parametrize(
+    ("body", "is_exact"),
+    [
+        ("importlib.import_module('.fees', 'bank')", True),
+        ("importlib.import_module(f'.{self.key}', package='bank')", True),
+        ("__import__('bank', fromlist=['fees'])", True),
+        ("importlib.import_module(self.key)", False),
+        ("list(map(importlib.import_module, ['bank.fees']))", False),
+    ],
+)
+def test_the_version_covers_what_a_computed_name_may_mean(
+    tmp_path: Path, body: str, is_exact: bool
+) -> None:
+    write(tmp_path, {"app.py": "import importlib\n" + ENTITY.format(body), "bank/fees.py": ""})
+    first = version(tmp_path / "app.py")
+    write(tmp_path, {"bank/fees.py": "FEE = 1"})
+    assert (second := version(tmp_path / "app.py")) != first
+    write(tmp_path, {"script.py": "import os; os._exit(1)"})
+    assert (version(tmp_path / "app.py") == second) == is_exact
+
+
+def test_comments_count_if_the_code_can_see_them(tmp_path: Path) -> None:
+    source = "import traceback\n" + ENTITY.format("return traceback.format_stack()")
+    write(tmp_path, {"app.py": source})
+    before = version(tmp_path / "app.py")
+    write(tmp_path, {"app.py": "# This moves every line.\n" + source})
+    assert version(tmp_path / "app.py") != before
+
+
+def test_pythons_own_compiled_modules_are_not_the_applications(tmp_path: Path) -> None:
+    """They differ between machines."""
+    folder = Path(sysconfig.get_path("stdlib"), "lib-dynload")
+    assert not Sources(str(tmp_path / "app.py")).owns("_csv", folder / "_csv.so")

@@ -1,10 +1,10 @@
 //! The command that starts an application, up to its subcommand.
 
 use std::ffi::OsStr;
+use std::io;
 use std::path::Path;
 use std::process::Command;
 use std::sync::OnceLock;
-use std::{fs, io};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -33,11 +33,8 @@ impl Program {
         if let Some((name, bytes)) = SOURCES.get() {
             let write = || {
                 let path = dir.canonicalize()?.join("sources").join(name);
-                let unfinished = path.with_extension(std::process::id().to_string());
-                fs::create_dir_all(dir.join("sources"))?;
-                // It need not outlast a power cut, because the next `up` writes its own.
-                fs::write(&unfinished, bytes)?;
-                fs::rename(unfinished, &path)?;
+                epochwright_disk::create_folder_with_mode(&dir.join("sources"), 0o755)?;
+                epochwright_disk::replace(&path, bytes, epochwright_disk::PUBLIC)?;
                 io::Result::Ok(path)
             };
             let path = write().with_context(|| {
