@@ -11,3 +11,4 @@
 **Cost.** One more call for each use of a function of `re`.
 
 **Still open.** Any other cache, in a library or in Python itself, can still move the limit by the frames that filling it takes. The runtime cannot tell those frames from the function's own. The same holds for Rust's stack. Either reply is final, and replays keep it.
+One idea is left, and was not tried: to run such a call once more with a higher limit, only to fill the caches, and then for real. It would let a runaway recursion that now aborts at once run on until it stops its worker.
