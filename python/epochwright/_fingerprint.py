@@ -16,7 +16,7 @@ from types import ModuleType
 from . import _native
 from ._declaration import declare
 from ._entity import Entity
-from ._hashing import all_parts
+from ._hashing import all_parts, class_of
 from ._sorted_map import SortedMap
 from ._sources import NOT_THE_APPLICATIONS, Sources
 
@@ -43,10 +43,10 @@ def fingerprint(
         for name, hint in typing.get_type_hints(entity).items():
             if isinstance(field := vars(entity).get(name), _native.Field):
                 parts.append(f"{entity._name}.{name} = {field.default!r}")
-                classes += [kind.cls for kind in all_parts(hint) if hasattr(kind, "cls")]
+                classes += [class_of(kind) for kind in all_parts(hint) if hasattr(kind, "cls")]
             elif isinstance(field, SortedMap):
                 value_parts = all_parts(field._storage.value_type)
-                classes += [kind.cls for kind in value_parts if hasattr(kind, "cls")]
+                classes += [class_of(kind) for kind in value_parts if hasattr(kind, "cls")]
         names = {base.__module__ for cls in classes for base in cls.__mro__}
         modules |= {sys.modules[n] for n in names if n.split(".")[0] not in NOT_THE_APPLICATIONS}
 

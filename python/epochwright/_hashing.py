@@ -78,7 +78,7 @@ def _address_hashes(
                 yield f"an empty {cls.__name__}", "derive it from `IntFlag`"
         case kinds.StructType(cls=cls) | kinds.DataclassType(cls=cls):
             # The two built-in hashes that it may inherit, msgspec's and `object`'s, use addresses.
-            method: object = cls.__hash__
+            method: object = class_of(kind).__hash__
             if not isinstance(method, FunctionType):
                 yield cls.__name__, "derive it from `Value`"
             in_value = method is hash_value
@@ -87,7 +87,7 @@ def _address_hashes(
         if any(
             map(
                 _may_be_unset,
-                typing.get_type_hints(typing.get_origin(kind.cls) or kind.cls).values(),
+                typing.get_type_hints(class_of(kind)).values(),
             )
         ):
             yield "UNSET", wrap
@@ -102,6 +102,11 @@ def _address_hashes(
 
 def _may_be_unset(hint: Any) -> bool:
     return hint is msgspec.UnsetType or any(map(_may_be_unset, typing.get_args(hint)))
+
+
+def class_of(kind: Any) -> Any:
+    """The class of a record or an enum, without the parameters of a generic one."""
+    return typing.get_origin(kind.cls) or kind.cls
 
 
 def all_parts(hint: Any) -> Iterator[kinds.Type]:

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
-from ._hashing import all_parts
+from ._hashing import all_parts, class_of
 
 
 def is_mutable(value: Any) -> bool:
@@ -35,7 +35,7 @@ def check_records(where: str, hint: Any) -> None:
                         f"{member.name}; give it a `default_factory`, or an immutable default"
                     )
         if isinstance(kind, kinds.StructType | kinds.DataclassType):
-            bases = kind.cls.__mro__
+            bases = class_of(kind).__mro__
             hinted = {name for base in bases for name in inspect.get_annotations(base)}
             for name, value in (member for base in bases for member in vars(base).items()):
                 if name not in hinted and not name.startswith("__") and is_mutable(value):

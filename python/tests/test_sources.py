@@ -193,3 +193,14 @@ def test_pythons_own_compiled_modules_are_not_the_applications(tmp_path: Path) -
     """They differ between machines."""
     folder = Path(sysconfig.get_path("stdlib"), "lib-dynload")
     assert not Sources(str(tmp_path / "app.py")).owns("_csv", folder / "_csv.so")
+
+
+def test_an_application_may_have_generic_records(tmp_path: Path) -> None:
+    source = """
+import typing, epochwright
+T = typing.TypeVar("T")
+class Box(epochwright.Value, typing.Generic[T]): item: T
+class Shelf(epochwright.Entity): boxes: set[Box[int]] = {Box[int](1)}
+"""
+    write(tmp_path, {"app.py": source})
+    version(tmp_path / "app.py")
