@@ -17,7 +17,7 @@ from msgspec import inspect as kinds
 from . import _native, _schema, _stored
 from ._collisions import careful_decoder
 from ._entity import Entity
-from ._hashing import check_sets
+from ._hashing import check_sets, class_of
 from ._json import to_json as to_json
 from ._reference import reference_type
 from ._shape import shape
@@ -171,7 +171,7 @@ def _is_immutable(kind: kinds.Type, inside: tuple[type, ...] = ()) -> bool:
             return all(_is_immutable(part, inside) for part in parts)
         case kinds.VarTupleType(item_type=part) | kinds.FrozenSetType(item_type=part):
             return _is_immutable(part, inside)
-        case kinds.StructType(cls=cls, fields=fields) if cls.__struct_config__.frozen:
+        case kinds.StructType(cls=cls, fields=fields) if class_of(kind).__struct_config__.frozen:
             return cls in inside or all(_is_immutable(f.type, (*inside, cls)) for f in fields)
     return isinstance(kind, _IMMUTABLE_KINDS)
 

@@ -48,9 +48,11 @@ def fingerprint(
                 value_parts = all_parts(field._storage.value_type)
                 classes += [class_of(kind) for kind in value_parts if hasattr(kind, "cls")]
         names = {base.__module__ for cls in classes for base in cls.__mro__}
-        modules |= {sys.modules[n] for n in names if n.split(".")[0] not in NOT_THE_APPLICATIONS}
+        found = [sys.modules[n] for n in names if n.split(".")[0] not in NOT_THE_APPLICATIONS]
+        # A library's compiled modules differ between platforms.
+        modules |= {module for module in found if _file(module).suffix == ".py"}
 
-    # What is left was not imported from `sources`: libraries, and compiled modules.
+    # What is left was not imported from `sources`: libraries, and its own compiled modules.
     files = [_file(module) for module in modules]
     seen = {Path(source.path) for source in sources.modules.values()}
     while files:

@@ -200,7 +200,7 @@ def test_an_application_may_have_generic_records(tmp_path: Path) -> None:
 import typing, epochwright
 T = typing.TypeVar("T")
 class Box(epochwright.Value, typing.Generic[T]): item: T
-class Shelf(epochwright.Entity): boxes: set[Box[int]] = {Box[int](1)}
+class Shelf(epochwright.Entity): boxes: frozenset[Box[int]] = frozenset([Box[int](1)])
 """
     write(tmp_path, {"app.py": source})
     version(tmp_path / "app.py")
