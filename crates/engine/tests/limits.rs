@@ -1,21 +1,25 @@
 //! Transactions at the engine's limits: each gets the same reply on any placement and in a replay,
 //! and costs only itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use epochwright_engine::limits::{CALLS, ENTITY_BYTES, TRANSACTION_BYTES};
+use epochwright_engine::kind::FIELD;
+use epochwright_engine::limits::{CALLS, ENTITY_BYTES, TOPICS, TRANSACTION_BYTES};
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Call, EpochReport, FieldId, Function,
-    FunctionId, GatewayId, Input, Invocation, Json, Lockstep, Placement, QuarantineDecision, Reply,
-    Request, RequestHash, Scope, Secret, Stop, Unmonitored,
+    Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput, EpochReport,
+    FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json, Lockstep,
+    Partition, Placement, Progress, QuarantineDecision, Reply, Request, RequestHash, Scope, Secret,
+    Stamp, StepSummary, Stop, Stored, Unmonitored,
 };
 
 const MAP: FieldId = FieldId(100);
 /// Whether `gather` has gone on far beyond the limit.
 static HAS_RUN_ON: AtomicBool = AtomicBool::new(false);
+/// Whether `once` has run on the state that it left.
+static HAS_RUN_TWICE: AtomicBool = AtomicBool::new(false);
 
 /// A function takes a number. The `Callee` calls another by name, and says whether it uses the result.
 type Body = fn(&mut dyn Scope, &Callee, usize) -> Result<String, Stop>;
@@ -105,7 +109,72 @@ const BODIES: &[(&str, Body)] = &[
     ("clear_all", |scope, call, count| {
         done((0..count).try_for_each(|n| call(scope, (&long_key(n), "clear", 0), true).map(drop)))
     }),
+    ("photograph", |scope, _, length| {
+        (0..5).for_each(|field| scope.write(FieldId(field), &vec![field as u8; length]));
+        done(Ok(()))
+    }),
+    ("front", |scope, _, _| Ok(length(scope, 0)?.to_string())),
+    ("all_sides", |scope, _, _| {
+        Ok((0..5).map(|field| length(scope, field)).sum::<Result<usize, _>>()?.to_string())
+    }),
+    ("fronts", |scope, call, count| {
+        let all =
+            Vec::from_iter((0..count).map(|n| call(scope, (&n.to_string(), "front", 0), true)));
+        done(all.into_iter().try_for_each(|result| result.map(drop)))
+    }),
+    ("grow_elsewhere", |scope, call, count| {
+        scope.delete();
+        done(
+            (0..count)
+                .try_for_each(|n| call(scope, (&n.to_string(), "write", 200), false).map(drop)),
+        )
+    }),
+    ("shout", |scope, _, topic| {
+        scope.emit(&format!("topic-{topic}"), b"0");
+        done(Ok(()))
+    }),
+    ("shout_later", |scope, _, topic| {
+        let function = BODIES.iter().position(|(name, _)| *name == "shout").unwrap();
+        let (function, arguments) = (FunctionId(function as u16), topic.to_string());
+        let call = Invocation {
+            function,
+            key: "root",
+            arguments: arguments.as_bytes(),
+            result_used: false,
+        };
+        done(scope.schedule(None, 1, call))
+    }),
+    (
+        "refuse_zero",
+        |_, _, amount| if amount == 0 { Err(Stop::abort("zero", "")) } else { done(Ok(())) },
+    ),
+    // The invoice's key depends on how many sales have committed.
+    ("sell", |scope, call, sale| {
+        let sold = length(scope, 0)? + 1;
+        scope.write(FieldId(0), &vec![0; sold]);
+        done(call(scope, (&format!("{sale}-{sold}"), "refuse_zero", sale % 5), false).map(drop))
+    }),
+    ("link", |scope, _, next| {
+        scope.write(FieldId(0), &vec![0; next]);
+        done(Ok(()))
+    }),
+    ("take", |scope, call, _| {
+        let head = length(scope, 0)?.to_string();
+        let next = serde_json::from_slice(&call(scope, (&head, "front", 0), true)?).unwrap();
+        scope.write(FieldId(0), &vec![0; next]);
+        Ok(head)
+    }),
+    ("once", |scope, _, _| {
+        HAS_RUN_TWICE.fetch_or(length(scope, 0)? > 0, Relaxed);
+        scope.write(FieldId(0), &[1]);
+        done(Ok(()))
+    }),
 ];
+
+fn length(scope: &mut dyn Scope, field: u32) -> Result<usize, Stop> {
+    let stored = scope.read(FieldId(field))?;
+    Ok(stored.map_or(0, |(Stored::Small(bytes) | Stored::Large { bytes, .. })| bytes.len()))
+}
 
 struct Cluster {
     engines: Lockstep,
@@ -151,7 +220,8 @@ impl Cluster {
 
     fn epoch(&mut self, batch: Option<Batch>) -> Vec<EpochReport> {
         let (shards, decisions) = (vec![Vec::from_iter(batch)], self.decisions.clone());
-        let input = Input { shards, decisions, ..Input::default() };
+        let stamp = Stamp { time: self.engines.epoch, seed: 0 };
+        let input = Input { stamp, shards, decisions, replay: None };
         let reports = self.engines.run(&input);
         self.log
             .push((Input { replay: Some(reports[0].plan.clone()), ..input }, reports[0].digest));
@@ -173,6 +243,16 @@ impl Cluster {
             }
         }
         panic!("some call never finished")
+    }
+
+    /// Calls one function with each of these keys and numbers.
+    fn each(
+        &mut self,
+        function: &str,
+        calls: impl Iterator<Item = (String, usize)>,
+    ) -> (Vec<String>, usize) {
+        let calls = Vec::from_iter(calls);
+        self.finish(&Vec::from_iter(calls.iter().map(|(key, number)| (&**key, function, *number))))
     }
 
     fn call(&mut self, key: &str, function: &str, number: usize) -> String {
@@ -291,4 +371,127 @@ fn many_large_deletions_are_spread_over_epochs() {
 #[test]
 fn written_entries_count_their_entitys_key() {
     assert_eq!(Cluster::new(1).call(&long_key(0), "fill", 9000), "transaction_too_large");
+}
+
+#[test]
+fn copies_carry_few_values_that_are_not_read() {
+    const READ: usize = 200 * 200_000;
+    let mut cluster = Cluster::new(4);
+    (0..200).for_each(|n| _ = cluster.call(&n.to_string(), "photograph", 200_000));
+    let before = cluster.engines.sent_bytes;
+    assert_eq!(cluster.call("root", "fronts", 200), "0");
+    let sent = cluster.engines.sent_bytes - before;
+    assert!(sent < READ + (9 << 20), "{sent} bytes were sent");
+
+    let read = batch([(String::new(), "root", "fronts", "200".into())]);
+    cluster.engines.engines[0].read(&read, |_| None);
+    let reply = (0..30).find_map(|_| answers(&cluster.epoch(None)).remove(&0));
+    assert_eq!(reply.unwrap(), "0");
+}
+
+#[test]
+fn a_replay_holds_few_of_the_values_that_it_reads() {
+    const MIB: usize = 1 << 20;
+    let mut cluster = Cluster::new(4);
+    (0..16).for_each(|n| _ = cluster.call(&n.to_string(), "photograph", 3 * MIB));
+    let (mut store, mut heirs) = (BTreeMap::new(), engines(2).engines);
+    for (id, changes) in cluster.engines.engines.iter_mut().flat_map(|it| it.checkpoint(1)) {
+        let (mut partition, changes) =
+            (Partition::empty(id, Secret::PUBLIC), BTreeMap::from_iter(changes.iter()));
+        for (key, value) in changes.into_iter().filter_map(|(key, value)| Some((key, value?))) {
+            match key[0] {
+                FIELD => _ = store.insert(key.to_vec(), Found::new(key, value)),
+                _ => partition.restore(key, value).unwrap(),
+            }
+        }
+        heirs[id as usize % 2].install(partition);
+    }
+    assert_eq!(cluster.each("all_sides", (0..16).map(|n| (n.to_string(), 0))).1, 1);
+
+    let (Input { stamp, shards, replay, .. }, digest) = cluster.log.pop().unwrap();
+    let mut outboxes = Vec::from_iter(heirs.iter_mut().enumerate().map(|(me, engine)| {
+        engine.begin(EpochInput {
+            epoch: cluster.engines.epoch,
+            stamp: (me == 0).then_some(stamp),
+            shards: (0..).zip(shards.clone()).filter(|_| me == 0).collect(),
+            replay: replay.clone(),
+            ..EpochInput::default()
+        })
+    }));
+    while !outboxes.is_empty() {
+        let (sent, mut summary) = (std::mem::take(&mut outboxes), StepSummary::default());
+        sent.iter().for_each(|outbox| summary.merge(&outbox.summary));
+        for (me, engine) in heirs.iter_mut().enumerate() {
+            let message_batches =
+                Vec::from_iter(sent.iter().map(|it| it.message_batches[me].clone()));
+            let bytes: usize = message_batches.iter().map(|it| it.len()).sum();
+            assert!(bytes < 64 * MIB, "one step brought {bytes} bytes");
+            let inbox = Inbox { message_batches, summary: summary.clone() };
+            engine.lacks(&inbox).iter().for_each(|absent| engine.fill(&store[&*absent.key]));
+            match engine.step(inbox) {
+                Progress::Continue(outbox) => outboxes.push(outbox),
+                Progress::Finished(report) => assert_eq!(report.digest, digest),
+            }
+        }
+        assert!(heirs.iter().map(Engine::cached_bytes).all(|bytes| bytes <= 64 * MIB));
+    }
+}
+
+#[test]
+fn while_memory_is_short_only_calls_that_free_some_commit() {
+    for workers in [1, 3] {
+        let mut cluster = Cluster::new(workers);
+        fill(&mut cluster, 3);
+        cluster.call("large", "write", 1000);
+        cluster.engines.engines[0].set_short_of_memory(true);
+        for (function, number) in [("write", 1), ("count", 0), ("grow_elsewhere", 5)] {
+            assert_eq!(cluster.call("root", function, number), "ShortOfMemory");
+        }
+        assert_eq!(cluster.call("large", "write", 1), "0");
+        assert_eq!(cluster.call(&long_key(2), "clear", 0), "0");
+        assert_eq!(cluster.call("root", "delete_all", 2), "0");
+        cluster.engines.engines[0].set_short_of_memory(false);
+        assert_eq!(cluster.each("count", (0..3).map(|n| (long_key(n), 0))).0, ["0"; 3]);
+        assert_eq!(cluster.call("0", "front", 0), "0");
+        cluster.replay(2);
+    }
+}
+
+#[test]
+fn a_timer_has_its_topic_however_many_calls_have_used() {
+    let mut cluster = Cluster::new(1);
+    cluster.each("shout", (0..TOPICS).map(|topic| ("root".into(), topic)));
+    assert_eq!(cluster.call("root", "shout", TOPICS), "TopicBlocked");
+    cluster.call("root", "shout_later", TOPICS + 1);
+    cluster.epoch(None);
+    assert_eq!(cluster.engines.engines[0].next_timer(), None);
+}
+
+#[test]
+fn calls_behind_aborts_finish_in_few_epochs() {
+    let mut cluster = Cluster::new(4);
+    let (answers, epochs) = cluster.each("sell", (0..300).map(|sale| ("till".into(), sale)));
+    assert_eq!(answers.iter().filter(|answer| *answer == "zero").count(), 60);
+    assert!(epochs <= 8, "{epochs} epochs");
+    cluster.replay(3);
+}
+
+#[test]
+fn a_queue_in_which_each_call_needs_a_round_finishes_in_few_epochs() {
+    let mut cluster = Cluster::new(4);
+    cluster.each("link", (0..250).map(|item| (item.to_string(), item + 1)));
+    let (answers, epochs) = cluster.each("take", (0..250).map(|_| ("pool".into(), 0)));
+    assert_eq!(BTreeSet::from_iter(answers).len(), 250);
+    assert!(epochs <= 8, "{epochs} epochs");
+    cluster.replay(3);
+}
+
+#[test]
+fn a_repeat_is_not_run() {
+    let mut cluster = Cluster::new(3);
+    for _ in 0..2 {
+        let twice = batch([(); 2].map(|()| ("id".into(), "root", "once", "0".into())));
+        assert!(answers(&cluster.epoch(Some(twice))).values().eq(["0"; 2]));
+    }
+    assert!(!HAS_RUN_TWICE.load(Relaxed));
 }
