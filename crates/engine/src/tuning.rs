@@ -77,6 +77,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         cheap_result_bytes: 1 << 10,
         max_result_bytes: 64 << 10,
         call_count_decay: 1.0 / 64.0,
+        max_spare_bytes: 8 << 20,
     },
     reads: Reads {
         max_held_bytes: 2 * crate::limits::TRANSACTION_BYTES,
@@ -279,6 +280,9 @@ pub(crate) struct Run {
     /// Each shorter run moves a function's remembered number of calls this fraction of the way to
     /// its own, so that one outlier is forgotten.
     pub(crate) call_count_decay: f32,
+    /// The large values that a run asks for beside those that it has read. They may save it an epoch,
+    /// but count towards no limit, so they must be few.
+    pub(crate) max_spare_bytes: usize,
 }
 
 /// Reads, which run beside the epochs.

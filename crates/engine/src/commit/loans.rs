@@ -50,7 +50,7 @@ impl Loans {
             all.push(key.to_key(), Asked { extent, spans: Vec::new(), may_write })
         });
         let asked = &mut all[at];
-        (asked.extent, asked.may_write) = (asked.extent.max(extent), asked.may_write | may_write);
+        (asked.extent, asked.may_write) = (asked.extent.union(extent), asked.may_write | may_write);
         asked.spans.extend_from_slice(spans.0);
     }
 

@@ -222,7 +222,8 @@ impl Serial {
             lacking.chain(again)
         {
             let known = asked.find_ref(key).map(|at| asked[at]);
-            let both = known.map_or((extent, may_write), |it| (it.0.max(extent), it.1 | may_write));
+            let both =
+                known.map_or((extent, may_write), |it| (it.0.union(extent), it.1 | may_write));
             if known != Some(both) || !spans.is_empty() {
                 asked.set(&key.to_key(), both);
                 let copy_request = CopyRequest { spans: Spans(&spans), ..copy_request };

@@ -393,7 +393,7 @@ impl Reads {
             return Some(row);
         }
         let at = self.wanted[0].find_or_push(key, || extent);
-        self.wanted[0][at] = extent.max(self.wanted[0][at]);
+        self.wanted[0][at] = extent.union(self.wanted[0][at]);
         // The store has only what has not been overwritten.
         (row.large_fields() == state.read(key).large_fields()).then_some(row)
     }

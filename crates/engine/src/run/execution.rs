@@ -15,6 +15,7 @@ use crate::model::key::EntityKey;
 use crate::model::map::Spans;
 use crate::model::row::Row;
 use crate::model::transaction::Transaction;
+use crate::tuning::TUNING;
 use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop};
 
 /// Where a run finds its entities.
@@ -56,6 +57,7 @@ pub(super) fn run(
         calls: 0,
         map_reads: 0,
         guesses: 0,
+        spare_bytes: TUNING.run.max_spare_bytes,
         stops: 0,
         stop: None,
     };
@@ -92,6 +94,8 @@ struct Execution<'a, 'b> {
     map_reads: u32,
     /// For calls and for reads of maps together.
     guesses: u32,
+    /// How many more bytes of large values its copies may include that it has not read.
+    spare_bytes: usize,
     /// How often a function has been given a stop.
     stops: u32,
     /// The first stop in program order, which decides the outcome.
@@ -291,6 +295,21 @@ impl Execution<'_, '_> {
         match self.keep(Stop::Pending) {
             Stop::Pending if self.mode != RunMode::NoGuessing => self.take_guess(),
             stop => Err(stop),
+        }
+    }
+
+    /// Adds a large value that is being read to its entity's extent. The entity's shorter values may
+    /// be read next, so they are added too while the run has few bytes of such values.
+    fn ask_for_value(&mut self, field: FieldId, length: usize) {
+        let TouchedEntity { copy, extent, .. } = &mut self.run.touches[self.current];
+        let row = &copy.as_ref().expect("a running entity").row;
+        let needed = extent.union(CopyExtent::for_field(field));
+        if needed != *extent {
+            let likely = needed.union(CopyExtent::for_value(length));
+            let left =
+                self.spare_bytes.checked_sub(row.value_bytes(likely) - row.value_bytes(needed));
+            (*extent, self.spare_bytes) =
+                left.map_or((needed, self.spare_bytes), |left| (likely, left));
         }
     }
 

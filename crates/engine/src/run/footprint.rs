@@ -24,11 +24,11 @@ impl<'a> CopyRequest<'a> {
     }
 
     /// Equal for two that ask for the same.
-    fn identity(self) -> (u64, CopyExtent, bool) {
+    fn identity(self) -> (u64, (u8, u64), bool) {
         let Self { key, extent, spans, may_write } = self;
         let hash =
             if spans.is_empty() { key.hash() } else { xxh3_64_with_seed(spans.0, key.hash()) };
-        (hash, extent, may_write)
+        (hash, extent.parts(), may_write)
     }
 }
 

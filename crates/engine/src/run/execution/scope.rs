@@ -3,7 +3,6 @@
 use super::{Execution, RunMode};
 use crate::model::diagnostic::{Detail, Diagnostic, Level};
 use crate::model::event::Emission;
-use crate::model::extent::CopyExtent;
 use crate::model::large::Large;
 use crate::model::map::Tree;
 use crate::model::row::Value;
@@ -22,8 +21,7 @@ impl Scope for Execution<'_, '_> {
         if let Some(length) = self.copy().row.large(field).map(Large::bytes) {
             let bytes = self.copy().weigh(field);
             self.grow(bytes)?;
-            let extent = &mut self.run.touches[self.current].extent;
-            *extent = CopyExtent::for_value(length).max(*extent);
+            self.ask_for_value(field, length);
             if let Value::Elsewhere = self.copy().row.get(field) {
                 self.run.touches[self.current].lacks_value = true;
                 // Another worker's value will be copied. This worker's own only has to be waited for.
