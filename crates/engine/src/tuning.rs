@@ -57,6 +57,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         reach_for_hints: 16,
         max_hint_bytes: 1 << 20,
         max_lent_bytes: 128 << 20,
+        max_replay_round_bytes: 32 << 20,
+        max_copied_value_bytes: 64 << 20,
         lend_whole_bytes: 4 << 10,
         usual_visits: 5,
         usual_step_bytes: 128 << 10,
@@ -233,6 +235,12 @@ pub(crate) struct Commit {
     /// worker receives more either. A transaction that gets no copy ends up in the serial lane's
     /// rounds, which are not limited. It lends as many bytes again of the entries of sorted maps.
     pub(crate) max_lent_bytes: usize,
+    /// The bytes of large values that all owners send in one round of a replay, beyond those that the
+    /// transaction at the head of the lane lacks.
+    pub(crate) max_replay_round_bytes: usize,
+    /// The serial lane drops the large values that it has only read whenever this many bytes of them
+    /// have arrived. An owner keeps as many of those that it fetches for a replay.
+    pub(crate) max_copied_value_bytes: usize,
     /// An entity whose large values total no more than this is lent whole, which may save an epoch.
     pub(crate) lend_whole_bytes: usize,
     /// How many entities a typical transaction touches. It only sizes allocations.

@@ -143,6 +143,29 @@ impl LoanBudget {
     }
 }
 
+/// How many more bytes of large values an owner sends ahead of need in one round of a replay. The
+/// first run may have had them on many workers, and one worker must not get them all at once.
+pub(super) struct ReplayRoom(usize);
+
+impl ReplayRoom {
+    pub(super) fn new(state: &State) -> Self {
+        Self(TUNING.commit.max_replay_round_bytes / usize::from(state.placement.workers))
+    }
+
+    /// The request, without its large values if there is no room for them.
+    pub(super) fn fit<'a>(&mut self, request: CopyRequest<'a>, state: &State) -> CopyRequest<'a> {
+        if request.extent == CopyExtent::Row {
+            return request;
+        }
+        let bytes = state.read(&request.key.to_key()).value_bytes(request.extent);
+        let Some(left) = self.0.checked_sub(bytes) else {
+            return CopyRequest { extent: CopyExtent::Row, ..request };
+        };
+        self.0 = left;
+        request
+    }
+}
+
 /// What the serial lane may do with a copy. The other lanes' writes are all checked by the owner.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,

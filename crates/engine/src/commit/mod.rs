@@ -70,7 +70,7 @@ pub(crate) use diagnostics::Diagnostics;
 use entities::Entities;
 use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
-use loans::{LoanBudget, Right};
+use loans::{LoanBudget, ReplayRoom, Right};
 use optimistic::Optimistic;
 use pass::Rules;
 pub(crate) use policy::Policy;
@@ -85,6 +85,7 @@ use crate::model::map::Spans;
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{Lane, Order, PackedTransaction};
 use crate::run::{CopyRequest, Footprint};
+use crate::state::State;
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::sublanes::Sublane;
 use crate::tuning::TUNING;
@@ -109,20 +110,22 @@ pub(crate) enum Message<'a> {
     /// A message batch for [`closing`](crate::epoch::closing). It takes effect only if every worker
     /// sends one.
     Offer(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// To an entity's owner, beside a `Fetch`: get these large values from the store first.
+    /// To an entity's owner, beside a `Fetch`: get these large values from the store first. In a
+    /// replay it also means that they must be sent, however large they are.
     Await(KeyRef<'a>, CopyExtent),
 }
 
 /// The entities whose large values should be in memory before these message batches are answered.
-pub(crate) fn awaited_values(
-    message_batches: &[Bytes],
+pub(crate) fn awaited_values<'a>(
+    message_batches: &'a [Bytes],
     is_replay: bool,
-) -> impl Iterator<Item = (EntityKey, CopyExtent)> {
+    state: &'a State,
+) -> impl Iterator<Item = (EntityKey, CopyExtent)> + use<'a> {
+    let mut room = ReplayRoom::new(state);
     messages(message_batches).filter_map(move |(_, message)| match message {
-        Message::Fetch(_, CopyRequest { key, extent, .. })
-            if is_replay && extent > CopyExtent::Row =>
-        {
-            Some((key.to_key(), extent))
+        Message::Fetch(_, request) if is_replay => {
+            let CopyRequest { key, extent, .. } = room.fit(request, state);
+            (extent > CopyExtent::Row).then(|| (key.to_key(), extent))
         }
         Message::Await(key, extent) => Some((key.to_key(), extent)),
         _ => None,
@@ -376,6 +379,7 @@ impl Commit {
         cx: &mut Context,
     ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>, Spans<'a>)> {
         let mut peeks = Vec::new();
+        let (is_replay, mut room) = (cx.directives.is_replay(), ReplayRoom::new(cx.state));
         let (mut visits, mut groups, mut loans) = (Vec::new(), Vec::new(), Loans::default());
         for (from, message) in messages(message_batches) {
             match message {
@@ -389,6 +393,12 @@ impl Commit {
                 Message::Aborted(order, code, message) => self
                     .optimistic
                     .abort(order, Abort { code: code.into(), message: message.into() }),
+                Message::Fetch(sublane, copy_request) if is_replay => {
+                    loans.ask(Borrower::Serial(sublane), room.fit(copy_request, cx.state))
+                }
+                Message::Await(key, extent) if is_replay => {
+                    loans.ask(Borrower::Serial(0), CopyRequest::to_write(key, extent))
+                }
                 Message::Fetch(sublane, copy_request) => {
                     loans.ask(Borrower::Serial(sublane), copy_request)
                 }

@@ -114,6 +114,11 @@ impl Serial {
                     && (blocks || !missing.values.first().is_some_and(is_in_store))
                     && self.rounds < policy::extra_rounds(&attempt.transaction, retry_time);
             if attempt.must_finish || has_earned {
+                self.copies.drop_values(&attempt.footprint);
+                for (key, extent) in missing.values.iter().filter(|_| attempt.must_finish) {
+                    let owner = cx.state.owner(key.hash());
+                    cx.outbox.send(owner, &Message::Await(key.as_ref(), *extent));
+                }
                 self.fetch(&attempt, if blocks { &missing.values } else { &[] }, asked, cx);
                 missing.entries.inspect(|key| self.fetch_blind_writes(&attempt, key, cx));
                 self.queue.push(attempt);

@@ -21,6 +21,10 @@ pub(crate) struct ValueCache {
     meter: Meter,
     /// Counts epochs.
     now: u64,
+    /// The values that were fetched for the coming step, and the bytes of all that this epoch has
+    /// fetched only to lend them.
+    fetched: Vec<Weak<Cell>>,
+    lent_bytes: usize,
 }
 
 impl ValueCache {
@@ -33,7 +37,25 @@ impl ValueCache {
     }
 
     pub(crate) fn count_epoch(&mut self) {
-        self.now += 1;
+        (self.now, self.lent_bytes) = (self.now + 1, 0);
+        self.fetched.clear();
+    }
+
+    /// `has_only_lent` says that the step ran nothing on this worker's own rows. The values that were
+    /// fetched for it can then go again at once, and do so if the epoch has fetched many.
+    pub(crate) fn end_step(&mut self, has_only_lent: bool) {
+        let mut has_dropped = false;
+        for cell in self.fetched.drain(..).filter(|_| has_only_lent).filter_map(|it| it.upgrade()) {
+            let mut content = cell.content.lock();
+            self.lent_bytes += content.as_ref().map_or(0, |content| content.value.len());
+            if self.lent_bytes > TUNING.commit.max_copied_value_bytes {
+                (*content, has_dropped) = (None, true);
+            }
+        }
+        if has_dropped {
+            let is_held = |cell: Arc<Cell>| cell.content.lock().is_some();
+            self.queue.retain(|(cell, _)| cell.upgrade().is_some_and(is_held));
+        }
     }
 
     /// After a rollback, no call is about to read what it asked for.
@@ -55,6 +77,7 @@ impl ValueCache {
             let cell = large.cell().expect("it has a value ID");
             *cell.content.lock() = Some(Content { value: found.value.clone(), meter: None });
             self.add(Arc::downgrade(cell));
+            self.fetched.push(Arc::downgrade(cell));
         }
     }
 
