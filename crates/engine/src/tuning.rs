@@ -52,6 +52,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_budget_waits: 128,
         max_waiting_for_store: 1024,
         max_waiting_for_topics: 256,
+        max_may_free: 4,
         max_deferred_bytes: 8 << 20,
         max_slow_requests: 4096,
         reach_for_hints: 16,
@@ -220,6 +221,9 @@ pub(crate) struct Commit {
     /// The same for blocked topics. These run again in every epoch, and a topic that stays blocked
     /// must not fill the epochs with them.
     pub(crate) max_waiting_for_topics: u32,
+    /// While memory is short, a worker defers this many new calls of one function in an epoch to see
+    /// what they do on other workers. It refuses the rest, since most calls free nothing.
+    pub(crate) max_may_free: u32,
     /// A worker sheds what it would defer beyond this size, youngest first, since deferred calls
     /// are sent again in every epoch.
     pub(crate) max_deferred_bytes: usize,

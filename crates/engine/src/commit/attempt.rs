@@ -114,7 +114,10 @@ impl MissingInput {
 
 impl Attempt {
     pub(super) fn new(packed: &PackedTransaction, cx: &Context) -> Self {
-        let transaction = packed.unpack();
+        let mut transaction = packed.unpack();
+        transaction.history.must_free |= cx.policy.is_short_of_memory
+            && !cx.directives.is_replay()
+            && packed.order.lane() == Lane::New;
         let status = match cx.directives.for_call(&transaction) {
             Directive::Run => Status::Ready,
             Directive::Defer(lane) => policy::defer(transaction.order, lane),

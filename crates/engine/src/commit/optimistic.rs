@@ -3,7 +3,7 @@
 
 use std::iter::repeat_n;
 
-use super::attempt::{Scratch, View, dry_run_again};
+use super::attempt::{MissingInput, Scratch, View, dry_run_again};
 use super::budget::Budget;
 use super::copies::Copies;
 use super::entities::{Entities, Entity};
@@ -131,7 +131,17 @@ impl Optimistic {
                 DeferReason::Failed(Cause::Busy)
             }
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
-                Ok(run) => return Some(run),
+                Ok(run) if !attempt.transaction.history.must_free => return Some(run),
+                Ok(run) => {
+                    let frees = run.frees_memory(|key| view(key, cx.state));
+                    let is_whole = run.touches.iter().all(|(_, touch)| touch.copy.is_some());
+                    attempt.learn(run, None, &mut MissingInput::default(), cx);
+                    if is_whole && !frees {
+                        attempt.status = Status::Shed;
+                        return None;
+                    }
+                    if frees { DeferReason::Frees } else { DeferReason::Spreads }
+                }
                 Err(missing) => missing.reason(|key, extent| {
                     let is_new = attempt.transaction.order.lane() == Lane::New;
                     (cx.state.owns(key) && (is_new || cx.lent.has_own_values(key, extent)))

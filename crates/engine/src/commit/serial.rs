@@ -166,6 +166,14 @@ impl Serial {
             Ok(run) => run,
             Err(missing) => return Some(missing),
         };
+        let must_free = attempt.transaction.history.must_free && !attempt.must_finish;
+        if must_free
+            && cx.policy.is_short_of_memory
+            && !run.frees_memory(|key| self.copies.read(key))
+        {
+            attempt.status = Status::Shed;
+            return None;
+        }
         if run.writes().any(|(key, _)| !self.copies.may_write(key.as_ref())) {
             let mut missing = MissingInput::default();
             attempt.learn(run, Some(scratch), &mut missing, cx);

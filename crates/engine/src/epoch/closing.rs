@@ -99,6 +99,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
                 Disposition::Deferred(lane, history)
             }
             (None, _) if attempt.is_blocked => Disposition::TopicBlocked,
+            (None, _) if history.must_free => Disposition::Shed(Answer::ShortOfMemory),
             (None, _) => Disposition::Shed(attempt.refusal.unwrap_or(Answer::Shed)),
         };
         outbox.send(cx.state.owner(request.short()), &Message::Disposition(order, disposition));

@@ -60,7 +60,6 @@ pub(crate) struct Requests {
 pub(crate) struct DedupOptions<'a> {
     pub(crate) lookups: &'a mut ReplyLookups,
     pub(crate) mistake_one_in: u64,
-    pub(crate) short_of_memory: bool,
     pub(crate) skips_repeats: bool,
 }
 
@@ -152,9 +151,6 @@ impl Requests {
             options.lookups.ask(partition.id(), id, waiter, &mut self.replies);
         } else if !runs {
             self.replies.send(waiter, &Answer::NotFound);
-        } else if !replay && options.short_of_memory {
-            stats.shed += 1;
-            self.replies.send(waiter, &Answer::ShortOfMemory);
         } else {
             options.lookups.end_clearance(id);
             let (id_length, history) = (id.len() as u32, DeferralHistory::default());

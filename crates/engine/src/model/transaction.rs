@@ -79,6 +79,9 @@ pub(crate) struct DeferralHistory {
     pub(crate) waits: u16,
     /// Its gateway wants a span for each function.
     pub(crate) is_traced: bool,
+    /// It came while memory was short. It may finish only in the serial lane, where all its writes are
+    /// seen before they count, and only if they free memory or the shortage is over.
+    pub(crate) must_free: bool,
 }
 
 #[derive(Debug)]

@@ -11,6 +11,8 @@ pub(crate) struct WorkingCopy {
     pub(crate) row: Row,
     /// Counts the writes.
     pub(crate) revision: u32,
+    /// It has been deleted, or entries of it have been removed.
+    pub(super) has_removed: bool,
     /// Counts the random numbers.
     pub(super) draws: u32,
     /// The large fields that were read or written, each with its greatest length.

@@ -318,7 +318,8 @@ impl Execution<'_, '_> {
     fn count_removal(&mut self, only: Option<FieldId>) -> Result<(), Stop> {
         let entity = self.run.touches.key(self.current).clone();
         let TouchedEntity { copy, accesses, map_reads, .. } = &mut self.run.touches[self.current];
-        let (copy, mut has_gap) = (copy.as_ref().expect("a running entity"), false);
+        let (copy, mut has_gap) = (copy.as_mut().expect("a running entity"), false);
+        copy.has_removed = true;
         accesses.give_up();
         for field in copy.map_fields(only) {
             for key in copy.row.maps().blind_writes(field) {

@@ -44,6 +44,7 @@ impl WorkingCopy {
             let message = format!("a sorted map's value may have {limit} bytes, not {bytes}");
             return Err(Stop::abort("entry_too_large", message));
         }
+        self.has_removed |= value.is_none();
         Ok(self.edit_maps(|maps| maps.put(field, key, value))
             + entity.name().len()
             + key.len()

@@ -86,6 +86,20 @@ impl Run {
         self.size > limits::TRANSACTION_BYTES
     }
 
+    /// Whether it leaves less state than it found, or removes something and adds nothing. If it aborts,
+    /// whether it tried to remove anything. `before` gives the rows that it ran on.
+    pub(crate) fn frees_memory(&self, mut before: impl FnMut(&EntityKey) -> Option<Row>) -> bool {
+        let bytes = |row: &Row| {
+            let weights = row.maps().trees().map(|(field, _)| row.maps().weight(field));
+            row.bytes() + row.maps().bytes() + weights.sum::<usize>()
+        };
+        let old: usize =
+            self.writes().filter_map(|(key, _)| before(key)).map(|it| bytes(&it)).sum();
+        let new: usize = self.writes().map(|(_, row)| bytes(row)).sum();
+        let mut copies = self.touches.iter().filter_map(|(_, touch)| touch.copy.as_ref());
+        new < old || new == old && copies.any(|copy| copy.has_removed)
+    }
+
     /// The rows that it changed, as far as it got. None if it aborted.
     pub(crate) fn writes(&self) -> impl Iterator<Item = (&EntityKey, &Row)> {
         let touches = self.touches.iter().filter(|_| !self.aborted());

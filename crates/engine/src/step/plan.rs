@@ -31,7 +31,7 @@ pub(crate) enum Exception {
     DeferredToSerial,
     Shed,
     SetAside,
-    /// It was not admitted: its ID was known or may have been, or memory was short. Which IDs a
+    /// It was not admitted: its ID was known or may have been, or it was refused. Which IDs a
     /// worker has at hand differs from run to run, so a replay admits exactly the other calls.
     Dropped,
     /// It got [`Abort::out_of_stack`](crate::Abort::out_of_stack).
