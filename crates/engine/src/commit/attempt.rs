@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use super::budget::{Budget, BudgetKey};
 use super::policy::{self, DeferReason};
-use crate::commit::Context;
+use crate::commit::{Context, Emitter};
 use crate::model::event::Emissions;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
@@ -233,10 +233,12 @@ impl Attempt {
     /// Keeps the events of a run that has ended, unless one of their topics takes none now.
     pub(super) fn take_events(&mut self, run: &mut Run, cx: &mut Context) -> bool {
         self.events = std::mem::take(&mut run.events);
+        let Transaction { order, function, .. } = self.transaction;
+        let emitter = if order.is_timer() { Emitter::Timers(function) } else { Emitter::Calls };
         self.is_blocked = !(self.events.is_empty()
             || self.must_finish
             || run.aborted()
-            || cx.policy.topics.admits(&self.events, cx.runner.stamp.time));
+            || cx.policy.topics.admits(&self.events, emitter, cx.runner.stamp.time));
         !self.is_blocked
     }
 

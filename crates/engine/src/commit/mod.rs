@@ -77,6 +77,7 @@ pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};
 use serial::Serial;
 pub(crate) use serial_footprints::SerialFootprints;
+pub(crate) use topics::Emitter;
 use visits::PackedVisit;
 
 use crate::model::extent::CopyExtent;

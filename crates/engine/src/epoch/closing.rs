@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::commit::Context;
 use crate::commit::{self, Attempt, Borrower, Commit, Loans, Policy, SerialFootprints, Status};
+use crate::commit::{Context, Emitter};
 use crate::epoch::dedup::Disposition;
 use crate::epoch::events::{self, Committed};
 use crate::epoch::failed_timers;
@@ -149,7 +149,9 @@ fn report_if_failed(
 ) {
     let report = |answer| failed_timers::report(&timer.transaction, answer, &cx.runner.catalog);
     let Some(report) = answer(epoch, timer).and_then(report) else { return };
-    if cx.directives.is_replay() || cx.policy.topics.admits(&report, cx.runner.stamp.time) {
+    if cx.directives.is_replay()
+        || cx.policy.topics.admits(&report, Emitter::Runtime, cx.runner.stamp.time)
+    {
         events::send(
             Position { epoch, rank: timer.transaction.order.0 },
             report.iter(),

@@ -31,8 +31,8 @@ pub const MAP_OPERATION_BYTES: usize = 64;
 /// One event's value, as JSON: `event_too_large`. A default Kafka consumer takes twice this.
 /// Each event also counts towards [`TRANSACTION_BYTES`], with its entity's key and [`ENTITY_BYTES`].
 pub const EVENT_BYTES: usize = 512 << 10;
-/// The topics that one worker's transactions emit to within an hour. This one is not an abort:
-/// a call that would pass it gets `retry`.
+/// The topics that one worker's calls emit to within an hour, and again the timers of each function.
+/// This one is not an abort: a call that would pass it gets `retry`, and a timer waits.
 pub const TOPICS: usize = 256;
 /// How far ahead a timer may be: `bad_time`.
 pub const TIMER_DELAY: std::time::Duration = std::time::Duration::from_secs(3660 * 86_400);

@@ -1,0 +1,13 @@
+# B5: a timer waited for up to an hour once calls had used 256 topics
+
+**How it showed.** Calls emitted to 256 topics, and a timer that emitted to another did not run.
+
+**Cause.** Calls, timers and the reports on `failed_timers` shared one worker's 256 topics.
+
+**Fix.** Calls have their 256 topics, the timers of each function have as many, and `failed_timers` counts among neither.
+
+**Test.** `a_timer_has_its_topic_however_many_calls_have_used` in `crates/engine/tests/limits.rs`.
+
+**Cost.** An application can have more topics.
+
+**Still open.** The timers of one function that themselves emit to over 256 topics in an hour still wait.
