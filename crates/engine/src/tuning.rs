@@ -41,7 +41,10 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_stalls_on_store: 8,
         extra_round_epoch: 4,
         extra_rounds: 1,
+        round_growth: 8,
+        max_quick_hold: Duration::from_secs(1),
         dry_run_rounds: 4,
+        dry_runs_per_finished: 8,
         min_following_epochs: 48,
         max_following_epochs: 3072,
         staying_epochs: 8,
@@ -192,9 +195,16 @@ pub(crate) struct Commit {
     pub(crate) extra_round_epoch: u32,
     /// How many rounds it gets then. Each adds two steps to the epoch.
     pub(crate) extra_rounds: u32,
+    /// Each further stall multiplies a transaction's rounds by this, until the lane has held up the
+    /// epoch for `max_quick_hold`. All other calls wait for those rounds.
+    pub(crate) round_growth: u32,
+    pub(crate) max_quick_hold: Duration,
     /// After this many rounds, the serial lane makes dry runs only when the head of its queue has
     /// changed. Behind one long transaction they would find nothing new.
     pub(crate) dry_run_rounds: u32,
+    /// It then makes this many for each transaction that the round has finished. In a long queue whose
+    /// keys depend on each other, the rest would be in vain.
+    pub(crate) dry_runs_per_finished: usize,
     /// Calls follow their root to the serial lane, which keeps the root there. After this many
     /// epochs they stop following for a while, in case the conflicts are over.
     pub(crate) min_following_epochs: Epoch,

@@ -35,6 +35,8 @@ pub(super) struct Serial {
     rounds: u32,
     /// The time of the isolated retries so far.
     retry_time: Duration,
+    /// When the first began.
+    began: Option<Duration>,
     /// Owners are reading its fetches in this step, and their copies come in the next.
     is_waiting: bool,
     /// The transaction that blocked the lane in the last round.
@@ -90,6 +92,8 @@ impl Serial {
 
     fn round(&mut self, cx: &mut Context) {
         let budget = &mut cx.new_budget();
+        let held = budget.since - *self.began.get_or_insert(budget.since);
+        let (is_quick, done_before) = (held < TUNING.commit.max_quick_hold, self.done.len());
         let (scratch, asked) = (&mut Scratch::default(), &mut KeyMap::default());
         self.queue.sort_by_key(|attempt| attempt.transaction.order);
         let mut rest = std::mem::take(&mut self.queue).into_iter();
@@ -109,10 +113,13 @@ impl Serial {
             let is_in_store =
                 |(key, extent): &(EntityKey, _)| self.copies.has(key.as_ref(), *extent);
             let retry_time = attempt.is_suspect.then_some(self.retry_time);
+            let is_quick = is_quick && !attempt.is_suspect;
+            let rounds = policy::extra_rounds(&attempt.transaction, retry_time)
+                .max(if is_quick { policy::rounds_while_quick(&attempt.transaction) } else { 0 });
             let has_earned =
                 !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
                     && (blocks || !missing.values.first().is_some_and(is_in_store))
-                    && self.rounds < policy::extra_rounds(&attempt.transaction, retry_time);
+                    && self.rounds < rounds;
             if attempt.must_finish || has_earned {
                 self.copies.drop_values(&attempt.footprint);
                 for (key, extent) in missing.values.iter().filter(|_| attempt.must_finish) {
@@ -128,11 +135,14 @@ impl Serial {
             self.done.push(attempt);
         }
         let holder = self.queue.first().map(|attempt| attempt.transaction.order);
-        let dry_runs = std::mem::replace(&mut self.holder, holder) != holder
-            || self.rounds < TUNING.commit.dry_run_rounds;
-        for mut attempt in rest {
+        let dry_runs = match std::mem::replace(&mut self.holder, holder) != holder {
+            _ if self.rounds < TUNING.commit.dry_run_rounds => usize::MAX,
+            true => (self.done.len() - done_before) * TUNING.commit.dry_runs_per_finished,
+            false => 0,
+        };
+        for (place, mut attempt) in rest.enumerate() {
             let is_ready = attempt.status == Status::Ready && !attempt.is_suspect;
-            if dry_runs && is_ready && budget.has_room(attempt.budget_key()) {
+            if place < dry_runs && is_ready && budget.has_room(attempt.budget_key()) {
                 let view = &mut |key: &EntityKey, _: &State| self.copies.read(key);
                 attempt.footprint = Default::default();
                 let mut missing = MissingInput::default();
