@@ -58,6 +58,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_may_free: 4,
         max_deferred_bytes: 8 << 20,
         max_slow_requests: 4096,
+        seen_requests: 1 << 21,
         reach_for_hints: 16,
         max_hint_bytes: 1 << 20,
         max_lent_bytes: 128 << 20,
@@ -239,6 +240,8 @@ pub(crate) struct Commit {
     pub(crate) max_deferred_bytes: usize,
     /// How many requests a worker remembers as slow. It bounds the memory of that set.
     pub(crate) max_slow_requests: usize,
+    /// About how many of its latest calls a worker knows again, at two bytes each.
+    pub(crate) seen_requests: usize,
     /// The plan lists the entities of a transaction that touches more than this many, since a
     /// replay would need many rounds to find them.
     pub(crate) reach_for_hints: u32,

@@ -54,6 +54,7 @@ mod loans;
 mod optimistic;
 mod pass;
 mod policy;
+mod seen;
 mod serial;
 mod serial_footprints;
 mod topics;

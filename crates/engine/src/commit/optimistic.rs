@@ -121,15 +121,14 @@ impl Optimistic {
         cx: &mut Context,
     ) -> Option<Run> {
         let view = &mut view(entities, &self.copies);
+        let may_be_repeat = cx.policy.may_be_repeat(&attempt.transaction);
         if attempt.status != Status::Ready || attempt.is_suspect {
             attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;
         }
         let reason = match budget.admit(attempt.budget_key()) {
             Err(cause) => DeferReason::Failed(cause),
-            Ok(()) if !attempt.must_finish && cx.policy.is_slow_repeat(&attempt.transaction) => {
-                DeferReason::Failed(Cause::Busy)
-            }
+            Ok(()) if may_be_repeat && !attempt.must_finish => DeferReason::Failed(Cause::Busy),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
                 Ok(run) if !attempt.transaction.history.must_free => return Some(run),
                 Ok(run) => {
