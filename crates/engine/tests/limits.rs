@@ -381,7 +381,8 @@ fn copies_carry_few_values_that_are_not_read() {
     let before = cluster.engines.sent_bytes;
     assert_eq!(cluster.call("root", "fronts", 200), "0");
     let sent = cluster.engines.sent_bytes - before;
-    assert!(sent < READ + (9 << 20), "{sent} bytes were sent");
+    // It runs at its root, and then in the serial lane.
+    assert!(sent < 2 * (READ + (9 << 20)), "{sent} bytes were sent");
 
     let read = batch([(String::new(), "root", "fronts", "200".into())]);
     cluster.engines.engines[0].read(&read, |_| None);

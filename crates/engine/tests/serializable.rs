@@ -26,6 +26,8 @@ const DIVIDED: u64 = 30_000;
 const MAPS: u64 = 40_000;
 /// From this one on, functions also delete their entities.
 const DELETING: u64 = 90_000;
+/// From this one on, the limit on a transaction's size is so small that many calls pass it.
+const TINY: u64 = 100_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -76,6 +78,15 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
 
 fn record(seed: u64, workers: u16) -> History {
     let (random, max_calls) = match seed {
+        TINY.. => {
+            let random = match seed % 7 {
+                0 | 1 => RandomApplication::new(seed).emitting(seed),
+                2 => RandomApplication::with_counters(seed),
+                3 => RandomApplication::with_deletions(seed),
+                _ => RandomApplication::with_maps(seed),
+            };
+            (Arc::new(random.with_tiny_limit(seed)), 60)
+        }
         DELETING.. => (Arc::new(RandomApplication::with_deletions(seed)), 150),
         MAPS.. => (Arc::new(RandomApplication::with_maps(seed)), 60),
         ..CONTENDED | DIVIDED.. => (Arc::new(RandomApplication::new(seed)), 60),
@@ -135,6 +146,7 @@ fn record(seed: u64, workers: u16) -> History {
 fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
         [0..1000, CONTENDED..CONTENDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
+    let seeds = seeds.into_iter().chain(std::iter::once(TINY..TINY + 1000));
     for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600)
     {
         let history = record(seed, 1 + seed as u16 % 8);
@@ -290,6 +302,7 @@ fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
         .chain(with_hot_entities)
         .chain(DELETING + 600..DELETING + 700)
         .chain(MAPS + 600..MAPS + 750)
+        .chain(TINY + 1000..TINY + 1300)
     {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {

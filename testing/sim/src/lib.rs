@@ -70,6 +70,9 @@ pub const COUNTING_SEEDS: u64 = 1 << 32;
 /// From this seed on, applications use sorted maps. Those that have timers or are purged then have
 /// every feature at once.
 pub const MAP_SEEDS: u64 = 1 << 34;
+/// From this seed on, applications without timers have so small a limit on a transaction's size that
+/// many calls pass it.
+pub const TINY_SEEDS: u64 = 1 << 40;
 
 /// How often each notable event happened, so that tests can notice runs that exercise nothing.
 pub type Counts = BTreeMap<&'static str, u64>;

@@ -75,6 +75,10 @@ impl World {
         let secrets = [(); 3]
             .map(|()| Secret::new(u128::from(aside.roll()) << 64 | u128::from(aside.roll())));
         let application = match config.hot_calls {
+            _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
+                0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),
+                _ => RandomApplication::with_maps(rng.roll()).with_tiny_limit(rng.roll()),
+            },
             _ if seed >= crate::MAP_SEEDS => RandomApplication::with_maps(rng.roll()),
             _ if seed >= crate::COUNTING_SEEDS => RandomApplication::with_counters(rng.roll()),
             0 => RandomApplication::new(rng.roll()),

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use epochwright_sim::{
-    COUNTING_SEEDS, Counts, MAP_SEEDS, additions, census, events, poison, run, survey, survey_of,
-    timers,
+    COUNTING_SEEDS, Counts, MAP_SEEDS, TINY_SEEDS, additions, census, events, poison, run, survey,
+    survey_of, timers,
 };
 
 #[global_allocator]
@@ -24,6 +24,11 @@ fn a_few_seeds_keep_every_promise() {
 #[test]
 fn applications_of_counters_keep_every_promise() {
     keep_every_promise(COUNTING_SEEDS..COUNTING_SEEDS + 32);
+}
+
+#[test]
+fn applications_with_a_tiny_limit_keep_every_promise() {
+    keep_every_promise(TINY_SEEDS..TINY_SEEDS + 24);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::model::transaction::Order;
 use crate::run::{Access, CopyRequest, Run, first_function};
 use crate::state::State;
 use crate::step::failure::Chain;
-use crate::{Abort, FunctionId, RequestHash, WorkerIndex, limits};
+use crate::{Abort, FunctionId, RequestHash, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -201,6 +201,6 @@ impl Arena {
 /// The [`VisitHeader::allowance`] that a run can give.
 pub(super) fn allowance(run: &Run) -> u8 {
     // A function may go on writing after an abort, and so pass the limit.
-    let each = limits::TRANSACTION_BYTES.saturating_sub(run.size) / run.touches.len();
+    let each = run.limit.saturating_sub(run.size) / run.touches.len();
     (each + 1).ilog2() as u8
 }

@@ -97,6 +97,12 @@ pub trait Application: Send + Sync {
         false
     }
 
+    /// The limit on a transaction's size. Only tests make it smaller, so that small calls reach it.
+    #[doc(hidden)]
+    fn transaction_bytes(&self) -> usize {
+        crate::limits::TRANSACTION_BYTES
+    }
+
     /// Runs a function. It may panic: the engine catches that.
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop>;
 }

@@ -48,7 +48,7 @@ pub(super) fn run(
         source,
         mode,
         request: transaction.request,
-        run: Run { touches, ..Run::default() },
+        run: Run { touches, limit: application.transaction_bytes(), ..Run::default() },
         current: 0,
         function: transaction.function,
         tick: 0,

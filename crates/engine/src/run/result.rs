@@ -1,9 +1,9 @@
 //! What a run leaves behind: its outcome, and what it did to each entity.
 
+use super::Outcome;
 use super::access::Accesses;
 use super::entity::WorkingCopy;
 use super::maps::MapReads;
-use super::{Outcome, limits};
 use crate::FunctionId;
 use crate::model::diagnostic::Recording;
 use crate::model::event::Emissions;
@@ -64,8 +64,9 @@ pub(crate) struct Run {
     pub(crate) outcome: Option<Outcome>,
     /// The root comes first.
     pub(crate) touches: KeyMap<TouchedEntity>,
-    /// What counts towards [`limits::TRANSACTION_BYTES`].
+    /// What counts towards [`TRANSACTION_BYTES`](crate::limits::TRANSACTION_BYTES), and that limit.
     pub(crate) size: usize,
+    pub(crate) limit: usize,
     /// The bytes that it made, or wants to have fetched. Values that it only read are left out.
     pub(crate) output: usize,
     pub(crate) events: Emissions,
@@ -83,7 +84,7 @@ impl Run {
     }
 
     pub(crate) fn is_too_large(&self) -> bool {
-        self.size > limits::TRANSACTION_BYTES
+        self.size > self.limit
     }
 
     /// Whether it leaves less state than it found, or removes something and adds nothing. If it aborts,

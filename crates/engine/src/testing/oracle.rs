@@ -1,9 +1,10 @@
 //! The plainest possible runtime: one transaction at a time, on one map.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES};
 use crate::model::key::EntityKey;
 use crate::model::timer::{TIMERS, Timer, TimerId};
 use crate::run::schedule::Scheduled;
@@ -25,8 +26,8 @@ enum Value {
 
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
-/// It shares with the engine only the naming of entities, random numbers and panics. It knows none
-/// of the engine's limits.
+/// It shares with the engine only the naming of entities, random numbers and panics. Of the limits
+/// it knows only that on a transaction's size, and it does not count the timer that is running.
 pub struct Oracle {
     application: Arc<dyn Application>,
     catalog: Catalog,
@@ -167,6 +168,9 @@ impl Oracle {
             draws: BTreeMap::new(),
             stack: Vec::new(),
             revision: 0,
+            size: 0,
+            touched: BTreeSet::new(),
+            lengths: BTreeMap::new(),
             stop: None,
         };
         let expected = serial.call(invocation);
@@ -202,10 +206,56 @@ struct Serial<'a> {
     draws: BTreeMap<u64, u64>,
     stack: Vec<EntityKey>,
     revision: u32,
+    size: usize,
+    touched: BTreeSet<Vec<u8>>,
+    /// The greatest length of each large field that it has used.
+    lengths: BTreeMap<(Vec<u8>, FieldId), usize>,
     stop: Option<Stop>,
 }
 
 impl Serial<'_> {
+    fn grow(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.size += bytes;
+        if self.size > self.oracle.application.transaction_bytes() {
+            return Err(self.stop.get_or_insert_with(run::transaction_too_large).clone());
+        }
+        Ok(())
+    }
+
+    fn use_field(&mut self, field: FieldId) -> Result<(), Stop> {
+        let Some(Value::Plain(bytes)) = self.value(field) else { return Ok(()) };
+        let length = if bytes.len() > 255 { bytes.len() } else { 0 };
+        let counted = self.lengths.entry(self.place(field)).or_default();
+        let added = length.saturating_sub(*counted);
+        *counted += added;
+        self.grow(added)
+    }
+
+    /// What the running entity counts for when it is first entered.
+    fn entity_bytes(&self) -> usize {
+        let small = self.fields().into_iter().map(|field| match self.value(field) {
+            Some(Value::Plain(bytes)) if bytes.len() <= 255 => 5 + bytes.len(),
+            _ => 0,
+        });
+        ENTITY_BYTES + small.sum::<usize>()
+    }
+
+    fn removed_bytes(&self, field: FieldId) -> usize {
+        let each = MAP_OPERATION_BYTES + self.key_bytes();
+        self.map(field).iter().map(|(key, value)| each + key.len() + value.len().min(256)).sum()
+    }
+
+    fn key_bytes(&self) -> usize {
+        self.stack.last().expect("a running entity").name().len()
+    }
+
+    /// Those that the running entity has, or has had.
+    fn fields(&self) -> BTreeSet<FieldId> {
+        let all = self.place(FieldId(0))..=self.place(FieldId(u32::MAX));
+        let known = self.written.range(all.clone()).chain(self.oracle.fields.range(all));
+        known.map(|((_, field), _)| *field).collect()
+    }
+
     fn place(&self, field: FieldId) -> (Vec<u8>, FieldId) {
         (self.stack.last().expect("a running entity").bytes().to_vec(), field)
     }
@@ -235,6 +285,7 @@ impl Serial<'_> {
 
 impl Scope for Serial<'_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+        self.use_field(field)?;
         let Some(Value::Plain(bytes)) = self.value(field) else { return Ok(None) };
         Ok(Some(Stored::Small(bytes)))
     }
@@ -248,14 +299,17 @@ impl Scope for Serial<'_> {
         }
         let mut entries = Entries::default();
         inside.iter().take(limit as usize).for_each(|(key, value)| entries.push(key, value));
-        Ok(entries)
+        let bounds = low.len() + high.map_or(0, <[u8]>::len);
+        self.grow(MAP_OPERATION_BYTES + bounds + entries.packed().len()).map(|()| entries)
     }
 
     fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
-        Ok(self.map(field).len())
+        self.grow(MAP_OPERATION_BYTES).map(|()| self.map(field).len())
     }
 
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
+        let bytes = self.key_bytes() + key.len() + value.map_or(0, <[u8]>::len);
+        self.grow(MAP_OPERATION_BYTES + bytes)?;
         self.edit_map(field, |map| match value {
             Some(value) => _ = map.insert(key.into(), value.into()),
             None => _ = map.remove(key),
@@ -274,6 +328,7 @@ impl Scope for Serial<'_> {
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        self.grow(MAP_OPERATION_BYTES + self.removed_bytes(field))?;
         self.edit_map(field, Map::clear)
     }
 
@@ -281,6 +336,7 @@ impl Scope for Serial<'_> {
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
         self.written.insert(self.place(field), Some(Value::Plain(value.to_vec())));
+        self.use_field(field).ok();
         self.revision += 1;
     }
 
@@ -289,11 +345,10 @@ impl Scope for Serial<'_> {
     }
 
     fn delete(&mut self) {
-        let (first, last) = (self.place(FieldId(0)), self.place(FieldId(u32::MAX)));
-        let known =
-            self.written.range(&first..=&last).chain(self.oracle.fields.range(&first..=&last));
-        let places = Vec::from_iter(known.map(|(place, _)| place.clone()).chain([first.clone()]));
-        self.written.extend(places.into_iter().map(|place| (place, None)));
+        for field in self.fields().into_iter().chain([FieldId(0)]) {
+            self.grow(self.removed_bytes(field)).ok();
+            self.written.insert(self.place(field), None);
+        }
         self.revision += 1;
     }
 
@@ -301,7 +356,12 @@ impl Scope for Serial<'_> {
         self.stop.clone().map_or(Ok(()), Err)?;
         self.stack.push(self.oracle.catalog.entity(invocation.function, invocation.key.as_bytes()));
         let caller = std::mem::replace(&mut self.function, invocation.function);
-        let returned = run::invoke(&*self.oracle.application, invocation, self);
+        let is_new = self.touched.insert(self.place(FieldId(0)).0);
+        let bytes = if is_new { self.entity_bytes() } else { 0 };
+        let returned = self
+            .grow(bytes + invocation.key.len() + invocation.arguments.len())
+            .and_then(|()| run::invoke(&*self.oracle.application, invocation, self))
+            .and_then(|result| self.grow(result.len()).map(|()| result));
         self.function = caller;
         self.stack.pop();
         self.stop = self.stop.take().or(returned.clone().err());
@@ -309,6 +369,7 @@ impl Scope for Serial<'_> {
     }
 
     fn emit(&mut self, topic: &str, value: &[u8]) {
+        self.grow(ENTITY_BYTES + self.place(FieldId(0)).0.len() + value.len()).ok();
         let entity = &self.oracle.catalog.get(self.function).expect("it is running").entity;
         let key = self.stack.last().expect("a running entity").name();
         let value: serde_json::Value = serde_json::from_slice(value).expect("an event is JSON");

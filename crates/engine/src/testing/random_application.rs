@@ -90,6 +90,7 @@ pub struct RandomApplication {
     bits: u32,
     /// Its timers are up to five times this many microseconds ahead. Zero if it sets none.
     delay_unit: u64,
+    transaction_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -186,6 +187,7 @@ impl RandomApplication {
             has_hot_entities: false,
             bits: [10, 14, 17, 64][rng.below(4) as usize],
             delay_unit: 0,
+            transaction_bytes: crate::limits::TRANSACTION_BYTES,
         }
     }
 
@@ -215,6 +217,13 @@ impl RandomApplication {
             }
         }
         self
+    }
+
+    /// Gives it a limit on a transaction's size that its calls often pass. It must set no timers.
+    pub fn with_tiny_limit(self, seed: u64) -> Self {
+        let rng = &mut SeededRng(seed);
+        let most = [500, 1500, 6000][rng.below(3) as usize];
+        Self { transaction_bytes: 200 + rng.below(most) as usize, ..self }
     }
 
     pub fn emits(&self) -> bool {
@@ -341,6 +350,10 @@ impl Application for RandomApplication {
 
     fn check_arguments(&self, _: FunctionId, _: &[u8]) -> Result<(), String> {
         Ok(())
+    }
+
+    fn transaction_bytes(&self) -> usize {
+        self.transaction_bytes
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
