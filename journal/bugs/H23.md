@@ -11,7 +11,7 @@ and so is not run if it is a repeat.
 **Test.** `a_repeat_is_not_run` in `crates/engine/tests/limits.rs`.
 
 **Cost.** 4 MiB for each worker, and one memory access for each call. One new call in 65,000 is mistaken for a repeat, and takes
-one more epoch. So does a call whose epoch was abandoned in a failure.
+one more epoch.
 
 **Still open.** A repeat still runs first if its root's partition has been loaded by another process since, or if its slot has
 been taken by a later call. Only checking every ID before any call runs would close that, and it would add a step to every epoch.

@@ -59,6 +59,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_deferred_bytes: 8 << 20,
         max_slow_requests: 4096,
         seen_requests: 1 << 21,
+        seen_epochs: 8,
         reach_for_hints: 16,
         max_hint_bytes: 1 << 20,
         max_lent_bytes: 128 << 20,
@@ -242,6 +243,8 @@ pub(crate) struct Commit {
     pub(crate) max_slow_requests: usize,
     /// About how many of its latest calls a worker knows again, at two bytes each.
     pub(crate) seen_requests: usize,
+    /// For how many epochs it can forget them again. Few epochs wait for their cuts at once.
+    pub(crate) seen_epochs: usize,
     /// The plan lists the entities of a transaction that touches more than this many, since a
     /// replay would need many rounds to find them.
     pub(crate) reach_for_hints: u32,

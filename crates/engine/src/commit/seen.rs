@@ -6,23 +6,44 @@
 //! Each request has one slot, which holds a few bits of its hash until another request takes it. A
 //! request that is mistaken for a repeat only loses an epoch.
 
-use crate::RequestHash;
-use crate::tuning::TUNING;
+use std::collections::VecDeque;
 
-pub(crate) struct SeenRequests(Vec<u16>);
+use crate::tuning::TUNING;
+use crate::{Epoch, RequestHash};
+
+pub(crate) struct SeenRequests {
+    slots: Vec<u16>,
+    /// The requests that each of the latest epochs has added. Those epochs may yet be abandoned.
+    recent: VecDeque<(Epoch, Vec<RequestHash>)>,
+}
 
 impl Default for SeenRequests {
     fn default() -> Self {
         // The memory is taken only as it is used.
-        Self(vec![0; TUNING.commit.seen_requests])
+        Self { slots: vec![0; TUNING.commit.seen_requests], recent: VecDeque::new() }
     }
 }
 
 impl SeenRequests {
+    /// Forgets the calls of the epochs that this one takes the place of, since those come again.
+    pub(crate) fn begin_epoch(&mut self, epoch: Epoch) {
+        while let Some((_, requests)) = self.recent.pop_back_if(|(other, _)| *other >= epoch) {
+            requests.into_iter().for_each(|request| self.remove(request));
+        }
+        if self.recent.len() == TUNING.commit.seen_epochs {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((epoch, Vec::new()));
+    }
+
     /// Returns whether it was there already.
     pub(crate) fn insert(&mut self, request: RequestHash) -> bool {
         let (slot, tag) = self.find(request);
-        std::mem::replace(slot, tag) == tag
+        let was_there = std::mem::replace(slot, tag) == tag;
+        if !was_there {
+            self.recent.back_mut().expect("an epoch has begun").1.push(request);
+        }
+        was_there
     }
 
     /// For a request that had no effect, and so will be sent again as a new one.
@@ -35,7 +56,7 @@ impl SeenRequests {
 
     fn find(&mut self, request: RequestHash) -> (&mut u16, u16) {
         let hash = request.short();
-        let at = (hash >> 16) as usize % self.0.len();
-        (&mut self.0[at], (hash as u16).max(1))
+        let at = (hash >> 16) as usize % self.slots.len();
+        (&mut self.slots[at], (hash as u16).max(1))
     }
 }
