@@ -17,7 +17,7 @@ use super::packed_page::PackedPage;
 use super::record_form;
 use super::records::{Record, Records};
 use crate::model::key::EntityKey;
-use crate::model::map::{Entries, Tree};
+use crate::model::map::TreeBuilder;
 use crate::model::prefetch::{prefetch, prefetch_entry};
 use crate::model::row::Row;
 use crate::tuning::TUNING;
@@ -33,7 +33,7 @@ pub(super) struct Entities {
     /// called.
     unindexed: Records,
     /// The same for the entries so far of the sorted map that is being loaded.
-    loading_map: Option<(EntityKey, FieldId, Entries)>,
+    loading_map: Option<(EntityKey, FieldId, TreeBuilder)>,
 }
 
 impl Entities {
@@ -133,7 +133,7 @@ impl Entities {
         if self.loading_map.as_ref().is_none_or(|it| (&it.0, it.1) != (key, field)) {
             self.index_loaded();
         }
-        let empty = || (key.clone(), field, Entries::default());
+        let empty = || (key.clone(), field, TreeBuilder::default());
         self.loading_map.get_or_insert_with(empty).2.push(entry.0, entry.1);
     }
 
@@ -142,7 +142,7 @@ impl Entities {
         self.index_records();
         if let Some((key, field, entries)) = self.loading_map.take() {
             let mut row = self.read(&key);
-            row.edit_maps(|maps| maps.replace(field, Tree::from_packed(entries.packed())));
+            row.edit_maps(|maps| maps.replace(field, entries.finish()));
             self.write(&key, &row, 0);
         }
     }

@@ -137,3 +137,15 @@ fn an_excerpt_answers_as_the_whole_map_does_and_returns_its_writes() {
         assert!(owner == whole, "seed {seed}");
     }
 }
+
+#[test]
+fn a_map_that_is_being_loaded_is_not_held_twice() {
+    let (mut builder, mut model) = (TreeBuilder::default(), Model::new());
+    for number in 0..10_000 {
+        let value = vec![0; if number % 1000 == 0 { 700 } else { number as usize % 40 }];
+        builder.push(&key(number), &value);
+        model.insert(key(number), value);
+        assert!(builder.packed.capacity() <= 8 * TUNING.maps.leaf_bytes);
+    }
+    assert_holds(&builder.finish(), &model);
+}

@@ -68,16 +68,9 @@ type Nodes = SmallVec<[Node; 3]>;
 impl Tree {
     /// Builds one from packed entries whose keys ascend.
     pub(crate) fn from_packed(packed: &[u8]) -> Self {
-        let mut level = leaves(packed, TUNING.maps.leaf_bytes);
-        while level.len() > 1 {
-            level = level
-                .chunks(TUNING.maps.branch_children)
-                .map(|it| Node::branch(it.to_vec()))
-                .collect();
-        }
-        let (len, weight) =
-            Unpack(packed).fold((0, 0), |(len, sum), entry| (len + 1, sum + weight(entry)));
-        Self { root: level.pop(), len, bytes: packed.len(), weight }
+        let mut builder = TreeBuilder::default();
+        Unpack(packed).for_each(|(key, value)| builder.push(key, value));
+        builder.finish()
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -155,6 +148,42 @@ impl Tree {
     /// Appends all its entries, in the form that [`from_packed`](Self::from_packed) takes.
     pub(crate) fn pack(&self, packed: &mut Vec<u8>) {
         self.iter().for_each(|(key, value)| pack(packed, key, value));
+    }
+}
+
+/// Builds a tree from entries whose keys ascend, in little more memory than the tree then takes.
+#[derive(Default)]
+pub(crate) struct TreeBuilder {
+    /// It has the totals so far, and no root.
+    tree: Tree,
+    leaves: Vec<Node>,
+    /// The entries of the next leaf.
+    pub(super) packed: Vec<u8>,
+}
+
+impl TreeBuilder {
+    pub(crate) fn push(&mut self, key: &[u8], value: &[u8]) {
+        let Self { tree, leaves, packed } = self;
+        let before = packed.len();
+        pack(packed, key, value);
+        (tree.len, tree.bytes) = (tree.len + 1, tree.bytes + packed.len() - before);
+        tree.weight += weight((key, value));
+        if packed.len() > TUNING.maps.leaf_bytes && before > 0 {
+            leaves.push(Node::Leaf(packed[..before].into()));
+            packed.drain(..before);
+        }
+    }
+
+    pub(crate) fn finish(self) -> Tree {
+        let Self { tree, leaves: mut level, packed } = self;
+        level.extend((!packed.is_empty()).then(|| Node::Leaf(packed.into())));
+        while level.len() > 1 {
+            level = level
+                .chunks(TUNING.maps.branch_children)
+                .map(|it| Node::branch(it.to_vec()))
+                .collect();
+        }
+        Tree { root: level.pop(), ..tree }
     }
 }
 
