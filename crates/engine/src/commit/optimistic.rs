@@ -121,7 +121,9 @@ impl Optimistic {
         cx: &mut Context,
     ) -> Option<Run> {
         let view = &mut view(entities, &self.copies);
-        let may_be_repeat = cx.policy.may_be_repeat(&attempt.transaction);
+        // A replay also gets the calls that the first run refused.
+        let may_be_repeat =
+            attempt.status != Status::Elsewhere && cx.policy.may_be_repeat(&attempt.transaction);
         if attempt.status != Status::Ready || attempt.is_suspect {
             attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;
