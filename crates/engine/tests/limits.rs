@@ -221,7 +221,7 @@ impl Cluster {
     fn epoch(&mut self, batch: Option<Batch>) -> Vec<EpochReport> {
         let (shards, decisions) = (vec![Vec::from_iter(batch)], self.decisions.clone());
         let stamp = Stamp { time: self.engines.epoch, seed: 0 };
-        let input = Input { stamp, shards, decisions, replay: None };
+        let input = Input { stamp, shards, decisions, ..Input::default() };
         let reports = self.engines.run(&input);
         self.log
             .push((Input { replay: Some(reports[0].plan.clone()), ..input }, reports[0].digest));
