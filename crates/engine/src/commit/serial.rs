@@ -114,8 +114,11 @@ impl Serial {
                 |(key, extent): &(EntityKey, _)| self.copies.has(key.as_ref(), *extent);
             let retry_time = attempt.is_suspect.then_some(self.retry_time);
             let is_quick = is_quick && !attempt.is_suspect;
-            let rounds = policy::extra_rounds(&attempt.transaction, retry_time)
-                .max(if is_quick { policy::rounds_while_quick(&attempt.transaction) } else { 0 });
+            let rounds = policy::extra_rounds(&attempt.transaction, retry_time).max(if is_quick {
+                policy::rounds_while_quick(&attempt.transaction)
+            } else {
+                0
+            });
             let has_earned =
                 !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
                     && (blocks || !missing.values.first().is_some_and(is_in_store))
