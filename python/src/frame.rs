@@ -230,6 +230,9 @@ pub(crate) fn delete() -> PyResult<()> {
 #[pyfunction]
 pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
     Frame::with(|frame| {
+        crate::function::check_json(json).map_err(|problem| {
+            Stop::abort("bad_event", format!("the event's value is not JSON: {problem}"))
+        })?;
         frame.scope.emit(topic, json);
         Ok(())
     })

@@ -3,6 +3,7 @@
 use epochwright_engine::{Invocation, Json, Stop};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
+use serde_json::value::RawValue;
 
 use crate::callers::Caller;
 use crate::frame::Frame;
@@ -121,6 +122,17 @@ impl Function {
             return Ok(Json::new());
         }
         let json = self.encode_result.bind(py).call1((result,))?;
-        Ok(Json::from_slice(json.cast::<PyBytes>()?.as_bytes()))
+        let json = json.cast::<PyBytes>()?.as_bytes();
+        if let Err(problem) = check_json(json) {
+            let epochwright_engine::Function { entity, name, .. } = &self.identity;
+            let message = format!("the result of {entity}.{name} is not JSON: {problem}");
+            return Frame::with(|_| Err(Stop::abort("unreadable_result", message)));
+        }
+        Ok(Json::from_slice(json))
     }
+}
+
+/// msgspec copies a `Raw` into its output unchecked, and replies and events are built around that.
+pub(crate) fn check_json(text: &[u8]) -> serde_json::Result<()> {
+    serde_json::from_slice::<&RawValue>(text).map(drop)
 }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use epochwright_engine::{Answer, Position};
 use hyper::StatusCode;
+use serde_json::value::RawValue;
 
 /// Messages are truncated to this length, because they may quote the client's input.
 const MESSAGE_BYTES: usize = 512;
@@ -206,9 +207,11 @@ fn write_opening(id: Option<&str>, outcome: Outcome, out: &mut Vec<u8>) {
 }
 
 /// A result is already JSON. A line break in it can only be whitespace, and is removed to keep the
-/// reply on one line.
+/// reply on one line. An earlier version could store other text, which is given as a string.
 fn write_result(result: &[u8], out: &mut Vec<u8>) {
-    if memchr::memchr2(b'\n', b'\r', result).is_none() {
+    if serde_json::from_slice::<&RawValue>(result).is_err() {
+        write_json(&String::from_utf8_lossy(result), out);
+    } else if memchr::memchr2(b'\n', b'\r', result).is_none() {
         out.extend_from_slice(result);
     } else {
         out.extend(result.iter().filter(|byte| !matches!(byte, b'\n' | b'\r')));
@@ -231,4 +234,21 @@ fn write_closing(position: Position, out: &mut Vec<u8>) {
 
 fn write_json(value: &impl serde::Serialize, out: &mut Vec<u8>) {
     serde_json::to_writer(out, value).expect("a vector takes any write");
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn a_stored_result_that_is_not_json_cannot_forge_a_reply() {
+        for text in [r#""paid","id":"other""#, r#"{"a":"#, ""] {
+            let (position, mut line) = (Position { epoch: 1, rank: 2 }, Vec::new());
+            write_answer("own", Answer::Committed { position, result: text.as_bytes() }, &mut line);
+            let reply: Value = serde_json::from_slice(&line).unwrap();
+            assert_eq!([&reply["id"], &reply["result"]], ["own", text]);
+        }
+    }
 }
