@@ -1,7 +1,7 @@
 //! The canonical form of arguments, in which equal JSON values are equal bytes.
 //!
 //! Workers tell a repeated call from a reused ID by comparing bytes, so this form is part of the
-//! stored format and must never change:
+//! stored format and must never change (the engine's `fingerprint` makes up for its one change):
 //!
 //! - There is no whitespace, and an object's members are in the order of their quoted names' bytes.
 //! - A string escapes only `"`, `\` and control characters, each in its shortest way.
@@ -14,8 +14,11 @@ use std::ops::Range;
 
 use crate::limits;
 
-/// A number that would need more zeros than this is written with an exponent.
-const MAX_ZEROS: i64 = 64;
+/// A fraction that would start with more zeros than this is written with an exponent.
+const MAX_LEADING_ZEROS: i64 = 64;
+/// The same for the end of an integer. Decoders take a number with an exponent for a float, so this is
+/// beyond any float, and beyond the 4,300 digits that Python reads.
+const MAX_TRAILING_ZEROS: i64 = 4300;
 
 /// What is wrong with the text, and at which byte.
 #[derive(Debug, PartialEq, Eq)]
@@ -57,7 +60,8 @@ impl Canonicalizer {
     pub(crate) fn write(&mut self, text: &str, out: &mut String) -> Result<(), Invalid> {
         self.members.clear();
         let Self { members, scratch } = self;
-        let mut pass = Pass { text, at: 0, out, members, scratch };
+        let too_long = out.len() + limits::CALL_BYTES;
+        let mut pass = Pass { text, at: 0, too_long, out, members, scratch };
         if pass.peek() != Some(b'{') {
             return pass.fail("expected an object, such as {\"name\": 1}");
         }
@@ -72,6 +76,8 @@ impl Canonicalizer {
 struct Pass<'a> {
     text: &'a str,
     at: usize,
+    /// Once the output is longer than this it will be refused, and its integers need not be written out.
+    too_long: usize,
     out: &'a mut String,
     members: &'a mut Vec<Member>,
     scratch: &'a mut String,
@@ -297,16 +303,17 @@ impl<'a> Pass<'a> {
             self.out.push('-');
         }
         let exponent = exponent - fraction.len() as i64 + (padded.len() - digits.len()) as i64;
-        write_decimal(digits, exponent, self.out);
+        let max_zeros = if self.out.len() > self.too_long { 0 } else { MAX_TRAILING_ZEROS };
+        write_decimal(digits, exponent, max_zeros, self.out);
         Ok(())
     }
 }
 
 /// Writes `digits` times ten to the `exponent`. The digits neither start nor end with a zero.
-fn write_decimal(digits: &str, exponent: i64, out: &mut String) {
+fn write_decimal(digits: &str, exponent: i64, max_zeros: i64, out: &mut String) {
     let zeros = |count: i64| std::iter::repeat_n('0', count as usize);
     let before_point = digits.len() as i64 + exponent;
-    if exponent > MAX_ZEROS || before_point < -MAX_ZEROS {
+    if exponent > max_zeros || before_point < -MAX_LEADING_ZEROS {
         out.extend([digits, "e", itoa::Buffer::new().format(exponent)]);
     } else if exponent >= 0 {
         out.push_str(digits);

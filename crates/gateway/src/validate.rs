@@ -99,11 +99,13 @@ pub(crate) struct Validator<'a> {
     throttle: &'a Throttle,
     caller: &'a Caller,
     canonicalizer: Canonicalizer,
+    /// The bytes that writing out numbers has added to this request.
+    growth: usize,
 }
 
 impl<'a> Validator<'a> {
     pub(crate) fn new(catalog: &'a Catalog, throttle: &'a Throttle, caller: &'a Caller) -> Self {
-        Self { catalog, throttle, caller, canonicalizer: Canonicalizer::default() }
+        Self { catalog, throttle, caller, canonicalizer: Canonicalizer::default(), growth: 0 }
     }
 
     /// Adds the call to `calls` if it is valid or its ID must be checked, unless it is throttled.
@@ -125,11 +127,14 @@ impl<'a> Validator<'a> {
         if function.is_ok() && !is_read && !self.throttle.allows(flows, Instant::now) {
             return Err(Refusal::OVERLOADED);
         }
+        if self.growth > limits::BATCH_BYTES {
+            return Err(Refusal::OVERLOADED);
+        }
         calls.push(id, key, flows, |text| {
             let start = text.len();
-            self.canonicalizer
-                .write(arguments, text)
-                .map_err(|invalid| Refusal::bad_request(invalid.message()))?;
+            let written = self.canonicalizer.write(arguments, text);
+            self.growth += (text.len() - start).saturating_sub(arguments.len());
+            written.map_err(|invalid| Refusal::bad_request(invalid.message()))?;
             let canonical = &text.as_bytes()[start..];
             if canonical.len() > limits::CALL_BYTES {
                 let what = "the arguments, with their numbers written out,";

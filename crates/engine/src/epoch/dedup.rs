@@ -19,6 +19,7 @@ use crate::epoch::dispatch;
 use crate::epoch::dispatch::Arrival;
 use crate::epoch::reply_lookup::ReplyLookups;
 use crate::model::expiry;
+use crate::model::fingerprint::fingerprint;
 use crate::model::request::{ActionKind, split};
 use crate::model::transaction::{DeferralHistory, Lane, Order};
 use crate::model::waiter::{Answers, Waiter};
@@ -106,7 +107,7 @@ impl Requests {
         let (ticket, id, kind, call) = split(arrival.request);
         let hash = arrival.hash.short();
         let (order, partition) = (Order::new(arrival.slot), state.partition(hash));
-        let fingerprint = call.map(|call| state.secret.identify(call).to_le_bytes());
+        let fingerprint = call.map(|call| fingerprint(&state.secret, call));
         let gateway = GatewayId(u64::from_le_bytes(arrival.gateway));
         let waiter = Waiter { gateway, ticket, fingerprint };
 

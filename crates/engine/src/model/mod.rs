@@ -8,6 +8,7 @@ pub(crate) mod event;
 pub mod expiry;
 pub(crate) mod extent;
 pub(crate) mod field;
+pub(crate) mod fingerprint;
 pub(crate) mod function_stats;
 pub(crate) mod integer;
 pub(crate) mod key;

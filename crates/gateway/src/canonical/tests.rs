@@ -23,11 +23,22 @@ fn the_form_is_fixed() {
             "123456789012345678901234567890123456789012",
             "123456789012345678901234567890123456789012",
         ),
-        ("[1e30, 15e65, 1.50e-400]", "[1000000000000000000000000000000,15e65,15e-401]"),
+        ("[1e30, 15e4301, 1.50e-400]", "[1000000000000000000000000000000,15e4301,15e-401]"),
     ] {
         let wrap = |value| format!(r#"{{"v":{value}}}"#);
         assert_eq!(canonical(&wrap(value)), Ok(wrap(expected)));
     }
+}
+
+#[test]
+fn a_round_integer_keeps_all_its_digits() {
+    for zeros in [64, 65, 400, 4299] {
+        let whole = format!(r#"{{"v":-12{}}}"#, "0".repeat(zeros));
+        assert_eq!(canonical(&whole).as_ref(), Ok(&whole));
+        assert_eq!(canonical(&format!(r#"{{"v":-1.2e{}}}"#, zeros + 1)), Ok(whole));
+    }
+    let swelling = format!(r#"{{"v":[{}1]}}"#, "1e4000,".repeat(100_000));
+    assert!(canonical(&swelling).unwrap().len() < 2 << 20);
 }
 
 #[test]

@@ -167,3 +167,16 @@ async fn an_argument_whose_decoding_panics_is_a_bad_request() {
     assert_eq!(single.summary(), "400 rejected bad_request");
     assert_eq!(client.call("after", "echo/k/say", "").await.summary(), "200 committed");
 }
+
+#[tokio::test]
+async fn the_numbers_of_a_small_batch_cannot_grow_without_limit() {
+    let client = Client::new(Cluster::start().await.1);
+    let numbers = "1e4000,".repeat(300);
+    let line =
+        format!(r#"{{"entity":"echo","key":"k","function":"say","args":{{"a":[{numbers}1]}}}}"#);
+    let replies = client.batch((line + "\n").repeat(100)).await.lines();
+    let count = |code| replies.iter().filter(|reply| reply["error"]["code"] == code).count();
+    assert!(
+        (1..=65).contains(&count("too_large")) && count("too_large") + count("overloaded") == 100
+    );
+}
