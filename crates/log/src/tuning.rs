@@ -96,6 +96,10 @@ pub(crate) struct KafkaTuning {
     pub(crate) publisher_search_interval: Duration,
     /// After this long without a record, a topic's reader is given an empty batch.
     pub(crate) topic_idle_poll: Duration,
+    /// A topic's reader gets small batches, since each of a gateway's many readers holds a few.
+    pub(crate) topic_batch_bytes: usize,
+    /// A reader that takes no batch for this long loses its consumer. A new one starts much sooner.
+    pub(crate) slow_topic_reader: Duration,
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
@@ -137,5 +141,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_publisher: Duration::from_secs(300),
         publisher_search_interval: Duration::from_millis(100),
         topic_idle_poll: Duration::from_secs(1),
+        topic_batch_bytes: 256 << 10,
+        slow_topic_reader: Duration::from_secs(2),
     },
 };
