@@ -53,6 +53,7 @@ services:
     command:
       - gateway
       - --listen=0.0.0.0:7400
+      - --behind-loopback
       - &store --store=s3://development?endpoint=http://store:7070
       - &log --log=kafka://kafka-1:9092,kafka-2:9092,kafka-3:9092/development
 

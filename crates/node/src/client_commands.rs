@@ -102,9 +102,11 @@ impl ClientCommand {
                 let events = cluster.client()?.events(&topic).after(after);
                 let mut events = if no_follow { events.until_now() } else { events };
                 while let Some(event) = events.next().await? {
-                    // A reader that has seen enough, as `head` has, is no error.
-                    if writeln!(std::io::stdout(), "{}", serde_json::to_string(&event)?).is_err() {
-                        break;
+                    match writeln!(std::io::stdout(), "{}", serde_json::to_string(&event)?) {
+                        Ok(()) => {}
+                        // A reader that has seen enough, as `head` has, is no error.
+                        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => break,
+                        Err(error) => bail!("cannot write the events: {error}"),
                     }
                 }
                 Ok(())

@@ -71,6 +71,12 @@ impl Access {
         Self { origins, ..self }
     }
 
+    /// For a port that clients reach only through loopback, whatever address it listens on.
+    #[must_use]
+    pub fn behind_loopback(self) -> Self {
+        Self { beyond_loopback: false, ..self }
+    }
+
     /// The request's origin, if it is one of those.
     pub(super) fn allowed_origin(&self, headers: &HeaderMap) -> Option<&HeaderValue> {
         self.origins.iter().find(|origin| headers.get(ORIGIN) == Some(origin))

@@ -203,3 +203,12 @@ async fn a_token_that_is_revoked_while_its_body_arrives_runs_nothing() {
     }
     assert_eq!(cluster.state().appended, 0);
 }
+
+#[tokio::test]
+async fn a_port_that_is_published_on_loopback_refuses_a_rebound_name() {
+    let access = access("0.0.0.0:1", true, [None; 2]).map(Access::behind_loopback);
+    let (_cluster, client) = start(access).await;
+    let rebound = [("host", "evil.example:7400"), ("origin", "http://evil.example:7400")];
+    assert_eq!(status(client, "POST", CALL, &rebound).await, 403);
+    assert_eq!(status(client, "POST", CALL, &[("host", "gateway:7400")]).await, 200);
+}

@@ -230,6 +230,7 @@ impl TopologyBuilder<'_> {
         let mut command = program.words();
         command.extend(words.iter().map(|&word| word.to_owned()));
         command.extend(self.security.options(words[0]));
+        command.extend(limits_from_environment(words[0]));
         let data_dir = dir_option.map(|option| {
             let data_dir = self.dir.join(name);
             command.extend([option.to_owned(), data_dir.display().to_string()]);
@@ -277,4 +278,18 @@ impl FromStr for Host {
         };
         Ok(Self { node: node.to_owned(), ip: ip.parse()?, namespace })
     }
+}
+
+/// The limits that a node running `subcommand` would take from this process's environment, as options.
+/// Its command must bring it back with the same limits from any shell.
+fn limits_from_environment(subcommand: &str) -> impl Iterator<Item = String> {
+    let options: &[&str] = match subcommand {
+        "worker" => &["memory-limit", "reply-memory", "call-time", "call-memory"],
+        "gateway" => &["allow-origins"],
+        _ => &[],
+    };
+    options.iter().filter_map(|option| {
+        let variable = format!("EPOCHWRIGHT_{}", option.to_uppercase().replace('-', "_"));
+        Some(format!("--{option}={}", std::env::var(variable).ok()?))
+    })
 }

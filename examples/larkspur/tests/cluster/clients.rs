@@ -73,3 +73,23 @@ fn the_openapi_document_has_each_public_function_with_its_types() {
     assert!(transfer["responses"]["200"].to_string().contains("#/components/schemas/Balance"));
     assert_eq!(document["components"]["schemas"]["Balance"]["required"], json!(["balance"]));
 }
+
+#[test]
+fn events_that_cannot_be_written_are_a_failure() {
+    let (_dir, cluster) = start(&["--workers", "1", "--partitions", "8"]);
+    for call in [
+        "seat s list price=1 promoter=p",
+        "wallet ada deposit amount=1",
+        "hold h place fan=ada seat=s seconds=999",
+        "hold h confirm",
+    ] {
+        assert!(run(&format!("call {call}"), &cluster).0, "{call}");
+    }
+    let mut events = Command::new(LARKSPUR);
+    events.args(["events", "tickets", "--no-follow"]);
+    events.env("EPOCHWRIGHT_GATEWAYS", cluster.manifest().gateways.join(","));
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(!events.stdout(full).status().unwrap().success());
+    let closed = std::io::pipe().unwrap().1;
+    assert!(events.stdout(closed).status().unwrap().success());
+}

@@ -139,3 +139,15 @@ fn the_demo_runs_a_checked_sale() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert!(String::from_utf8_lossy(&output.stdout).contains("committed"));
 }
+
+#[test]
+fn limits_from_the_environment_are_in_the_nodes_commands() {
+    let (dir, origin) = (tempfile::tempdir().unwrap(), "https://staff.example.com");
+    let settings = [("EPOCHWRIGHT_MEMORY_LIMIT", "2000"), ("EPOCHWRIGHT_ALLOW_ORIGINS", origin)];
+    let up = ["--workers", "1", "--partitions", "8"];
+    let _cluster =
+        epochwright_infra::Cluster::start_with(LARKSPUR, dir.path(), &up, &settings).unwrap();
+    let has = |name, word: &str| published(dir.path(), name).command.contains(&word.into());
+    assert!(has("worker-0", "--memory-limit=2000"));
+    assert!(has("gateway-0", &format!("--allow-origins={origin}")));
+}
