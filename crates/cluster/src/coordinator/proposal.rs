@@ -37,6 +37,8 @@ pub enum Fault {
     StuckSaving,
     /// Its partitions do not fit in its memory, and all other members have much more.
     TooSmall,
+    /// No gateway can connect to any member, and nor can a spare.
+    Unreachable,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -24,7 +24,7 @@ use std::time::Duration;
 use super::Fault;
 use super::heartbeats::{ClusterHealth, Entry};
 use crate::tuning::TUNING;
-use crate::{Activity, EngineState, StoreTest, ViewNumber, Wait};
+use crate::{Activity, EngineState, Heartbeat, StoreTest, ViewNumber, Wait};
 
 /// The members to blame, by index, each with the earliest time from which that may count.
 type Blamed = Vec<(usize, Fault, Duration)>;
@@ -64,6 +64,7 @@ impl Stalls {
             self.log(now, health, &heard),
             store(health, &heard),
             too_small(&heard),
+            unreachable(health, &heard),
             self.unheard(health, &heard),
         ];
         let timed = blamed.into_iter().flatten().map(|(index, fault, not_before)| {
@@ -198,6 +199,21 @@ fn store(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Blamed {
         }
     }
     blamed
+}
+
+/// All members, if nobody can connect to any of them. Their cuts go on, but no reply leaves, and no
+/// spare can join in the usual way.
+fn unreachable(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Blamed {
+    let reaches_none = |spare: &Heartbeat| {
+        let mut reports = health.members.iter().filter_map(|it| spare.report_on(it)).peekable();
+        reports.peek().is_some()
+            && reports.all(|it| it.refused || it.silence >= TUNING.detection.broken_link)
+    };
+    let is_cut_off = heard.len() == health.members.len()
+        && heard.values().all(|it| it.heartbeat.self_check.lacks_gateway)
+        && health.spares.iter().any(|it| it.member.version == health.version && reaches_none(it));
+    let members = heard.keys().filter(|_| is_cut_off);
+    members.map(|index| (*index, Fault::Unreachable, Duration::ZERO)).collect()
 }
 
 /// The members that cannot hold their partitions, while the others can and have twice the memory.

@@ -65,6 +65,8 @@ pub struct SelfCheck {
     pub reaches_log: bool,
     pub reaches_store: bool,
     pub store_test: StoreTest,
+    /// No gateway is connected to it.
+    pub lacks_gateway: bool,
     pub engine: EngineState,
     /// Its [`ProgressCounter`](crate::ProgressCounter).
     pub progress: u64,

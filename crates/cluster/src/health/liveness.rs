@@ -92,6 +92,7 @@ pub struct Liveness {
     /// When the engine's thread was last seen in each state.
     engine: BTreeMap<EngineState, Duration>,
     store_tests: StoreTests,
+    lacks_gateway: bool,
 }
 
 impl Liveness {
@@ -115,6 +116,10 @@ impl Liveness {
 
     pub fn set_load(&mut self, load: Load) {
         self.load = load;
+    }
+
+    pub fn set_has_gateway(&mut self, has_gateway: bool) {
+        self.lacks_gateway = !has_gateway;
     }
 
     /// The counter that its heartbeats report.
@@ -264,6 +269,7 @@ impl Liveness {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
             store_test: self.store_tests.result(now),
+            lacks_gateway: self.lacks_gateway,
             engine: self.engine_state(now),
             progress: self.progress.read(),
             starved: self.seems_starved(now),

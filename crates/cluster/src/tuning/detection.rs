@@ -33,7 +33,7 @@ pub(crate) fn timeout(fault: Fault) -> Option<Backoff> {
         Fault::Slow => (ms(900), 3, ms(12_000)),
         // A stall is noticed after one to three seconds, and these times come on top.
         Fault::BlockedEngine | Fault::StuckLink | Fault::StuckOnLog => (ms(7000), 1, ms(7000)),
-        Fault::RecoveryWithoutStore => (ms(6000), 1, ms(6000)),
+        Fault::RecoveryWithoutStore | Fault::Unreachable => (ms(6000), 1, ms(6000)),
         // Shorter than the pause between its attempts to load.
         Fault::TooSmall => (ms(3000), 1, ms(3000)),
         Fault::Unheard => (ms(8000), 1, ms(8000)),

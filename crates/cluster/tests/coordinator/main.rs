@@ -492,3 +492,17 @@ fn a_member_that_is_out_of_memory_is_evicted_if_the_others_have_much_more() {
     (rig.workers[1].stuck, rig.workers[1].state_bytes) = (Some(Activity::OutOfMemory), 1 << 28);
     assert_eq!((rig.run(4000), rig.members()), (1, vec![0, 2]));
 }
+
+#[test]
+fn a_spare_takes_over_from_a_last_member_that_takes_no_connections() {
+    let mut rig = Rig::running(1);
+    rig.workers[0].drops_connections = true;
+    assert_eq!(rig.run(20_000), 0);
+    rig.start(1);
+    assert_eq!((rig.run(9000), rig.members()), (1, vec![1]));
+
+    let mut rig = Rig::running(1);
+    rig.separate(&[Worker(0)], &[Worker(1)]);
+    rig.start(1);
+    assert_eq!(rig.run(60_000), 0, "gateways reach this member");
+}

@@ -233,6 +233,7 @@ impl Rig {
             self.intent.as_ref().and_then(|it| it.view.index_of(&worker.member)).is_some();
         let (lacks_memory, state_bytes) = (worker.lacks_memory && is_planned, worker.state_bytes);
         let condition = Condition { lacks_memory, state_bytes, ..condition };
+        worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);
         if worker.cpu_probe_ends.take_if(|end| *end <= now).is_some() {

@@ -113,6 +113,10 @@ impl HealthReporter {
         self.shared.liveness.lock().set_load(load);
     }
 
+    pub(crate) fn set_has_gateway(&self, has_gateway: bool) {
+        self.shared.liveness.lock().set_has_gateway(has_gateway);
+    }
+
     pub(crate) fn progress(&self) -> ProgressCounter {
         self.shared.liveness.lock().progress()
     }

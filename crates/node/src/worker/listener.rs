@@ -4,6 +4,7 @@ use std::io;
 
 use epochwright_cluster::Handshake;
 use epochwright_link::Links;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -54,6 +55,8 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
     let Handlers { incarnation, links, inbox, gateways, health, status_recorder, spans } = handlers;
+    // Otherwise a gateway that has been cut off would seem to be connected for minutes.
+    SockRef::from(&socket).set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
     let mut socket = links.accept(socket).await?;
     let handshake = timeout(TUNING.network.handshake_timeout, frames::read_handshake(&mut socket));
     match handshake.await?? {
