@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochwright_cluster::shard_reader;
+use epochwright_cluster::worker::Pressure;
 use futures::future::{join, join_all};
 
 use crate::network::{NetworkFault, Node};
@@ -172,4 +173,20 @@ fn a_worker_with_50_ms_of_delay_is_evicted_within_one_and_a_half_seconds() {
         within(world, 1500, "relief", || !members(world).contains(&2)).await;
         assert_eq!(members(world).len(), WORKERS - 1);
     });
+}
+
+#[test]
+fn a_worker_that_was_told_to_stop_stays_until_the_others_have_room() {
+    for pressure in [Pressure::Short, Pressure::Full] {
+        under_load(1, 1, async move |world| {
+            let others = Vec::from_iter((0..WORKERS - 1).filter_map(|it| world.live_worker(it)));
+            // With 16 partitions, the last worker's are shared among some of the others.
+            others.iter().for_each(|worker| worker.set_pressure(pressure));
+            world.request_shutdown(WORKERS - 1);
+            world.scheduler.sleep(Duration::from_secs(130)).await;
+            assert_eq!(members(world).len(), WORKERS);
+            others.iter().for_each(|worker| worker.set_pressure(Pressure::Low));
+            within(world, 35_000, "the move", || members(world).len() < WORKERS).await;
+        });
+    }
 }

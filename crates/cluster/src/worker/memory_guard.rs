@@ -71,8 +71,9 @@ impl MemoryGuard {
         let is_short = cx.pressure >= Pressure::Short && (is_member || preloads.is_close());
         self.too_large.take_if(|(_, until)| *until <= now);
         if (is_short || cx.pressure == Pressure::Full)
-            && preloads.is_unclaimed()
-            && let Some(planned_view) = &cx.planned_view
+            && !preloads.is_claimed()
+            && !self.is_intent_too_large(cx)
+            && let Some(planned_view) = cx.planned_view.as_ref().filter(|it| !it.gains.is_empty())
         {
             tracing::warn!(
                 partitions = planned_view.gains.len(),

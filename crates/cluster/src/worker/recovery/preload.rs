@@ -52,8 +52,8 @@ impl Preloads {
         is_ready.then_some(planned_view.fingerprint)
     }
 
-    pub(crate) fn is_unclaimed(&self) -> bool {
-        self.current.as_ref().is_some_and(|preload| !preload.is_claimed)
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.current.as_ref().is_some_and(|preload| preload.is_claimed)
     }
 
     pub(crate) fn is_close(&self) -> bool {
