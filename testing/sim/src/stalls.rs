@@ -62,12 +62,16 @@ const STALLS: [Stall; 14] = [
 
 /// Runs one seed. Consecutive seeds take the kinds of stall in turn.
 pub fn stalls(seed: u64, trace: bool) -> Run {
+    let stall = STALLS[seed as usize % STALLS.len()];
     let configure = |world: &mut World| {
         world.config.workers = world.config.workers.max(2);
+        if stall == Stall::SharedStoreCut {
+            // Fewer workers without the store are soon evicted by their probes.
+            (world.config.workers, world.config.partitions) = (6, 32);
+        }
         world.size.set(world.config.workers);
         world.bad_calls = worker::BadCalls::default();
     };
-    let stall = STALLS[seed as usize % STALLS.len()];
     crate::simulate(seed, trace, configure, |world| play(world, stall))
 }
 
@@ -104,7 +108,7 @@ async fn play(world: Rc<World>, stall: Stall) {
     } else {
         // The stall then meets a recovery.
         let crash = async {
-            if members.len() > 3 && world.one_in(2) {
+            if members.len() > 3 && (world.one_in(2) || stall == Stall::SharedStoreCut) {
                 world.sleep_random(0..6000).await;
                 world.kill_worker(members[members.len() - 1], true);
             }
