@@ -9,6 +9,8 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
+from ._hashing import class_of
+
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
 #: Any other factory may give another value each time.
 _CONSTANT_FACTORIES = (list, dict, set, frozenset, tuple, bytearray, bytes, str, int, float, bool)
@@ -72,7 +74,7 @@ class _Nodes:
         if isinstance(kind, kinds.StructType):
             if kind.tag_field is not None:
                 record["tag"] = kind.tag_field, kind.tag
-            if kind.cls.__struct_config__.omit_defaults:
+            if class_of(kind).__struct_config__.omit_defaults:
                 record["omits_defaults"] = True
         return record
 
