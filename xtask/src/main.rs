@@ -7,6 +7,7 @@ mod deploy;
 mod figures;
 mod fixture;
 mod jobs;
+mod known_bugs;
 mod large;
 mod links;
 mod mutants;
@@ -36,6 +37,11 @@ enum Task {
         /// Leave out the slow tests, and with them Kafka and Ceph
         #[arg(long)]
         quick: bool,
+    },
+    /// Run the scripts that show the known issues, which are expected to fail
+    KnownBugs {
+        /// Numbers such as H30 [default: all]
+        bugs: Vec<String>,
     },
     /// Measure the speed targets
     Figures(figures::Figures),
@@ -83,6 +89,7 @@ fn main() -> anyhow::Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
     match task {
         Task::Test { quick } => test(quick),
+        Task::KnownBugs { bugs } => known_bugs::run(&bugs),
         Task::Product => product::check(),
         Task::Links => links::check(),
         Task::Python { quick } => python::test(quick),
@@ -122,7 +129,7 @@ fn test(quick: bool) -> anyhow::Result<()> {
     }
     all.extend(programs);
     all.push(Job::doc_tests());
-    let at_once = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST);
+    let at_once = slow_tests_at_once()?;
     jobs::run(all, at_once)?;
     if !quick {
         tutorial::follow()?;
@@ -130,9 +137,14 @@ fn test(quick: bool) -> anyhow::Result<()> {
         cargo(&format!(
             "test --workspace --locked --no-fail-fast --tests -- --ignored --test-threads {at_once}"
         ))?;
+        known_bugs::run(&[])?;
     }
     println!("All checks passed in {:.0?}.", started.elapsed());
     Ok(())
+}
+
+fn slow_tests_at_once() -> anyhow::Result<usize> {
+    Ok(std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST))
 }
 
 fn require_component(subcommand: &str, component: &str) -> anyhow::Result<()> {

@@ -1,0 +1,16 @@
+"""The open bugs. Each line names a bug, the script that shows it, and optionally what is special about it."""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class Bug:
+    number: str
+    script: str
+    #: It may pass by luck, so a pass says nothing.
+    is_intermittent: bool = False
+    needs_root: bool = False
+
+
+BUGS = [
+]
