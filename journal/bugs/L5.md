@@ -8,6 +8,6 @@
 
 **Test.** `crates/epochwright/tests/upgrades.rs`, from `a_part_of_a_tagged_enum_is_not_lost_either` on, and `python/tests/test_upgraded_values.py`, which also generates 3,000 pairs of types and compares each verdict with a model.
 
-**Cost.** A value whose encoding changes is parsed twice more during the check. Some harmless changes now need a conversion, because they cannot be told from harmful ones: in Rust, an `alias` on a flattened member or on the tag of an internally tagged enum, and a new `skip_serializing_if` on a flattened member; in both languages, text that the new type writes in another way. A `#[value]` now shows the default of a member with `skip_serializing_if` in its JSON Schema, which changes the version of such an application.
+**Cost.** A value whose encoding changes is parsed twice more during the check. Some harmless changes now need a conversion, because they cannot be told from harmful ones: in Rust, an `alias` on a flattened member or on the tag of an internally tagged enum, and a new `skip_serializing_if` on a flattened member; in both languages, text that the new type writes in another way. A `#[value]` now shows the default of a member with `skip_serializing_if`, and the variants of an enum with `into`, in its JSON Schema, which changes the version of such an application.
 
-**Still open.** Rust's check cannot see a change that leaves both the bytes and serde's names as they were: reordered members of a tuple struct, or an enum that is stored untagged or as a number and is renumbered. It knows the defaults of a hand-derived type only as far as its `JsonSchema` shows them.
+**Still open.** In Rust, a change that leaves the bytes and the JSON Schema's names as they were is not seen: two members of one type that change places in a tuple, a variant of an untagged enum that is widened until it takes a later one's values, or a hand-written `Deserialize` that gives the same bytes another meaning. For a type that is not a `#[value]`, defaults and numbered variants are known only as far as its `JsonSchema` shows them.

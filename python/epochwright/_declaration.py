@@ -97,11 +97,11 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
             field: _native.Field | SortedMap[Any, Any]
             if SortedMap in (hint, typing.get_origin(hint)):
                 field = _sorted_map(instance, schema, hint, own.convert)
-                ids, value_type = field._storage.native.ids, field._storage.value_type
+                ids, shapes = field._storage.native.ids, field._storage.shapes
             else:
                 field = _field(entity, schema, hint, own.convert)
-                ids, value_type = field.ids, hint
-            entity._shapes.update(zip(ids, _schema.shapes(value_type, own.convert), strict=True))
+                ids, shapes = field.ids, _schema.shapes(hint, own.convert)
+            entity._shapes.update(zip(ids, shapes, strict=True))
             for field_id in ids:
                 if (other := names_by_id.setdefault(field_id, name)) != name:
                     raise TypeError(

@@ -80,9 +80,11 @@ def _old_type(conversion: Conversion) -> Any:
     return typing.get_type_hints(conversion, include_extras=True).get(parameter, Any)
 
 
-def shapes(hint: Any, conversions: Sequence[Conversion]) -> list[str]:
+def shapes(
+    hint: Any, conversions: Sequence[Conversion], key_parts: Sequence[type] = ()
+) -> list[str]:
     """The shape of each type that a field has had, oldest first."""
-    return [shape(it) for it in (*map(_old_type, conversions), hint)]
+    return [shape(it, key_parts) for it in (*map(_old_type, conversions), hint)]
 
 
 def refuse_lost_parts(stored: bytes, value: Any, shape: str = "") -> None:

@@ -4,6 +4,7 @@ The engine's `shape.rs` reads this, and says why it is needed.
 """
 
 import enum
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -18,11 +19,16 @@ _CONSTANT_FACTORIES = (list, dict, set, frozenset, tuple, bytearray, bytes, str,
 _UNSET = msgspec.msgpack.Ext(127, b"")
 
 
-def shape(hint: Any) -> str:
-    """Empty for a type without enums and records, whose bytes say all that there is."""
+def shape(hint: Any, key_parts: Sequence[type] = ()) -> str:
+    """Empty for a type without enums and records, whose bytes say all that there is.
+
+    A sorted map gives the types of its keys' parts too, since a `datetime` is stored as an `int`.
+    """
     nodes = _Nodes()
     nodes.index(kinds.type_info(hint))
-    has_meaning = any("names" in node or "records" in node for node in nodes.all)
+    if key_parts:
+        nodes.all[0]["key_parts"] = [part.__name__ for part in key_parts]
+    has_meaning = any(node.keys() & {"names", "records", "key_parts"} for node in nodes.all)
     return msgspec.json.encode(nodes.all).decode() if has_meaning else ""
 
 

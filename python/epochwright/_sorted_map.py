@@ -199,6 +199,7 @@ class Storage:
         self._decode = self._codec.decode
         self._converters = [_schema.converter(convert[n:], _encode) for n in range(len(convert))]
         self._shape = shape(self.value_type)
+        self.shapes = _schema.shapes(self.value_type, convert, self._parts)
         self._version = bytes([len(convert)])
         self.native = _native.MapField(
             msgspec.json.encode(schema),

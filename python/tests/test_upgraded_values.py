@@ -172,6 +172,14 @@ def test_an_enum_is_remembered_through_a_drop_and_renumbered_by_a_conversion(
         assert thing.show() == "<T.PAID: 3>"
 
 
+def test_a_key_of_a_sorted_map_does_not_turn_into_a_time(tmp_path: Path) -> None:
+    files, first = Files(tmp_path), source("from datetime import datetime", "7", "int", True)
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        refusal = files.upgrade(first.replace("Map[int", "Map[datetime"), "--check")
+        assert "a key's `int` would be read as `datetime`" in refusal
+
+
 def test_assigning_a_converted_field_lets_a_purge_remove_its_earlier_value(tmp_path: Path) -> None:
     files, secret = Files(tmp_path), random.Random(0).randbytes(200).hex()
 

@@ -3,7 +3,7 @@
 use proc_macro2::{TokenStream, TokenTree};
 use quote::quote;
 use syn::visit_mut::VisitMut;
-use syn::{Attribute, DeriveInput, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Fields, Variant, parse_quote};
 
 use crate::ordering::refuse_hash_order;
 
@@ -11,6 +11,7 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     refuse_hash_order(&item)?;
     let mut item: DeriveInput = syn::parse2(item)?;
     ShowDefaults.visit_derive_input_mut(&mut item);
+    show_variants(&mut item);
     Ok(quote! {
         #[derive(Clone, Debug, PartialEq)]
         #[derive(::epochwright::glue::serde::Serialize, ::epochwright::glue::serde::Deserialize)]
@@ -27,15 +28,33 @@ struct ShowDefaults;
 
 impl VisitMut for ShowDefaults {
     fn visit_field_mut(&mut self, field: &mut syn::Field) {
-        let is_skipped_by = |path| field.attrs.iter().any(|it| has_skip(it, path));
+        let is_skipped_by =
+            |path| field.attrs.iter().any(|it| has_option(it, path, "skip_serializing_if"));
         if is_skipped_by("serde") && !is_skipped_by("schemars") {
-            field.attrs.push(parse_quote!(#[schemars(!skip_serializing_if)]));
+            field
+                .attrs
+                .push(parse_quote!(#[schemars(!skip_serializing_if, extend("x-omitted" = true))]));
         }
     }
 }
 
-fn has_skip(attribute: &Attribute, path: &str) -> bool {
-    let is_skip = |token| matches!(token, TokenTree::Ident(name) if name == "skip_serializing_if");
+/// An enum that is stored as another type, such as a number, would not show its variants.
+fn show_variants(item: &mut DeriveInput) {
+    let (Data::Enum(data), ident) = (&item.data, &item.ident) else { return };
+    if item.generics.params.is_empty()
+        && item.attrs.iter().any(|it| has_option(it, "serde", "into"))
+    {
+        let units = data.variants.iter().filter(|it| matches!(it.fields, Fields::Unit));
+        let pairs = units.map(|Variant { ident: variant, .. }| {
+            let name = variant.to_string();
+            quote!([#name, #ident::#variant])
+        });
+        item.attrs.push(parse_quote!(#[schemars(extend("x-variants" = [#(#pairs),*]))]));
+    }
+}
+
+fn has_option(attribute: &Attribute, path: &str, option: &str) -> bool {
+    let is_it = |token| matches!(token, TokenTree::Ident(name) if name == option);
     let options = attribute.meta.require_list().ok().filter(|list| list.path.is_ident(path));
-    options.is_some_and(|list| list.tokens.clone().into_iter().any(is_skip))
+    options.is_some_and(|list| list.tokens.clone().into_iter().any(is_it))
 }

@@ -24,6 +24,12 @@ struct Node {
     names: Vec<(String, serde_json::Value)>,
     /// Its integers are sets of those members.
     is_flag: bool,
+    /// The variants of an untagged enum, of which the first that fits reads a value.
+    untagged: Vec<String>,
+    /// For an integer of 128 bits, which is stored as 16 bytes.
+    is_signed: Option<bool>,
+    /// For the values of a sorted map: the types of its keys' parts, if some are stored alike.
+    key_parts: Vec<String>,
     items: Option<usize>,
     /// For a tuple of a fixed length.
     positions: Vec<usize>,
@@ -50,6 +56,9 @@ struct Member {
     /// A value without it is of another record of the union.
     #[serde(default)]
     is_required: bool,
+    /// It is left out if it has its default, although its record may store others.
+    #[serde(default)]
+    is_omitted: bool,
     /// What it is read as if it is not stored, in MessagePack.
     default: Option<Vec<u8>>,
 }
@@ -85,12 +94,12 @@ pub fn is_same_scalar(stored: &Value, read: &Value) -> bool {
 }
 
 fn is_described(value: &Value, described: &serde_json::Value) -> bool {
-    match described.as_str() {
-        Some(text) => value.as_str() == Some(text),
-        None => {
-            value.is_number()
-                && (value.as_i64(), value.as_u64()) == (described.as_i64(), described.as_u64())
+    match value {
+        Value::String(text) => text.as_str().is_some_and(|text| described == text),
+        Value::Integer(it) => {
+            (it.as_i64(), it.as_u64()) == (described.as_i64(), described.as_u64())
         }
+        _ => value.as_f64().is_some_and(|number| described == number),
     }
 }
 
@@ -192,6 +201,28 @@ impl Node {
         self.names.iter().filter(move |(_, known)| known == value).map(|(name, _)| &name[..])
     }
 
+    /// Fails if the `new` type decides in another way what `stored` is.
+    fn check_reading(&self, new: &Self, stored: &Value) -> Result<(), String> {
+        let first_change = |old: &[String], new: &[String]| {
+            old.iter().zip(new).find(|(old, new)| old != new).map(|(a, b)| (a.clone(), b.clone()))
+        };
+        if let Some((was, is)) = first_change(&self.key_parts, &new.key_parts) {
+            return Err(format!("a key's `{was}` would be read as `{is}`"));
+        }
+        if let Some((was, is)) = first_change(&self.untagged, &new.untagged)
+            && !stored.is_nil()
+        {
+            return Err(format!("an untagged enum has `{is}` in the place of its variant `{was}`"));
+        }
+        let has_top_bit = matches!(stored, Value::Binary(bytes) if bytes.first() >= Some(&0x80));
+        match self.is_signed.zip(new.is_signed) {
+            Some((was, is)) if was != is && has_top_bit => {
+                Err("a number would change its sign".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn single_flags(&self) -> u64 {
         let values = self.names.iter().filter_map(|(_, value)| value.as_u64());
         values.filter(|bits| bits.count_ones() == 1).fold(0, |all, bit| all | bit)
@@ -222,8 +253,8 @@ impl Node {
                 let now =
                     new.names_of(value).next().map_or("nothing".into(), |it| format!("`{it}`"));
                 return Err(format!(
-                    "the stored member `{name}` of an enum would be read as {now}. Keep `{name} = \
-                     {value}`, as an alias if it has a new name"
+                    "the stored member `{name}` of an enum would be read as {now}. Keep its name, and \
+                     its value {value}"
                 ));
             }
         }
@@ -268,6 +299,7 @@ impl Shapes<'_> {
         let unknown = Node::default();
         let Some(old) = self.old.node(old) else { return Ok(()) };
         let new = self.new.node(new).unwrap_or(&unknown);
+        old.check_reading(new, stored)?;
         let (was, is) = (old.record(stored), new.record(stored));
         was.map_or(Ok(()), |was| self.check_absent(stored, was, is))?;
         match stored {
@@ -297,8 +329,10 @@ impl Shapes<'_> {
     ) -> Result<(), String> {
         for old in was.absent(stored) {
             let (name, Some(default)) = (&old.name, old.default()) else { continue };
+            let has_it = |new: &Member| new.default().is_some_and(|now| includes(&now, &default));
+            let is_harmless = |new: &Member| was.named(&new.name).is_some() || has_it(new);
             match is.and_then(|is| is.named(name)) {
-                Some(new) if new.default().is_some_and(|now| includes(&now, &default)) => {
+                Some(new) if has_it(new) => {
                     self.check(&default, Some(old.node), Some(new.node))?;
                 }
                 Some(_) => {
@@ -306,11 +340,10 @@ impl Shapes<'_> {
                         "its part `{name}` is not stored, and would change with its default"
                     ));
                 }
-                // It may only have been added, so a version from before that must be able to return.
-                None if is.is_some_and(|is| {
-                    is.members.iter().all(|it| was.named(&it.name).is_some())
-                }) => {}
-                None if was.omits_defaults => {
+                // It may only have been added, and the version from before must be able to return. If
+                // it has been renamed, it must keep its default.
+                None if is.is_some_and(|is| is.members.iter().all(is_harmless)) => {}
+                None if was.omits_defaults || old.is_omitted && is.is_some() => {
                     return Err(format!("its part `{name}`, which has its default, would be lost"));
                 }
                 None => {}

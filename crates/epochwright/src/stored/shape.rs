@@ -1,16 +1,20 @@
 //! The [`Shape`](epochwright_engine::Shape) of a Rust type, from its JSON Schema.
 //!
-//! Serde stores the names of members and of variants. So all that a shape adds is the default of each
-//! member that a stored value may lack.
+//! Serde usually stores the names of members and of variants. A shape has the exceptions: the default of
+//! each member that a stored value may lack, enums that are stored untagged or as another type, and the
+//! sign of a wide integer. `#[value]` adds to the schema what it would not say of those.
 
 use std::collections::BTreeMap;
 
 use schemars::SchemaGenerator;
+use schemars::generate::SchemaSettings;
 use serde_json::{Map, Value, json};
 
-/// `describe` gives the type's schema. The result is empty if no member has a default.
+/// `describe` gives the type's schema. The result is empty if the type has none of those.
 pub fn shape(describe: impl FnOnce(&mut SchemaGenerator) -> Value) -> String {
-    let mut generator = SchemaGenerator::default();
+    let mut generator = SchemaSettings::default()
+        .with(|it| it.untagged_enum_variant_titles = true)
+        .into_generator();
     let root = describe(&mut generator);
     let definitions = &generator.take_definitions(false);
     let mut nodes =
@@ -51,6 +55,7 @@ impl<'a> Nodes<'a> {
                         node[name] = self.index(inner).into();
                     }
                 }
+                self.describe_reading(part, &mut node);
                 if let Some(items) = part["prefixItems"].as_array() {
                     node["positions"] = items.iter().map(|item| self.index(item)).collect();
                 }
@@ -62,6 +67,21 @@ impl<'a> Nodes<'a> {
         }
         self.all[at] = node;
         at
+    }
+
+    fn describe_reading(&mut self, schema: &Value, node: &mut Value) {
+        let titles = list(&schema["anyOf"]).iter().filter_map(|it| it.get("title").cloned());
+        let is_signed = ["uint128", "int128"].iter().position(|it| schema["format"] == *it);
+        let found = [
+            ("names", schema.get("x-variants").cloned()),
+            ("untagged", Some(titles.collect()).filter(|it| !list(it).is_empty())),
+            ("is_signed", is_signed.map(|it| (it == 1).into())),
+        ];
+        for (name, value) in found {
+            if let Some(value) = value {
+                (node[name], self.has_any) = (value, true);
+            }
+        }
     }
 
     /// Each way in which a value can fit `schema`, as the schemas that it then fits all at once.
@@ -97,6 +117,7 @@ impl<'a> Nodes<'a> {
                     member["is_required"] = true.into();
                 } else if is_option || schema.get("default").is_some() {
                     member["default"] = rmp_serde::to_vec(&schema["default"]).ok().into();
+                    member["is_omitted"] = schema.get("x-omitted").is_some().into();
                     self.has_any = true;
                 }
                 members.push(member);
