@@ -102,8 +102,10 @@ impl Coordinator {
     fn eviction(
         &self,
         health: &ClusterHealth<'_>,
-        faults: Vec<(&Member, Fault)>,
+        mut faults: Vec<(&Member, Fault)>,
     ) -> Option<Change> {
+        // An evicted worker drops its partitions. One that still runs epochs may yet save them.
+        faults.retain(|(_, fault)| !(fault.lets_epochs_run() && health.misses_checkpoint()));
         // Without the store no worker could take over, while the member may still come back.
         if faults.is_empty() || !health.any_worker(|worker| worker.self_check.reaches_store) {
             return None;

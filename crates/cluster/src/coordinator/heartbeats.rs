@@ -206,6 +206,12 @@ impl<'a> ClusterHealth<'a> {
         self.heard.iter().chain(&self.spares).any(|worker| test(worker))
     }
 
+    /// Whether some member's memory may hold the only copy of what the store has lost.
+    pub(super) fn misses_checkpoint(&self) -> bool {
+        let mut lately = self.members.iter().filter_map(|member| self.lately(member));
+        lately.any(|it| it.heartbeat.condition.misses_checkpoint)
+    }
+
     pub(super) fn any_is(&self, activity: Activity) -> bool {
         let mut conditions = self.heard.iter().map(|member| member.condition);
         conditions.any(|condition| condition.view == self.number && condition.activity == activity)

@@ -21,7 +21,7 @@ pub(super) struct Moves {
 struct SeenIntent {
     intent: Intent,
     fingerprint: u64,
-    /// When it was first read, or when a worker last reported that it does not fit.
+    /// When it was first read, or when a worker last reported a reason not to force it.
     first_read: Duration,
     ready_since: Option<Duration>,
     last_read: Duration,
@@ -51,9 +51,11 @@ impl Moves {
         members: &[Member],
         plan: impl FnOnce() -> View,
     ) -> Option<ControlRecord> {
-        // A view that does not fit would stop all commits, so it is never forced.
+        // A view that does not fit, or cannot be loaded, would stop all commits. It is never forced.
+        let is_unsafe =
+            health.any_worker(|it| it.condition.lacks_memory) || health.misses_checkpoint();
         if let Some(seen) = &mut self.current
-            && health.any_worker(|worker| worker.condition.lacks_memory)
+            && is_unsafe
         {
             (seen.first_read, seen.ready_since) = (now, None);
         }

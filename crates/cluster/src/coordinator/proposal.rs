@@ -41,6 +41,12 @@ pub enum Fault {
     Unreachable,
 }
 
+impl Fault {
+    pub(super) fn lets_epochs_run(self) -> bool {
+        matches!(self, Self::LostStore | Self::ManyLostStore | Self::Slow | Self::StuckSaving)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reason {
     Bootstrap,

@@ -39,6 +39,8 @@ pub struct Condition {
     pub lacks_memory: bool,
     /// Its memory for state.
     pub state_bytes: u64,
+    /// It is running, and has found that the store has lost part of the newest checkpoint.
+    pub misses_checkpoint: bool,
     pub wait: Wait,
     /// The last hop whose frames it has sent in this view.
     pub sent: Option<Position>,

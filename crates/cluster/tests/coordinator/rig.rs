@@ -44,6 +44,7 @@ pub(crate) struct Worker {
     /// No intent that has it as a member fits in its memory.
     pub(crate) lacks_memory: bool,
     pub(crate) state_bytes: u64,
+    pub(crate) misses_checkpoint: bool,
     /// Nobody can connect to it, although its own connections work.
     pub(crate) drops_connections: bool,
     /// The newest view of another cluster, whose log it follows.
@@ -150,6 +151,7 @@ impl Rig {
             leaving: false,
             preloads: true,
             lacks_memory: false,
+            misses_checkpoint: false,
             state_bytes: 1 << 30,
             drops_connections: false,
             foreign_view: None,
@@ -232,7 +234,8 @@ impl Rig {
         let is_planned =
             self.intent.as_ref().and_then(|it| it.view.index_of(&worker.member)).is_some();
         let (lacks_memory, state_bytes) = (worker.lacks_memory && is_planned, worker.state_bytes);
-        let condition = Condition { lacks_memory, state_bytes, ..condition };
+        let misses_checkpoint = worker.misses_checkpoint;
+        let condition = Condition { lacks_memory, state_bytes, misses_checkpoint, ..condition };
         worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);

@@ -3,7 +3,7 @@
 use epochwright_cluster::EngineState::{Blocked, Calling, Computing, Responsive};
 
 use crate::COORDINATORS;
-use crate::rig::Node::{Log, Worker};
+use crate::rig::Node::{Log, Store, Worker};
 use crate::rig::Rig;
 
 #[test]
@@ -57,4 +57,17 @@ fn other_failures_do_not_delay_evicting_a_member_that_no_coordinator_hears() {
     }
     rig.run(6000);
     assert_eq!(rig.members(), [5]);
+}
+
+#[test]
+fn a_worker_that_may_have_the_only_copy_of_its_partitions_keeps_them_while_it_runs() {
+    let mut rig = Rig::running(4);
+    (rig.workers[0].misses_checkpoint, rig.workers[0].preloads) = (true, false);
+    rig.separate(&[Store], &[Worker(1)]);
+    rig.workers[2].leaving = true;
+    assert_eq!(rig.run(130_000), 0);
+    rig.kill(3);
+    assert_eq!((rig.run(200), rig.members()), (1, vec![0, 1, 2]));
+    rig.workers[0].misses_checkpoint = false;
+    assert_eq!((rig.run(200), rig.members()), (1, vec![0, 2]));
 }
