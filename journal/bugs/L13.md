@@ -4,8 +4,9 @@
 
 **Cause.** RocksDB takes a bad checksum in its write-ahead log for the log's end, and silently drops the rest. The launcher trusted any disk that was not a copy.
 
-**Fix.** Before an OSD or a monitor starts, its database is opened in a mode that refuses a damaged log, and is checked. A disk that fails counts as empty. It is kept until the others hold everything, and is then refilled.
-An OSD that cannot be opened at all is replaced in the same way, where it used to fail at every start.
+**Fix.** Before an OSD or a monitor starts, its database is opened in a mode that refuses a damaged log, and is checked. A disk that fails counts as an old copy, so it needs both others.
+One that cannot be opened at all counts as empty. It is kept until the others hold everything, and is then refilled, where it used to fail at every start.
+At first every damaged disk counted as empty. But a full file system left broken, unacknowledged writes in two OSDs at once, and with three the store would not have started.
 
 **Test.** `a_damaged_write_ahead_log_makes_no_majority_with_a_replica_that_is_behind`, in `testing/infra/src/ceph/test_store.rs`.
 

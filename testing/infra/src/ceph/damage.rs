@@ -4,6 +4,9 @@
 //! checksum there for the log's end, and silently drops all that follows. The daemon then claims to
 //! have been up for writes that it no longer has, and the intact replicas are rolled back to match.
 //! So each database is first opened in a mode that refuses instead.
+//!
+//! A disk that opens only in the usual mode counts as an old copy, and not as empty. A full file system
+//! can leave unacknowledged, broken writes on every disk at once.
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
@@ -23,41 +26,61 @@ const OSD_OPTIONS: &str = "wal_recovery_mode=kAbsoluteConsistency";
 /// A crash can tear the last record of a monitor's log.
 const MONITOR_OPTIONS: &str = "wal_recovery_mode=kTolerateCorruptedTailRecords";
 
+const USUAL_OPTIONS: &str = "wal_recovery_mode=kPointInTimeRecovery";
+
 pub(super) fn examine_osd(cli: &CephCli, node_dir: &mut NodeDir) -> anyhow::Result<()> {
     let data = node_dir.data();
-    let setting = format!("--bluestore-rocksdb-options-annex={OSD_OPTIONS}");
-    let mut fsck = cli.tool("ceph-bluestore-tool", &setting);
-    examine(node_dir, fsck.args(["fsck", "--path"]).arg(&data))?;
-    // The daemon reads this file, and the tool does not.
-    if node_dir.trust != Trust::Empty && !says(&data.join("type"), "bluestore") {
+    let opens = |options: &str| {
+        let setting = format!("--bluestore-rocksdb-options-annex={options}");
+        let mut fsck = cli.tool("ceph-bluestore-tool", &setting);
+        // The daemon reads the file `type`, and the tool does not.
+        Ok(passes(fsck.args(["fsck", "--path"]).arg(&data))?
+            && says(&data.join("type"), "bluestore"))
+    };
+    examine(node_dir, OSD_OPTIONS, opens)
+}
+
+/// `monitor` gives the monitor's command line.
+pub(super) fn examine_monitor(
+    cli: &CephCli,
+    monitor: impl Fn() -> Command,
+    node_dir: &mut NodeDir,
+) -> anyhow::Result<()> {
+    let database = node_dir.data().join("store.db");
+    let opens = |options: &str| {
+        let mut open = monitor();
+        open.arg(format!("--mon-rocksdb-options={options}"));
+        // A compaction checks the checksums of the tables. It reports a bad one only in its log.
+        let mut compact = cli.program("ceph-kvstore-tool");
+        compact.args(["--debug-rocksdb=3", "--log-to-stderr=true", "rocksdb"]).arg(&database);
+        Ok(passes(open.arg("--extract-monmap").arg(cli.dir.join("last-map")))?
+            && passes(compact.arg("compact"))?)
+    };
+    examine(node_dir, MONITOR_OPTIONS, opens)
+}
+
+fn examine(
+    node_dir: &mut NodeDir,
+    strict_options: &str,
+    opens: impl Fn(&str) -> anyhow::Result<bool>,
+) -> anyhow::Result<()> {
+    if node_dir.trust == Trust::Empty || opens(strict_options)? {
+        return Ok(());
+    }
+    // This comes first, because opening a database can drop the damage from it.
+    node_dir.distrust()?;
+    if !opens(USUAL_OPTIONS)? {
         node_dir.trust = Trust::Unreadable;
     }
     Ok(())
 }
 
-/// `monitor` is the monitor's command line.
-pub(super) fn examine_monitor(
-    cli: &CephCli,
-    mut monitor: Command,
-    node_dir: &mut NodeDir,
-) -> anyhow::Result<()> {
-    monitor.arg(format!("--mon-rocksdb-options={MONITOR_OPTIONS}"));
-    examine(node_dir, monitor.arg("--extract-monmap").arg(cli.dir.join("last-map")))?;
-    // This reads every table, and so checks their checksums.
-    let mut read_all = cli.program("ceph-kvstore-tool");
-    read_all.arg("rocksdb").arg(node_dir.data().join("store.db"));
-    examine(node_dir, read_all.args(["store-crc", "/dev/null"]))
-}
-
-/// Marks the disk as unreadable if `check` refuses it. Fails if the check could not tell.
-fn examine(node_dir: &mut NodeDir, check: &mut Command) -> anyhow::Result<()> {
-    if matches!(node_dir.trust, Trust::Empty | Trust::Unreadable) {
-        return Ok(());
-    }
+/// Whether `check` finds no damage. Fails if it could not tell.
+fn passes(check: &mut Command) -> anyhow::Result<bool> {
     let output = kill_with_parent(check).output().context("cannot run Ceph")?;
-    let (data, complaint) = (node_dir.data(), String::from_utf8_lossy(&output.stderr));
-    if output.status.success() {
-        return Ok(());
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    if output.status.success() && !complaint.contains("Corruption: ") {
+        return Ok(true);
     }
     let has_judged =
         output.status.signal().is_none_or(|it| [SIGABRT, SIGBUS, SIGSEGV].contains(&it));
@@ -65,10 +88,9 @@ fn examine(node_dir: &mut NodeDir, check: &mut Command) -> anyhow::Result<()> {
     let is_hindered = ["Resource temporarily unavailable", "No space left on device"];
     let is_hindered = is_hindered.iter().any(|it| complaint.contains(it));
     let complaint = complaint.lines().take(5).collect::<Vec<_>>().join("; ");
-    ensure!(has_judged && !is_hindered, "cannot check {}: {complaint}", data.display());
-    warn!("{} is damaged, so it counts as lost: {complaint}", data.display());
-    node_dir.trust = Trust::Unreadable;
-    Ok(())
+    ensure!(has_judged && !is_hindered, "cannot check the disk: {complaint}");
+    warn!("the disk is damaged, so it needs the other two: {complaint}");
+    Ok(false)
 }
 
 fn says(file: &Path, word: &str) -> bool {

@@ -8,7 +8,7 @@
 //! Invariants:
 //! - A write is acknowledged only once at least two OSDs have synced it.
 //! - A monitor or an OSD whose disk may be stale starts only when the rules in `disk` allow it. A
-//!   disk with `damage` counts as empty.
+//!   disk with `damage` counts as such a one, or as empty.
 //! - An emptied OSD returns under a new identity. Under its old one, Ceph would conclude that the
 //!   writes it once acknowledged never happened.
 //!

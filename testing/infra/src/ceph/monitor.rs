@@ -35,7 +35,7 @@ pub(super) fn prepare(
     };
 
     let (data, draft) = (node_dir.data(), node_dir.draft());
-    damage::examine_monitor(cli, monitor(&data), &mut node_dir)?;
+    damage::examine_monitor(cli, || monitor(&data), &mut node_dir)?;
     if node_dir.trust != Trust::Intact {
         let is_readable = node_dir.trust != Trust::Unreadable;
         let progress = is_readable.then(|| Progress::read(cli, &data)).transpose()?;

@@ -52,8 +52,7 @@ pub(super) fn apply(data: &Path) -> anyhow::Result<()> {
 
 /// Makes the disk count as a copy until it is marked again.
 pub(super) fn revoke(data: &Path) -> io::Result<()> {
-    fs::remove_file(data.join(SENTINEL_FILE))?;
-    File::open(data)?.sync_all()
+    epochwright_disk::remove(&data.join(SENTINEL_FILE))
 }
 
 pub(super) fn examine(data: &Path) -> io::Result<Trust> {
