@@ -95,11 +95,14 @@ fn id_on(data: &Path) -> Option<u32> {
 }
 
 /// Registers and formats a new OSD. If interrupted, this leaves an id that never holds anything.
-fn create(cli: &CephCli, data: &Path, gib: u32) -> anyhow::Result<u32> {
+pub(super) fn create(cli: &CephCli, data: &Path, gib: u32) -> anyhow::Result<u32> {
     let uuid = Uuid::new_v4().to_string();
     let answer: Value = serde_json::from_str(&cli.ask(&["osd", "new", &uuid]))?;
     let id = answer["osdid"].as_u64().with_context(|| format!("no OSD id in {answer}"))?;
-    let id = id.try_into()?;
+    let id: u32 = id.try_into()?;
+    // Setting its weight ends the state "new". The monitors abort if every OSD is down while one that
+    // has a place in the CRUSH map is new or out.
+    cli.ask(&["osd", "reweight", &id.to_string(), "1"]);
     if data.try_exists()? {
         fs::remove_dir_all(data)?;
     }
@@ -115,8 +118,9 @@ fn create(cli: &CephCli, data: &Path, gib: u32) -> anyhow::Result<u32> {
 fn retire(cli: &CephCli, id: u32) {
     let name = format!("osd.{id}");
     cli.ask(&["osd", "down", &name]);
-    cli.ask(&["osd", "out", &name]);
+    // In this order, it is never out while it has a place in the map.
     cli.ask(&["osd", "crush", "remove", &name]);
+    cli.ask(&["osd", "out", &name]);
 }
 
 fn osd(cli: &CephCli, id: u32, data: &Path) -> Command {
