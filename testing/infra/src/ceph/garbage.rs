@@ -1,11 +1,14 @@
 //! Gets a store that is full of garbage going again.
 //!
-//! A deleted object's space is freed later, by the gateways' garbage collector. That takes writes,
-//! which a full store refuses. So the store counts as full while it still has a reserve, and an OSD
-//! that is full opens the reserve for as long as it takes to collect the garbage.
+//! A deleted object's space is freed later, by the gateways' garbage collector, and a full store refuses
+//! both the deletion and the collection. So one OSD's sidecar removes the garbage by force. The store
+//! also counts as full while it still has a reserve, which the sidecar opens for a moment if that was
+//! not enough. Deletions that were waiting then go through, and leave garbage for the next round.
 
+use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -20,8 +23,13 @@ const FULL: f64 = 0.85;
 const WITH_RESERVE: f64 = 0.98;
 
 const INTERVAL: Duration = Duration::from_secs(2);
-/// How long the collector may wait for one write.
-const TIMEOUT_SECONDS: &str = "20";
+/// How long it takes until the monitors know how full the OSDs are, and waiting writes are done.
+const SETTLING: Duration = Duration::from_secs(3);
+
+pub(super) const DATA_POOL: &str = "default.rgw.buckets.data";
+
+/// Where the collector keeps its queues.
+const QUEUES: [&str; 4] = ["--pool", "default.rgw.log", "--namespace", "gc"];
 
 /// Watches the OSD `id`, whose sparse data file is `block`.
 pub(super) fn keep(cli: &CephCli, id: u32, block: &Path, lifetime: &Lifetime) {
@@ -37,21 +45,53 @@ pub(super) fn keep(cli: &CephCli, id: u32, block: &Path, lifetime: &Lifetime) {
 pub(super) fn make_room(cli: &CephCli, id: u32) -> anyhow::Result<()> {
     let map = cli.osd_map().context("the monitors are unavailable")?;
     let allow = |share: f64| cli.try_ask(&["osd", "set-full-ratio", &share.to_string()]).map(drop);
-    let collector = |action| {
-        let mut admin = cli.program("radosgw-admin");
-        admin.args(["--rados-mon-op-timeout", TIMEOUT_SECONDS]);
-        admin.args(["--rados-osd-op-timeout", TIMEOUT_SECONDS]);
-        output(admin.args(["gc", action, "--include-all"]))
-    };
     // Only one OSD acts, so that none closes the reserve on another.
     if map.up().first() != Some(&id) {
         return Ok(());
     }
-    let is_stuck = map.is_full() && collector("list")?.contains("oid");
-    if is_stuck {
-        warn!("the store is full; opening its reserve to collect garbage");
-        allow(WITH_RESERVE)?;
-        collector("process")?;
+    if map.full_ratio > WITH_RESERVE - 0.001 {
+        // An earlier round was interrupted.
+        allow(FULL)?;
     }
-    if is_stuck || map.full_ratio > WITH_RESERVE - 0.001 { allow(FULL) } else { Ok(()) }
+    if !map.is_full() {
+        return Ok(());
+    }
+    warn!("the store is full; removing its garbage");
+    let removed = remove_garbage(cli);
+    sleep(SETTLING);
+    if cli.osd_map().is_some_and(|map| map.is_full()) {
+        allow(WITH_RESERVE)?;
+        sleep(SETTLING);
+        allow(FULL)?;
+    }
+    removed
+}
+
+fn remove_garbage(cli: &CephCli) -> anyhow::Result<()> {
+    for parts in list(cli)?.chunks(1000) {
+        // It fails if the collector has just removed one of them, but removes the rest.
+        let _ = output(rados(cli).args(["--pool", DATA_POOL, "rm", "--force-full"]).args(parts));
+    }
+    Ok(())
+}
+
+/// The parts of deleted objects that are still stored.
+///
+/// `radosgw-admin` cannot start on a full store, so this looks for the parts' names in the collector's
+/// queues. Each stands between zero bytes there. A name is never used again once it is in a queue.
+pub(super) fn list(cli: &CephCli) -> anyhow::Result<Vec<String>> {
+    let stored = output(rados(cli).args(["--pool", DATA_POOL, "ls"]))?;
+    let mut parts: HashSet<_> = stored.lines().filter(|it| it.contains("__shadow_")).collect();
+    let mut garbage = Vec::new();
+    for name in output(rados(cli).args(QUEUES).arg("ls"))?.lines() {
+        let queue = output(rados(cli).args(QUEUES).args(["get", name, "-"]))?;
+        garbage.extend(queue.split('\0').filter_map(|it| parts.take(it)).map(str::to_owned));
+    }
+    Ok(garbage)
+}
+
+fn rados(cli: &CephCli) -> Command {
+    let mut rados = cli.program("rados");
+    rados.args(["--rados-osd-op-timeout=10", "--rados-mon-op-timeout=10"]);
+    rados
 }

@@ -58,9 +58,7 @@ fn create_user(cli: &CephCli) -> anyhow::Result<()> {
 
 /// A bucket can only be created through S3, so this runs a temporary gateway.
 fn create_bucket(cli: &CephCli, listen: SocketAddr) -> anyhow::Result<()> {
-    let endpoint = format!("http://{listen}").parse()?;
-    let bucket = Bucket::new(endpoint, UrlStyle::Path, BUCKET, "us-east-1")?;
-    let credentials = Credentials::new(ACCESS_KEY, SECRET_KEY);
+    let (bucket, credentials) = bucket(listen)?;
     let url = bucket.create_bucket(&credentials).sign(2 * BUCKET_TIMEOUT);
 
     let mut gateway = daemon(cli, listen).arg("--log-to-stderr=false").spawn()?;
@@ -74,6 +72,12 @@ fn create_bucket(cli: &CephCli, listen: SocketAddr) -> anyhow::Result<()> {
         .and_then(|response| response.error_for_status())
         .map(drop)
         .context("cannot create the bucket")
+}
+
+pub(super) fn bucket(gateway: SocketAddr) -> anyhow::Result<(Bucket, Credentials)> {
+    let endpoint = format!("http://{gateway}").parse()?;
+    let bucket = Bucket::new(endpoint, UrlStyle::Path, BUCKET, "us-east-1")?;
+    Ok((bucket, Credentials::new(ACCESS_KEY, SECRET_KEY)))
 }
 
 fn daemon(cli: &CephCli, listen: SocketAddr) -> Command {

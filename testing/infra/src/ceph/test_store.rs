@@ -231,8 +231,9 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use nix::unistd::{Whence, lseek};
+    use rusty_s3::S3Action;
 
-    use super::super::watchdog;
+    use super::super::{garbage, gateway, osd, watchdog};
     use super::*;
     use crate::daemon::Lifetime;
 
@@ -372,5 +373,80 @@ mod tests {
             ensure!(wait_until(TIMEOUT, || is_up() == Some(true)), "the slow OSD stays out");
             rados(&store, &["create", "with-the-slow-one"]).map(drop)
         })
+    }
+
+    /// This is the map after a power cut, if a new OSD had taken its place and had not booted.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn the_monitors_outlive_all_osds_while_one_is_new() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        let id = osd::create(&store.cli, &store.dir.path().join("new"), 1)?.to_string();
+        store.cli.ask(&["osd", "crush", "create-or-move", &id, "0.001", "root=default"]);
+        ["osd-0", "osd-1", "osd-2"].into_iter().try_for_each(|node| store.kill(node))?;
+        let are_down = || {
+            let _ = store.cli.try_ask(&["osd", "down", "0", "1", "2"]);
+            store.cli.osd_map().is_some_and(|map| map.up().is_empty())
+        };
+        ensure!(wait_until(Duration::from_secs(60), are_down), "{}", store.logs());
+        Ok(())
+    }
+
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn a_full_store_collects_its_garbage() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        let (bucket, keys) = gateway::bucket(store.gateways[0])?;
+        let client = epochwright_local::http_client(TIMEOUT);
+        ["s3-1", "s3-2"].into_iter().try_for_each(|node| store.kill(node))?;
+        let put = bucket.put_object(Some(&keys), "large").sign(TIMEOUT);
+        client.put(put).body(vec![1; 12 << 20]).send()?.error_for_status()?;
+        let delete = bucket.delete_object(Some(&keys), "large").sign(TIMEOUT);
+        client.delete(delete).send()?.error_for_status()?;
+        store.kill("s3-0")?;
+        let is_full = || store.cli.osd_map().map(|map| map.is_full());
+        // On a slow machine the gateway may have collected it first, and the test then shows less.
+        let mut admin = store.cli.program("radosgw-admin");
+        let queued = output(admin.args(["gc", "list", "--include-all"]))?;
+        for ratio in ["set-nearfull-ratio", "set-backfillfull-ratio", "set-full-ratio"] {
+            store.cli.ask(&["osd", ratio, "0.0001"]);
+        }
+        ensure!(wait_until(TIMEOUT, || is_full() == Some(true)), "the store is not full");
+        let stored =
+            || output(store.cli.program("rados").args(["ls", "--pool", garbage::DATA_POOL]));
+        let has_room = || {
+            garbage::make_room(&store.cli, 0).inspect_err(|error| println!("{error:#}")).is_ok()
+                && is_full() == Some(false)
+                && stored().is_ok_and(|stored| !stored.lines().any(|part| queued.contains(part)))
+        };
+        ensure!(wait_until(TIMEOUT, has_room), "the store stays full");
+        Ok(())
+    }
+
+    /// First one OSD is damaged beyond use. Then the last write is broken on all three, as when their
+    /// file system was full.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn damaged_osds_need_no_operator() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.await_caught_up()?;
+        rados(&store, &["create", "kept"])?;
+        store.kill("osd-0")?;
+        let block =
+            File::options().write(true).open(store.data_dir("osd-0")?.join("data/block"))?;
+        block.write_all_at(&[0x55; 8192], 0)?;
+        store.revive()?;
+        store.await_answering(3)?;
+        store.await_caught_up()?;
+
+        rados(&store, &["create", "the-last-write"])?;
+        for osd in ["osd-0", "osd-1", "osd-2"] {
+            store.kill(osd)?;
+        }
+        for osd in ["osd-0", "osd-1", "osd-2"] {
+            ensure!(flip_all(&store.data_dir(osd)?.join("data/block"), "the-last-write")? > 0);
+        }
+        store.revive()?;
+        store.await_answering(3)?;
+        rados(&store, &["stat", "kept"]).map(drop)
     }
 }
