@@ -247,3 +247,17 @@ async fn a_topic_keeps_its_incarnation_until_it_is_made_again() {
     fs::remove_dir_all(dir.path().join("topics/a")).unwrap();
     assert_ne!(incarnation().await, first);
 }
+
+/// A reader may get its cursor just before a crash loses the topic's first, unconfirmed event.
+#[tokio::test]
+async fn a_topic_that_is_still_empty_keeps_its_incarnation_too() {
+    let (dir, mut incarnations) = (tempdir().unwrap(), Vec::new());
+    for _ in 0..2 {
+        let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
+        fs::create_dir_all(dir.path().join("topics/a")).unwrap();
+        let log = connect(&server.address()).await.unwrap().topics();
+        incarnations.push(log.incarnation("a").await.unwrap().unwrap());
+        server.stop().await;
+    }
+    assert_eq!(incarnations[0], incarnations[1]);
+}

@@ -194,11 +194,12 @@ impl TopicServer {
             (self.path(topic)?, self.folder.clone(), self.threads.clone());
         let name = format!("topic-{topic}");
         let start = move || {
+            // This comes first, so that no crash leaves a new stream with an old number.
+            fs::create_dir_all(&path)?;
+            name_incarnation(&path)?;
             StreamFiles::create(&path)?;
             path.ancestors().take(2).try_for_each(folder::sync_parent)?;
-            let files = StreamFiles::recover(path.clone())?;
-            name_incarnation(&path, files.subscribe().borrow().bounds().end == 0)?;
-            let (writer, thread) = Writer::start(folder, name, files)?;
+            let (writer, thread) = Writer::start(folder, name, StreamFiles::recover(path)?)?;
             threads.lock().push(thread);
             io::Result::Ok(Arc::new(writer))
         };
@@ -214,9 +215,9 @@ impl TopicServer {
 
 /// A topic gets a new number whenever it starts from nothing, or has lost its number. That only expires
 /// cursors, where an old number could make them skip events.
-fn name_incarnation(topic: &LogPath, is_new: bool) -> io::Result<()> {
+fn name_incarnation(topic: &LogPath) -> io::Result<()> {
     let file = topic.child("incarnation");
-    if !is_new && file.try_exists()? {
+    if StreamFiles::exists(topic)? && file.try_exists()? {
         // An error of the disk may pass, and is no reason to give up the number.
         fs::read(&file)?;
         if folder::load::<u64>(&file).is_ok() {
