@@ -5,10 +5,10 @@
 **Cause.** A worker compared only the cluster's secret with the store. The log's files were bound to their names, which every log shares.
 
 **Fix.** A snapshot is stored only after its cut, so a snapshot beyond the log's last cut proves that the log is old. Each worker process lists the store once, and enters no view until the log has reached the newest epoch there.
-It stops, and says why, if its view is still the newest. This works on Kafka too. A new embedded log also binds every file to its random nonce.
+It stops, and says why, if its view is still the newest. Each worker also notes the last cut that it has read in a mapped file, before it replies, and checks the log against that. This covers the epochs since the last snapshot, and a store that is as old as the log. Neither depends on the kind of log. A new embedded log also binds every file to its random nonce.
 
-**Test.** `a_log_that_is_older_than_its_store_is_refused` in `testing/apps/rogue/tests/containment/agreement.rs`, and `a_stream_of_another_log_is_refused` in `crates/log/tests/log/embedded.rs`.
+**Test.** `a_log_that_is_older_than_its_store_is_refused` and `an_old_log_is_refused_although_the_store_is_as_old` in `testing/apps/rogue/tests/containment/agreement.rs`, and `a_stream_of_another_log_is_refused` in `crates/log/tests/log/embedded.rs`.
 
-**Cost.** One listing when a worker starts. A new process now needs the store for its first view, even if it has nothing to load. A new embedded log has format 2, which earlier builds refuse. Logs of format 1 are still read, and stay in that format.
+**Cost.** One listing when a worker starts. A new process now needs the store for its first view, even if it has nothing to load. To go back to an old log and store on purpose, the workers' folders must be emptied too. A new embedded log has format 2, which earlier builds refuse. Logs of format 1 are still read, and stay in that format.
 
-**What cannot be noticed.** If a copy lacks only the calls since the last stored snapshot, and every node has been restarted, nothing is left that knows of those calls. Two logs of format 1 still take each other's files.
+**What cannot be noticed.** If a copy lacks only the calls since the last stored snapshot, every node has been restarted, and every worker's folder has lost them too, nothing is left that knows of those calls. Two logs of format 1 still take each other's files.

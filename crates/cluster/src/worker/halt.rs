@@ -61,6 +61,13 @@ pub enum Halt {
     )]
     OldLog { logged: Epoch, stored: Epoch },
 
+    #[error(
+        "the log is an old copy: it ends with epoch {logged}, but this worker has seen epoch {seen} \
+         in it. Going on would undo calls that were answered. Put the newer log back. To go on \
+         without those calls, empty every worker's --data-dir"
+    )]
+    ForgottenCuts { logged: Epoch, seen: Epoch },
+
     #[error("this new log cannot use its store: {0}")]
     Claim(String),
 }

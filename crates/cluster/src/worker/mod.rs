@@ -45,7 +45,7 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch, Secret};
 
 pub use crate::tuning::Settings;
-pub use checkpoint::store_watch::{Loss, LostStack};
+pub use checkpoint::store_watch::{Loss, LostStack, Witness};
 pub use effect::{Effect, TrimPoint};
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::status::{PeerFrame, PeerSummary};
@@ -260,6 +260,19 @@ impl Worker {
             Some(cut) if cut.view == history.view_number() => cut.stamp.time,
             last => last.map_or(0, |cut| cut.stamp.time).max(now.unix_micros),
         })
+    }
+
+    /// Takes what the last process in this worker's folder has left, before any event.
+    pub fn remember(&mut self, witness: Witness) {
+        self.context.store.witness = witness;
+    }
+
+    /// The witness to keep in place of `kept`, if there is a newer one. Keep it before any effect.
+    pub fn witness(&self, kept: Witness) -> Option<Witness> {
+        let Context { history, store, .. } = &self.context;
+        let epoch = history.last_cut()?.epoch;
+        let is_news = store.is_log_current() && epoch != kept.epoch;
+        is_news.then(|| Witness::of(history.log(), epoch)).flatten()
     }
 
     pub fn engine(&self) -> &Engine {

@@ -1,7 +1,8 @@
 //! Makes the log and the store vouch for each other.
 //!
 //! - **The log is no older than the store.** A snapshot is stored only after its cut. So a process
-//!   lists the store once, and enters no view while the store has an epoch that the log lacks.
+//!   lists the store once, and enters no view while the store has an epoch that the log lacks. Its
+//!   predecessor's [`Witness`] covers the epochs since the last snapshot.
 //! - **The newest checkpoint is whole.** Worker 0 *audits* it before each trim. If objects are
 //!   gone, their owners save those stacks again from memory. If a recovery would need them, the
 //!   cluster drains and trims nothing until an audit passes.
@@ -14,9 +15,9 @@ use std::time::Duration;
 
 use epochwright_engine::{Epoch, PartitionId};
 
-use crate::ViewNumber;
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Halt, Wake};
+use crate::{ControlLog, ViewNumber};
 
 /// One partition's entries of one [kind](epochwright_engine::kind).
 pub(crate) type Stack = (PartitionId, u8);
@@ -41,8 +42,28 @@ pub struct LostStack {
     pub object: String,
 }
 
+/// Says that a log has had a cut. A worker keeps it in its folder, where it may be lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Witness {
+    pub epoch: Epoch,
+    /// It fails if the witness is damaged, or is that of another cluster.
+    pub checksum: u64,
+}
+
+impl Witness {
+    pub(crate) fn of(log: &ControlLog, epoch: Epoch) -> Option<Self> {
+        let mut hash = blake3::Hasher::new_derive_key("epochwright witness");
+        hash.update(&log.view()?.secret.reveal().to_le_bytes());
+        hash.update([log.restored_epoch()?.to_le_bytes(), epoch.to_le_bytes()].as_flattened());
+        let checksum = u64::from_le_bytes(*hash.finalize().as_bytes().first_chunk()?);
+        Some(Self { epoch, checksum })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct StoreWatch {
+    /// What the last process in this worker's folder has left.
+    pub(crate) witness: Witness,
     inspection: Inspection,
     /// The view in which an audit is running.
     auditing: Option<ViewNumber>,
@@ -83,12 +104,21 @@ impl StoreWatch {
     pub(crate) fn inspect(cx: &mut Context, is_joining: bool) -> Result<(), Halt> {
         let Some(view) = cx.history.view() else { return Ok(()) };
         let logged = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        let witness = cx.store.witness;
+        let is_behind_witness = || {
+            witness.epoch > logged && Witness::of(cx.history.log(), witness.epoch) == Some(witness)
+        };
         cx.store.inspection = match (std::mem::take(&mut cx.store.inspection), is_joining) {
             (Inspection::Unasked, _) | (Inspection::Postponed, true) => {
                 cx.effects.push_back(Effect::InspectStore(view.secret));
                 Inspection::Asked { is_joining }
             }
-            (Inspection::Done(Ok(stored)), _) if stored <= logged => Inspection::Passed,
+            (Inspection::Done(Ok(stored)), _) if stored <= logged && !is_behind_witness() => {
+                Inspection::Passed
+            }
+            (Inspection::Done(Ok(stored)), true) if stored <= logged => {
+                return Err(Halt::ForgottenCuts { logged, seen: witness.epoch });
+            }
             (Inspection::Done(Ok(stored)), true) => return Err(Halt::OldLog { logged, stored }),
             (Inspection::Done(Err(detail)), true) => return Err(Halt::Snapshot(detail)),
             (Inspection::Done(Err(_)), false) => Inspection::Postponed,

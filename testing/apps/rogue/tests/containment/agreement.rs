@@ -68,6 +68,7 @@ fn a_log_that_is_older_than_its_store_is_refused() {
     rig.await_checkpoint();
     drop(nodes);
 
+    rig.cluster.wipe("worker-0").unwrap();
     // Clean-up has not yet deleted what the old log needs.
     copy(&rig.path("old-store/."), &rig.path("store"));
     fs::rename(rig.path("log-0"), rig.path("new")).unwrap();
@@ -81,6 +82,30 @@ fn a_log_that_is_older_than_its_store_is_refused() {
     fs::rename(rig.path("new"), rig.path("log-0")).unwrap();
     let _nodes = (start_others(&rig), Started::by(&mut rig.command("worker-0")));
     assert_eq!(rig.client.call("second", "", "add"), second);
+}
+
+#[test]
+fn an_old_log_is_refused_although_the_store_is_as_old() {
+    let rig = Rig::start(1);
+    assert_eq!(rig.client.call("first", "", "add")["result"], 1);
+    kill_all(&rig);
+    let folders = ["log-0", "store"].map(|name| (rig.path(name), rig.path(&format!("old-{name}"))));
+    folders.iter().for_each(|(folder, old)| copy(folder, old));
+    let nodes = (start_others(&rig), Started::by(&mut rig.command("worker-0")));
+    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+    drop(nodes);
+
+    for (folder, old) in &folders {
+        fs::remove_dir_all(folder).and_then(|()| fs::rename(old, folder)).unwrap();
+    }
+    let _others = start_others(&rig);
+    for _ in 0..2 {
+        let words = rig.final_output("worker-0", &mut rig.command("worker-0"));
+        assert!(words.contains("this worker has seen epoch"), "{words}");
+    }
+    rig.cluster.wipe("worker-0").unwrap();
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("third", "", "add")["result"], 2);
 }
 
 #[test]
