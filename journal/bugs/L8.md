@@ -6,10 +6,11 @@
 
 **Fix.** Before each trim, worker 0 audits the newest checkpoint. It reads the manifests, lists the store, and asks for each object that the listing lacks or shows too short. The owners save the affected stacks again from memory, 16 MiB in each checkpoint,
 and the object `cluster` is written again. If a recovery would need a lost object, the cluster drains and trims nothing until an audit passes. Memory may lack old replies, and the cluster then waits until their objects are put back.
+A worker whose compaction meets a damaged object saves those stacks again in the same way.
 
-**Test.** `what_the_store_loses_is_saved_again_from_memory` and `a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back`, in `testing/apps/rogue/tests/containment/agreement.rs`.
+**Test.** `what_the_store_loses_is_saved_again_from_memory`, `an_object_that_compaction_finds_damaged_is_saved_again_from_memory` and `a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back`, in `testing/apps/rogue/tests/containment/agreement.rs`.
 The simulator raises false alarms, so that stacks of every kind are saved again under all its faults. It fails on any alarm that it did not raise.
 
 **Cost.** One more listing and one more read of each manifest for each trim, which is at most every 2 s. Two fields in the epoch status, in protocol 2. A compaction no longer asserts that its inputs are still in place.
 
-**What the audit cannot see.** Calls are still confirmed for the few seconds until the next audit. It reads no segments, so it misses damage that leaves an object's size as it was.
+**What the audit cannot see.** Calls are still confirmed for the few seconds until the next audit. It reads no segments, so damage that leaves an object's size as it was is found only when a compaction reads it. If memory cannot replace such an object, calls go on.

@@ -7,6 +7,7 @@ use epochwright_cluster::worker::{Loss, LostStack};
 use epochwright_engine::{Epoch, Secret, kind};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::manifest::Manifest;
 use crate::name::{ObjectName, Origin};
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots, Writer};
@@ -57,12 +58,7 @@ impl Snapshots {
         let gone: Vec<_> = asked.buffered(self.tuning.parallel_requests).try_collect().await?;
         let gone = BTreeSet::from_iter(gone.into_iter().flatten());
 
-        let stacks = manifests.values().flat_map(|manifest| manifest.stacks());
-        let stacks = Vec::from_iter(stacks.filter_map(|(id, stack)| {
-            let object = stack.iter().rfind(|it| gone.contains(&it.object))?.object.to_string();
-            let bytes = stack.iter().map(Segment::bytes).sum();
-            Some(LostStack { partition: id.partition, kind: id.kind, bytes, object })
-        }));
+        let stacks = Vec::from_iter(manifests.values().flat_map(|it| it.stacks_in(&gone)));
         let Some(first) = stacks.iter().min_by_key(|it| it.kind == kind::FIELD) else {
             return Ok(None);
         };
@@ -84,7 +80,25 @@ impl Snapshots {
     }
 }
 
+impl Manifest {
+    fn stacks_in(&self, gone: &BTreeSet<ObjectName>) -> Vec<LostStack> {
+        Vec::from_iter(self.stacks().filter_map(|(id, stack)| {
+            let object = stack.iter().rfind(|it| gone.contains(&it.object))?.object.to_string();
+            let bytes = stack.iter().map(Segment::bytes).sum();
+            Some(LostStack { partition: id.partition, kind: id.kind, bytes, object })
+        }))
+    }
+}
+
 impl Writer {
+    /// This worker's stacks that have a segment in the object which `damage` names.
+    pub fn stacks_hit_by(&self, damage: &Error) -> Vec<LostStack> {
+        let (Error::Missing { object } | Error::Corrupt { object, .. }) = damage else {
+            return Vec::new();
+        };
+        self.state.lock().manifest.stacks_in(&BTreeSet::from_iter(ObjectName::parse(object)))
+    }
+
     /// Whether this worker's store has worker 0's snapshot of `epoch`, which shows that they share it.
     pub async fn sees_first_worker(&self, epoch: Epoch) -> Result<bool, Error> {
         let own = self.name(Origin::Checkpoint { epoch });

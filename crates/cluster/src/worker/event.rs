@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
-use super::{Loss, PeerFrame, PeerMessage, Pressure};
+use super::{Loss, LostStack, PeerFrame, PeerMessage, Pressure};
 use crate::{Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -95,6 +95,11 @@ pub enum Event {
         view: ViewNumber,
         checkpoint: Epoch,
         loss: Option<Loss>,
+    },
+    /// A compaction has met a damaged object, in which these stacks of this worker have segments.
+    StacksDamaged {
+        view: ViewNumber,
+        stacks: Vec<LostStack>,
     },
     /// This worker has stored its first snapshot of the view, and has waited in vain to see that of
     /// worker 0. `Saved` follows only if it does.

@@ -73,7 +73,10 @@ pub(crate) struct StoreWatch {
     whole: Epoch,
     /// What was logged last.
     reported: Option<String>,
+    /// What the last audit has found lost, and no checkpoint has been asked to save again.
     unsaved: Vec<LostStack>,
+    /// The same for this worker's own stacks in which it has met a damaged object.
+    damaged: Vec<LostStack>,
     needs_checkpoint: bool,
     /// Memory may lack a stack too. So it is saved once in each view for each object that it loses.
     saved_again: BTreeMap<Stack, (ViewNumber, String)>,
@@ -166,7 +169,7 @@ impl StoreWatch {
         let (store, view) = (&mut cx.store, cx.history.view_number());
         let was_failing = store.failed.take().is_some();
         store.auditing = None;
-        let Loss { detail, stops_recovery, mut stacks } = loss.unwrap_or_default();
+        let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
         let is_news = !detail.is_empty() && store.reported.as_ref() != Some(&detail);
         if stops_recovery {
             store.failed = Some((checkpoint, cx.now.elapsed + cx.settings.trim_gap));
@@ -189,11 +192,19 @@ impl StoreWatch {
         store.reported = Some(detail);
         // Any new checkpoint replaces a manifest. If that one's is gone too, the usual ones will do.
         store.needs_checkpoint = stops_recovery && stacks.is_empty() && !was_failing;
+        store.unsaved = store.untried(view, stacks);
+    }
+
+    pub(crate) fn found_damage(&mut self, view: ViewNumber, stacks: Vec<LostStack>) {
+        self.damaged = self.untried(view, stacks);
+    }
+
+    fn untried(&self, view: ViewNumber, mut stacks: Vec<LostStack>) -> Vec<LostStack> {
         stacks.retain(|it| {
-            let last = store.saved_again.get(&(it.partition, it.kind));
+            let last = self.saved_again.get(&(it.partition, it.kind));
             last.is_none_or(|(at, object)| (*at, object) != (view, &it.object))
         });
-        store.unsaved = stacks;
+        stacks
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -206,15 +217,28 @@ impl StoreWatch {
 
     /// The stacks that the checkpoint which is being requested must save again.
     pub(crate) fn take_unsaved(&mut self, view: ViewNumber) -> Vec<Stack> {
-        let (mut stacks, mut bytes) = (Vec::new(), 0);
-        while bytes < TUNING.worker.save_again_bytes
-            && let Some(lost) = self.unsaved.pop()
-        {
-            bytes += lost.bytes;
-            stacks.push((lost.partition, lost.kind));
-            self.saved_again.insert((lost.partition, lost.kind), (view, lost.object));
-        }
         self.needs_checkpoint = false;
-        stacks
+        take_some(&mut self.unsaved, view, &mut self.saved_again)
     }
+
+    /// This worker's stacks that the checkpoint which is being taken must save again too.
+    pub(crate) fn take_damaged(&mut self, view: ViewNumber) -> Vec<Stack> {
+        take_some(&mut self.damaged, view, &mut self.saved_again)
+    }
+}
+
+fn take_some(
+    waiting: &mut Vec<LostStack>,
+    view: ViewNumber,
+    saved_again: &mut BTreeMap<Stack, (ViewNumber, String)>,
+) -> Vec<Stack> {
+    let (mut stacks, mut bytes) = (Vec::new(), 0);
+    while bytes < TUNING.worker.save_again_bytes
+        && let Some(lost) = waiting.pop()
+    {
+        bytes += lost.bytes;
+        stacks.push((lost.partition, lost.kind));
+        saved_again.insert((lost.partition, lost.kind), (view, lost.object));
+    }
+    stacks
 }

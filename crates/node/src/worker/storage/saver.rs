@@ -3,8 +3,8 @@
 
 use std::time::Instant;
 
-use epochwright_cluster::View;
 use epochwright_cluster::worker::{Event, Snapshot};
+use epochwright_cluster::{View, ViewNumber};
 use epochwright_engine::{Absent, Epoch, Found, ReplyLookup};
 use epochwright_snapshot::{Compaction, Error, Writer};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -98,7 +98,8 @@ impl Saver {
                 && let Some(compaction) = writer.compaction()
             {
                 let (pacer, metrics) = (self.pacer.for_job(&compaction), self.metrics.clone());
-                compactions.spawn(compact(compaction, pacer, self.retry, metrics));
+                let told = (writer.clone(), self.view.number, self.inbox.clone());
+                compactions.spawn(compact(compaction, pacer, self.retry, metrics, told));
             }
         }
     }
@@ -118,8 +119,14 @@ impl Saver {
 }
 
 /// Damage does not stop the worker. Its memory may hold the only good copy, and its heir would meet
-/// the same object.
-async fn compact(mut job: Compaction, pacer: Pacer, retry: Retry, metrics: Metrics) {
+/// the same object. The worker is told, and saves that copy again.
+async fn compact(
+    mut job: Compaction,
+    pacer: Pacer,
+    retry: Retry,
+    metrics: Metrics,
+    (writer, view, inbox): (Writer, ViewNumber, Inbox),
+) {
     let pacer =
         |job: &Compaction| if job.delays_purge() { pacer.for_purge() } else { pacer.clone() };
     sleep_until(pacer(&job).before_merging(job.step_bytes())).await;
@@ -134,6 +141,9 @@ async fn compact(mut job: Compaction, pacer: Pacer, retry: Retry, metrics: Metri
             Err(damage) => {
                 tracing::error!("compaction is skipping an object until it is put back: {damage}");
                 metrics.found_damage();
+                inbox
+                    .tell(Event::StacksDamaged { view, stacks: writer.stacks_hit_by(&damage) })
+                    .await;
                 job.skip();
                 sleep(TUNING.store.damage_pause).await;
             }

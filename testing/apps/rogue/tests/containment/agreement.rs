@@ -1,7 +1,8 @@
 //! A cluster confirms nothing while its log and its store disagree.
 
 use std::fs;
-use std::path::Path;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::json;
@@ -38,12 +39,6 @@ fn await_line(rig: &Rig, words: &str) {
 
 fn is_refused(rig: &Rig, id: &str) -> bool {
     rig.client.attempt(&[line(id, "probe", "add", json!({}))]).is_none()
-}
-
-fn await_refusals(rig: &Rig) {
-    let mut ids = (0..).map(|number| format!("probe-{number}"));
-    eventually("a refusal", || is_refused(rig, &ids.next()?).then_some(()));
-    assert!(is_refused(rig, "refused"));
 }
 
 /// Moves every object to the folder `away`.
@@ -110,22 +105,46 @@ fn an_old_log_is_refused_although_the_store_is_as_old() {
 
 #[test]
 fn what_the_store_loses_is_saved_again_from_memory() {
-    let rig = Rig::start(2);
+    let rig = Rig::start(1);
     let call = |number: u32| rig.client.call(&format!("add-{number}"), &number.to_string(), "add");
     let replies = Vec::from_iter((0..30).map(call));
     rig.await_checkpoint();
     empty_store(&rig);
-    eventually("the repair", || {
+    eventually("an audit", || {
         rig.await_checkpoint();
-        let logs = rig.log("worker-0") + &rig.log("worker-1");
-        logs.contains("a whole checkpoint again").then_some(())
+        rig.path("store/cluster").exists().then_some(())
     });
+    // The first call may still come before the drain.
+    (0..2).for_each(|_| rig.await_checkpoint());
 
-    kill_all(&rig);
-    let workers = ["worker-0", "worker-1"].map(|name| Started::by(&mut rig.command(name)));
-    let _nodes = (start_others(&rig), workers);
+    rig.cluster.kill("worker-0").unwrap();
+    let _worker = Started::by(&mut rig.command("worker-0"));
     assert_eq!(Vec::from_iter((0..30).map(call)), replies);
     assert_eq!(rig.client.call("again", "7", "add")["result"], 2);
+}
+
+#[test]
+fn an_object_that_compaction_finds_damaged_is_saved_again_from_memory() {
+    let rig = Rig::start(1);
+    let first = rig.client.call("first", "damaged", "add");
+    rig.await_checkpoint();
+    let epoch = first["position"][0].as_u64().unwrap();
+    let objects = fs::read_dir(rig.path("store")).unwrap().map(|it| it.unwrap().path());
+    let is_later = |path: &PathBuf| {
+        let digits = path.to_str().and_then(|it| it.strip_suffix(".checkpoint")?.rsplit_once("-e"));
+        digits.is_some_and(|(_, digits)| digits.parse::<u64>().unwrap() >= epoch)
+    };
+    let object = objects.filter(is_later).min().unwrap();
+    fs::File::options().write(true).open(&object).unwrap().write_all(&[0xff; 32]).unwrap();
+    eventually("clean-up to delete it", || {
+        rig.await_checkpoint();
+        (!object.exists()).then_some(())
+    });
+
+    rig.cluster.kill("worker-0").unwrap();
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("first", "damaged", "add"), first);
+    assert_eq!(rig.client.call("second", "damaged", "add")["result"], 2);
 }
 
 /// A worker that has loaded its partitions has only the hashes of their replies' IDs.
@@ -138,12 +157,15 @@ fn a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back() {
     let worker = Started::by(&mut rig.command("worker-0"));
     rig.await_checkpoint();
     empty_store(&rig);
-    rig.client.call("second", "", "add");
-    await_line(&rig, "no worker could recover");
-    await_refusals(&rig);
+    let mut ids = (0..).map(|number| format!("probe-{number}"));
+    eventually("a refusal with its reason", || {
+        let has_noticed = rig.log("worker-0").contains("no worker could recover");
+        (is_refused(&rig, &ids.next()?) && has_noticed).then_some(())
+    });
+    assert!(is_refused(&rig, "refused"));
 
     copy(&rig.path("away/."), &rig.path("store"));
-    assert_eq!(rig.client.call("third", "", "add")["result"], 3);
+    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
     drop(worker);
     let _worker = Started::by(&mut rig.command("worker-0"));
     assert_eq!(rig.client.call("first", "", "add"), first);
