@@ -259,7 +259,8 @@ pub(crate) struct Commit {
     /// transaction at the head of the lane lacks.
     pub(crate) max_replay_round_bytes: usize,
     /// The serial lane drops the large values that it has only read whenever this many bytes of them
-    /// have arrived. An owner keeps as many of those that it fetches for a replay.
+    /// have arrived. An owner keeps as many of those that it fetches for a replay. In a replay the lane
+    /// also gives entities back after this many bytes of writes and of entries.
     pub(crate) max_copied_value_bytes: usize,
     /// An entity whose large values total no more than this is lent whole, which may save an epoch.
     pub(crate) lend_whole_bytes: usize,

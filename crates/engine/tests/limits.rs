@@ -164,6 +164,11 @@ const BODIES: &[(&str, Body)] = &[
         scope.write(FieldId(0), &vec![0; next]);
         Ok(head)
     }),
+    ("copy", |scope, call, length| {
+        call(scope, ("original", "front", 0), true)?;
+        scope.write(FieldId(0), &vec![0; length]);
+        done(Ok(()))
+    }),
     ("once", |scope, _, _| {
         HAS_RUN_TWICE.fetch_or(length(scope, 0)? > 0, Relaxed);
         scope.write(FieldId(0), &[1]);
@@ -436,6 +441,25 @@ fn a_replay_holds_few_of_the_values_that_it_reads() {
         }
         assert!(heirs.iter().map(Engine::cached_bytes).all(|bytes| bytes <= 64 * MIB));
     }
+}
+
+#[test]
+fn one_worker_does_not_hold_all_that_a_replay_writes() {
+    let mut cluster = Cluster::new(12);
+    cluster.each("copy", (0..48).map(|n| (n.to_string(), 4 << 20)));
+    let (mut heirs, mut most) = (engines(12), 0);
+    for (input, digest) in &cluster.log {
+        // They forget which copies the epoch needs, as if the replay began with it.
+        for (me, engine) in (0..).zip(&mut heirs.engines) {
+            engine.join(me, Placement::even(12, 12), Secret::PUBLIC);
+        }
+        let reports = heirs.run_watched(input, |_, sent| {
+            let batches = sent.iter().flat_map(|outbox| &outbox.message_batches);
+            most = most.max(batches.map(|batch| batch.len()).sum());
+        });
+        assert_eq!(reports[0].digest, *digest);
+    }
+    assert!((1..80).contains(&(most >> 20)), "a worker sent {most} bytes in one step");
 }
 
 #[test]

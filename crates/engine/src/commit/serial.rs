@@ -98,6 +98,16 @@ impl Serial {
         self.queue.sort_by_key(|attempt| attempt.transaction.order);
         let mut rest = std::mem::take(&mut self.queue).into_iter();
         for mut attempt in rest.by_ref() {
+            // The first run may have spread these bytes over many workers, so they go back to the owners.
+            if cx.directives.is_replay()
+                && self.copies.other_bytes > TUNING.commit.max_copied_value_bytes
+            {
+                self.copies.give_back(&attempt.footprint, |key, row| {
+                    cx.outbox.send(cx.state.owner(key.hash()), &Message::Return(key.as_ref(), row));
+                });
+                self.queue.push(attempt);
+                break;
+            }
             let began = budget.since;
             let missing = self.run(&mut attempt, scratch, budget, cx);
             self.retry_time += (budget.since - began) * u32::from(attempt.is_suspect);
@@ -193,6 +203,7 @@ impl Serial {
             return Some(missing);
         }
         run.writes().for_each(|(key, row)| self.copies.write(key, row.clone()));
+        self.copies.other_bytes += run.output;
         cx.diagnostics.note_run(attempt.name(), &mut run.recording, |_| true);
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.stats.serial += 1;
