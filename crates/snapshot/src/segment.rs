@@ -278,6 +278,28 @@ impl<L> SegmentWriter<L> {
     }
 }
 
+/// The bodies of a sequence of whole blocks, verified but as they are stored.
+pub(crate) fn checked_bodies(extent: Extent, mut bytes: &[u8]) -> Result<Vec<&[u8]>, Error> {
+    let (framing, mut bodies) = (Framing::new(extent.object), Vec::new());
+    while !bytes.is_empty() {
+        let (body, rest) = framing.open(bytes, extent.end() - bytes.len() as u64)?;
+        bodies.push(body);
+        bytes = rest;
+    }
+    Ok(bodies)
+}
+
+/// The first of a block's entries, and the rest.
+#[inline]
+pub(crate) fn take_entry(object: ObjectName, entries: &[u8]) -> Result<(Entry<'_>, &[u8]), Error> {
+    let (entry, rest): (Entry, _) =
+        postcard::take_from_bytes(entries).map_err(|error| Error::corrupt(object, error))?;
+    if entry.0.is_empty() {
+        return Err(Error::corrupt(object, "an entry has no key"));
+    }
+    Ok((entry, rest))
+}
+
 /// A sequence of whole blocks of entries, verified and decompressed.
 pub(crate) struct Blocks<'a> {
     object: ObjectName,
@@ -285,14 +307,10 @@ pub(crate) struct Blocks<'a> {
 }
 
 impl<'a> Blocks<'a> {
-    pub(crate) fn open(extent: Extent, mut bytes: &'a [u8]) -> Result<Self, Error> {
-        let (framing, mut bodies) = (Framing::new(extent.object), Vec::new());
-        while !bytes.is_empty() {
-            let (body, rest) = framing.open(bytes, extent.end() - bytes.len() as u64)?;
-            bodies
-                .push(compression::decode(body).map_err(|why| Error::corrupt(extent.object, why))?);
-            bytes = rest;
-        }
+    pub(crate) fn open(extent: Extent, bytes: &'a [u8]) -> Result<Self, Error> {
+        let bodies = checked_bodies(extent, bytes)?.into_iter().map(compression::decode);
+        let bodies =
+            bodies.collect::<Result<_, _>>().map_err(|why| Error::corrupt(extent.object, why))?;
         Ok(Self { object: extent.object, bodies })
     }
 
@@ -318,11 +336,7 @@ impl<'a> SegmentReader<'a> {
             let Some(body) = self.bodies.next() else { return Ok(None) };
             self.entries = body;
         }
-        let (entry, rest): (Entry, _) = postcard::take_from_bytes(self.entries)
-            .map_err(|error| Error::corrupt(self.object(), error))?;
-        if entry.0.is_empty() {
-            return Err(Error::corrupt(self.object(), "an entry has no key"));
-        }
+        let (entry, rest) = take_entry(self.object(), self.entries)?;
         self.entries = rest;
         Ok(Some(entry))
     }
