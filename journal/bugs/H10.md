@@ -10,12 +10,12 @@ value, of up to 1 MiB, without counting it.
 **Fix.** Clearing a map and deleting an entity count each removed entry and timer towards the 64 MiB, so that call aborts with
 `transaction_too_large`. A copy of a map carries the weight of the entries that it lacks, so the count is the same on every
 worker. The same bytes are charged to the time budgets, and an account is exhausted after 64 MiB, so many such calls are spread
-over epochs. A write counts its entity's key. An old value of over 256 bytes is kept for a rollback without being copied.
+over epochs. A write counts its entity's key. A long old value is kept for a rollback without being copied.
 
 **Test.** `removed_entries_count_towards_the_limit`, `many_large_deletions_are_spread_over_epochs` and
 `written_entries_count_their_entitys_key` in `crates/engine/tests/limits.rs`.
 
-**Cost.** One transaction can remove about 700,000 short entries, and fewer under a long key. A larger map must be emptied over
+**Cost.** One transaction can remove about 600,000 entries, and fewer under a long key. A larger map must be emptied over
 several calls. An entity with more timers than that cannot be deleted until enough of them have run or been cancelled. Copies of
 maps changed, and with them the protocol. An unfinished log of an earlier build with a larger deletion after its last checkpoint
 cannot be replayed by this one.

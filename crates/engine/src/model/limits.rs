@@ -24,7 +24,7 @@ pub const VALUE_BYTES: usize = 4 << 20;
 /// and the entries that it reads or writes, [`MAP_OPERATION_BYTES`] for each use of a sorted map,
 /// and for each entity its small fields and [`ENTITY_BYTES`]. An entry that is written also counts
 /// its entity's key. So does each entry or timer that a clearing or a deletion removes, with
-/// [`MAP_OPERATION_BYTES`], its own key and the first 256 bytes of its value.
+/// [`MAP_OPERATION_BYTES`], its own key and the first 32 bytes of its value.
 pub const TRANSACTION_BYTES: usize = 64 << 20;
 pub const ENTITY_BYTES: usize = 128;
 pub const MAP_OPERATION_BYTES: usize = 64;

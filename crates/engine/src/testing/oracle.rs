@@ -242,7 +242,7 @@ impl Serial<'_> {
 
     fn removed_bytes(&self, field: FieldId) -> usize {
         let each = MAP_OPERATION_BYTES + self.key_bytes();
-        self.map(field).iter().map(|(key, value)| each + key.len() + value.len().min(256)).sum()
+        self.map(field).iter().map(|(key, value)| each + key.len() + value.len().min(32)).sum()
     }
 
     fn key_bytes(&self) -> usize {

@@ -27,7 +27,7 @@ pub(crate) use excerpt::PackedMap;
 use smallvec::SmallVec;
 pub use span::Span;
 pub(crate) use span::{SpanRequest, Spans};
-pub(crate) use tree::{COPIED_VALUE_BYTES, SharedValue, Tree, TreeBuilder};
+pub(crate) use tree::{CLEARED_VALUE_BYTES, COPIED_VALUE_BYTES, SharedValue, Tree, TreeBuilder};
 
 use crate::FieldId;
 

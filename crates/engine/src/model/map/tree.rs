@@ -27,9 +27,13 @@ pub(crate) struct Tree {
 /// A longer value is not copied when its entry is removed or replaced: see [`Tree::share`].
 pub(crate) const COPIED_VALUE_BYTES: usize = 256;
 
-/// The bytes of an entry that are copied when it is removed.
+/// The same when most of a map goes at once, so that whole leaves are kept anyway. A [`SharedValue`]
+/// takes about this much.
+pub(crate) const CLEARED_VALUE_BYTES: usize = 32;
+
+/// The bytes of an entry that are copied when its map is cleared.
 pub(super) fn weight((key, value): (&[u8], &[u8])) -> usize {
-    key.len() + value.len().min(COPIED_VALUE_BYTES)
+    key.len() + value.len().min(CLEARED_VALUE_BYTES)
 }
 
 /// An entry's value, which keeps the leaf that it lies in.

@@ -10,7 +10,7 @@ use super::Partition;
 use crate::model::encoding::append;
 use crate::model::key::EntityKey;
 use crate::model::kind::ENTRY;
-use crate::model::map::{COPIED_VALUE_BYTES, Change};
+use crate::model::map::{CLEARED_VALUE_BYTES, COPIED_VALUE_BYTES, Change};
 use crate::model::row::Row;
 use crate::model::timer::{TIMERS, Timer};
 use crate::{FieldId, Malformed};
@@ -71,11 +71,14 @@ impl Partition {
                 None => self.changes.delete(&stored),
             }
             let undo = self.undo.back_mut().expect("an installed partition");
-            let is_shared = change.old.is_some_and(|old| old.len() > COPIED_VALUE_BYTES);
+            let is_cleared = 2 * new.maps().len(field) < old.maps().len(field);
+            let copied_bytes = if is_cleared { CLEARED_VALUE_BYTES } else { COPIED_VALUE_BYTES };
+            let is_shared = change.old.is_some_and(|old| old.len() > copied_bytes);
             if is_shared {
                 let shared = old.maps().tree(field).and_then(|tree| tree.share(change.key));
                 let shared = shared.expect("it had a value");
-                undo.shared_bytes += shared.held_bytes();
+                undo.shared_bytes += size_of_val(&shared)
+                    + if is_cleared { shared.value().len() } else { shared.held_bytes() };
                 undo.shared.push(shared);
             }
             let copied = change.old.filter(|_| !is_shared).map(Bytes::new);
