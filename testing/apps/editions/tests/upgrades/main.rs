@@ -127,9 +127,14 @@ fn calls_that_waited_for_functions_that_have_changed_are_rejected() {
     }
     let _workers = rig.replace_workers("second");
     rig.begin("second", "upgrade").finish().unwrap();
+    let (_gateway, new) = rig.add_gateway("second");
     for (function, code) in calls {
-        let reply = rig.client.call(function, "ada", function, &json!({}));
+        // The old gateway still lets it in, and so can only tell the client to retry.
+        assert_eq!(rig.client.attempt(function, "ada", function, &json!({})), None);
+        let reply = new.call(function, "ada", function, &json!({}));
         assert!(reply["outcome"] == "rejected" && reply["error"]["code"] == code, "{reply}");
+        let reply = new.call(function, "ada", "recent", &json!({}));
+        assert_eq!(reply["outcome"], "committed", "its ID was used up");
     }
 }
 
