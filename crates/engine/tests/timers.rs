@@ -301,3 +301,16 @@ fn a_timer_that_killed_its_worker_is_retried_alone_and_then_set_aside() {
         assert_eq!(next_timer(&cluster), None);
     }
 }
+
+#[test]
+fn a_timer_runs_while_its_entity_is_overloaded() {
+    let mut cluster = cluster(&Scheduler::with(&["set", "slow"]), 1, None);
+    run(&mut cluster, &[set("slow", "1")]);
+    let flood = [Call { entity: "e", key: "slow", function: "slow", arguments: b"{}" }; 400];
+    let mut shed = 0;
+    let has_run = (1..100).any(|epoch| {
+        shed += cluster.run(&input(epoch, epoch as usize * 1000, flood))[0].stats.shed;
+        !RUNS.take().is_empty()
+    });
+    assert!(has_run && shed > 0);
+}
