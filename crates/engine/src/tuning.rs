@@ -110,6 +110,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         first_cost: Duration::from_micros(100),
         overhead: Duration::from_micros(3),
         kept: 0.75,
+        recent_micros: 2_000_000,
         page_bytes: 2 << 10,
     },
     state: State {
@@ -402,6 +403,9 @@ pub(crate) struct Timers {
     pub(crate) overhead: Duration,
     /// How much of a function's past costs is left after one more epoch with its timers.
     pub(crate) kept: f64,
+    /// For how long after its time a timer may go ahead of a sweep. If more fall due than can be tried in
+    /// that time, the rest are left to the sweep, so that they do not hold up later ones.
+    pub(crate) recent_micros: u64,
     /// A page of the index is searched from its start, so longer ones are slower. Each costs about
     /// 120 bytes, so shorter ones take more memory.
     pub(crate) page_bytes: usize,

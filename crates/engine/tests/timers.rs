@@ -191,6 +191,8 @@ impl Application for Scheduler {
                 0
             }
             "emit" if invocation.key.contains("blocked") => {
+                let millis = invocation.key.contains("slowly").into();
+                CLOCK.set(CLOCK.get() + Duration::from_millis(millis));
                 scope.emit("blocked", b"1");
                 0
             }
@@ -313,4 +315,28 @@ fn a_timer_runs_while_its_entity_is_overloaded() {
         !RUNS.take().is_empty()
     });
     assert!(has_run && shed > 0);
+}
+
+#[test]
+fn a_timer_does_not_wait_for_a_sweep_through_slow_ones_that_are_blocked() {
+    let application = Scheduler::with(&["set", "emit"]);
+    let (mut first, mut replay) = (cluster(&application, 1, None), cluster(&application, 2, None));
+    first.engines[0].block_topics(["blocked".into()].into());
+    let stuck = [set("emit blocked slowly", "1000"); 10];
+    let mut ran = 0;
+    // Epochs are 100 ms apart. A second heap falls due during the sweep through the first.
+    for epoch in 0..100 {
+        let calls = match epoch {
+            0 | 40 => &stuck[..],
+            10 | 50 => &[set("emit", "1")],
+            _ => &[],
+        };
+        let mut input = input(epoch * 100_000, epoch as usize * 100, calls.iter().copied());
+        let reports = first.run(&input);
+        ran += RUNS.take().len();
+        input.replay = Some(reports[0].plan.clone());
+        assert_eq!(replay.run(&input)[0].digest, reports[0].digest);
+        RUNS.take();
+    }
+    assert_eq!(ran, 2);
 }

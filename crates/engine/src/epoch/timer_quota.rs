@@ -6,7 +6,8 @@
 //! A timer that is shed, for example because its topic is blocked, stays due and so stays first in its
 //! queue. If every epoch took the oldest, a few such timers would keep all others from running. So the
 //! first one begins a [`Sweep`], in which each epoch goes on where the one before stopped, and every
-//! timer gets one try.
+//! timer gets one try. A sweep through very many is slow, so half of each epoch's quota then goes to the
+//! timers that have only just fallen due.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,6 +44,9 @@ pub(crate) struct Quotas {
     /// By queue: the time spent, and the timers that it finished.
     costs: BTreeMap<QueueId, (Duration, f64)>,
     sweeps: BTreeMap<QueueId, Sweep>,
+    /// By queue: the last timer that was started ahead of a sweep. It outlives that sweep, so that no
+    /// timer is missed between two.
+    recent: BTreeMap<QueueId, Vec<u8>>,
 }
 
 impl Quotas {
@@ -54,6 +58,16 @@ impl Quotas {
     /// The queue's next timers are those after this one. It is empty unless there is a sweep.
     pub(super) fn resume_after(&self, queue: QueueId) -> TimerRef<'_> {
         TimerRef(self.sweeps.get(&queue).map_or(&[], |sweep| &sweep.last))
+    }
+
+    /// During a sweep, the timers after this one have fallen due a moment ago, and have not been tried.
+    pub(super) fn recent_after(&self, queue: QueueId, time: u64) -> Option<Vec<u8>> {
+        let last = self.sweeps.get(&queue).and(self.recent.get(&queue))?;
+        Some(last.clone().max(start_of(time.saturating_sub(TUNING.timers.recent_micros))))
+    }
+
+    pub(super) fn advance_recent(&mut self, queue: QueueId, last: Vec<u8>) {
+        self.recent.insert(queue, last);
     }
 
     /// Takes the last timer that an epoch started from a queue, if it found any.
@@ -80,7 +94,13 @@ impl Quotas {
             past.1 = past.1 * TUNING.timers.kept + f64::from(finished + shed);
             if shed > 0 {
                 self.sweeps.entry(queue).or_insert(Sweep { last: Vec::new(), until: time });
+                self.recent.entry(queue).or_insert_with(|| start_of(time + 1));
             }
         }
     }
+}
+
+/// A place in a queue before every timer that is due at `time`.
+fn start_of(time: u64) -> Vec<u8> {
+    TimerRef::encode(time, 0, &[]).to_vec()
 }

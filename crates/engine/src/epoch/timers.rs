@@ -305,19 +305,31 @@ impl<'a> Due<'a> {
             let quota =
                 quota.max(1).min(TUNING.timers.max_started.saturating_sub(before).div_ceil(parts));
             let last_byte = bytes + TUNING.timers.max_started_bytes.saturating_sub(bytes) / parts;
-            let (after, mut last) = (quotas.resume_after(queue), None);
-            let oldest = partitions.into_iter().map(|id| self.of(queue, after, id)).kmerge();
-            let found = oldest.flat_map(|it| self.find(queue, it).map(move |timer| (it.0, timer)));
-            for (place, timer) in found.take(quota) {
-                started.add(Stretch { queue, after, partition: timer.partition, count: 1 });
-                (bytes, last) = (bytes + timer.bytes.len(), Some(place));
-                chosen.push(timer);
-                if bytes > last_byte {
-                    break;
+            // Starts timers between two places, and returns the last.
+            let mut take = |after: TimerRef, end: Option<TimerRef>, quota: usize| {
+                let oldest = partitions.iter().map(|id| self.of(queue, after, *id)).kmerge();
+                let oldest = oldest.take_while(|(place, _)| end.is_none_or(|end| *place <= end));
+                let found =
+                    oldest.flat_map(|it| self.find(queue, it).map(move |timer| (it.0, timer)));
+                let mut last = None;
+                for (place, timer) in found.take(quota) {
+                    started.add(Stretch { queue, after, partition: timer.partition, count: 1 });
+                    (bytes, last) = (bytes + timer.bytes.len(), Some(place));
+                    chosen.push(timer);
+                    if bytes > last_byte {
+                        break;
+                    }
                 }
+                (last.map(|last| last.0.to_vec()), chosen.len() - before)
+            };
+            let recent = quotas.recent_after(queue, self.time);
+            let (recent, mut left) = (recent.as_deref().map(TimerRef), quota);
+            if let Some((Some(last), count)) = recent.map(|it| take(it, None, quota.div_ceil(2))) {
+                quotas.advance_recent(queue, last);
+                left = (quota - count).max(1);
             }
             if quota > 0 {
-                let last = last.map(|last| last.0.to_vec());
+                let (last, _) = take(quotas.resume_after(queue), recent, left);
                 quotas.advance(queue, last);
             }
             budget = budget.saturating_sub(cost * (chosen.len() - before) as u32);
