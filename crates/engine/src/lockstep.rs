@@ -21,6 +21,7 @@ pub struct Input {
     pub replay: Option<Plan>,
     pub decisions: Vec<(RequestHash, QuarantineDecision)>,
     pub cool_down: CoolDown,
+    pub late_timer_budget: Duration,
 }
 
 /// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
@@ -72,6 +73,7 @@ impl Lockstep {
                 replay: input.replay.clone(),
                 decisions: input.decisions.clone(),
                 cool_down: input.cool_down.clone(),
+                late_timer_budget: input.late_timer_budget,
                 timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));

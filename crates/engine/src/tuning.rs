@@ -106,6 +106,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     timers: Timers {
         max_started: 1 << 14,
+        max_started_late: 1 << 17,
         max_started_bytes: 8 << 20,
         first_cost: Duration::from_micros(100),
         overhead: Duration::from_micros(3),
@@ -396,6 +397,8 @@ pub(crate) struct Timers {
     pub(crate) max_started: usize,
     /// The same for the bytes of their arguments.
     pub(crate) max_started_bytes: usize,
+    /// While timers are late, the workers together may start this many, if that is more.
+    pub(crate) max_started_late: usize,
     /// The cost that is assumed of a function's first timers. It is high, so that a slow function's
     /// first epoch has few of them.
     pub(crate) first_cost: Duration,

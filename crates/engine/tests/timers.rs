@@ -340,3 +340,12 @@ fn a_timer_does_not_wait_for_a_sweep_through_slow_ones_that_are_blocked() {
     }
     assert_eq!(ran, 2);
 }
+
+#[test]
+fn late_timers_use_all_the_time_that_they_are_given() {
+    let mut cluster = cluster(&Scheduler::with(&["set", "slow"]), 1, None);
+    run(&mut cluster, &[set("slow", "5000")]);
+    (0..30).for_each(|_| _ = run(&mut cluster, &[]));
+    cluster.run(&Input { late_timer_budget: Duration::from_millis(600), ..input(99, 0, []) });
+    assert!((500..=610).contains(&RUNS.take().len()));
+}

@@ -25,6 +25,12 @@ pub(crate) struct Worker {
     pub(crate) min_timer_budget: Duration,
     /// The most, so that the epoch after a stall is not a long one too.
     pub(crate) max_timer_budget: Duration,
+    /// Timers that are later than this get more. At twice this they get as much time as calls take.
+    pub(crate) usual_timer_lateness: Duration,
+    /// They get at most this many times as much, so that timers that multiply do not stop calls.
+    pub(crate) max_late_timer_factor: f64,
+    /// The most in one epoch. One call may take as long.
+    pub(crate) max_late_timer_budget: Duration,
     /// The clocks are read again if an epoch's time may be older than this when its last worker begins it.
     /// It is half of what the cluster's time may differ from the clocks, and longer than the gap between
     /// idle epochs.
@@ -120,6 +126,9 @@ pub(super) const WORKER: Worker = Worker {
     timer_share: 0.25,
     min_timer_budget: Duration::from_millis(2),
     max_timer_budget: Duration::from_millis(20),
+    usual_timer_lateness: Duration::from_secs(3),
+    max_late_timer_factor: 3.0,
+    max_late_timer_budget: Duration::from_secs(2),
     max_stamp_age: Duration::from_secs(1),
     clock_tolerance: Duration::from_secs(1),
     clock_drift_divisor: 10_000,

@@ -227,6 +227,7 @@ impl Attempt {
         }
         state.charge(self.transaction.root.hash(), Work::Run);
         stats.runs += 1;
+        stats.call_time += took * u32::from(!self.transaction.order.is_timer());
         run
     }
 

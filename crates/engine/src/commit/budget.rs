@@ -34,10 +34,19 @@ enum Name {
     Function(FunctionId, Lane),
 }
 
+#[derive(Clone, Copy)]
+struct Limits {
+    per_entity: Duration,
+    /// What timers may spend in any account, if that is more than usual.
+    for_timers: Duration,
+}
+
 impl BudgetKey {
-    fn accounts(self, per_entity: Duration) -> [(Name, Duration); 2] {
+    fn accounts(self, limits: Limits) -> [(Name, Duration); 2] {
         let function = Name::Function(self.function, self.order.lane());
-        [(Name::Entity(self.entity), per_entity), (function, TUNING.budget.per_function)]
+        let least = if self.order.is_timer() { limits.for_timers } else { Duration::ZERO };
+        [(Name::Entity(self.entity), limits.per_entity), (function, TUNING.budget.per_function)]
+            .map(|(name, budget)| (name, budget.max(least)))
     }
 }
 
@@ -64,7 +73,8 @@ impl Account {
     }
 
     fn is_spent(&self, budget: Duration) -> bool {
-        self.spent > if self.is_expensive() { budget } else { TUNING.budget.max_backlog }
+        self.spent
+            > if self.is_expensive() { budget } else { budget.max(TUNING.budget.max_backlog) }
             || self.bytes > TUNING.budget.max_bytes
     }
 }
@@ -76,7 +86,7 @@ pub(crate) struct Budget {
     pub(crate) since: Duration,
     /// False in a replay, which has no choice of what to run.
     is_enforced: bool,
-    per_entity: Duration,
+    limits: Limits,
 }
 
 impl Budget {
@@ -85,7 +95,13 @@ impl Budget {
     pub(crate) fn new(now: Duration, is_enforced: bool, epoch_wait: Duration) -> Self {
         let per_entity =
             (epoch_wait / 2).clamp(TUNING.budget.per_entity, TUNING.budget.per_function);
-        Self { accounts: BTreeMap::new(), since: now, is_enforced, per_entity }
+        let limits = Limits { per_entity, for_timers: Duration::ZERO };
+        Self { accounts: BTreeMap::new(), since: now, is_enforced, limits }
+    }
+
+    /// Lets timers use the time that they were given because they are late.
+    pub(crate) fn with_time_for_timers(self, for_timers: Duration) -> Self {
+        Self { limits: Limits { for_timers, ..self.limits }, ..self }
     }
 
     /// Leaves out the time since the last charge.
@@ -107,7 +123,7 @@ impl Budget {
             u32::try_from(bytes.saturating_sub(TUNING.budget.free_bytes)).unwrap_or(u32::MAX);
         let cost =
             time.saturating_sub(TUNING.budget.free_time) + TUNING.budget.time_per_byte * bytes;
-        for (name, _) in budget_key.accounts(self.per_entity) {
+        for (name, _) in budget_key.accounts(self.limits) {
             if !cost.is_zero() {
                 let account = self.accounts.entry(name).or_default();
                 account.first.get_or_insert(budget_key.order);
@@ -126,7 +142,7 @@ impl Budget {
     pub(crate) fn has_room(&self, budget_key: BudgetKey) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
-        self.accounts.is_empty() || !budget_key.accounts(self.per_entity).into_iter().any(is_spent)
+        self.accounts.is_empty() || !budget_key.accounts(self.limits).into_iter().any(is_spent)
     }
 
     /// Refuses a transaction if one of its accounts is exhausted.
@@ -135,7 +151,7 @@ impl Budget {
             return Ok(());
         }
         let mut cause = Cause::Busy;
-        for (name, budget) in budget_key.accounts(self.per_entity) {
+        for (name, budget) in budget_key.accounts(self.limits) {
             if let Some(account) = self.accounts.get_mut(&name).filter(|it| it.is_spent(budget)) {
                 if account.first == Some(budget_key.order) {
                     return Err(Cause::TooLong);

@@ -106,7 +106,7 @@ impl Timers {
         let mut chosen = match cx.directives.started_timers() {
             Some(listed) => due.take_listed(listed, started),
             None if is_paused || self.budget.is_zero() => return,
-            None => due.take_oldest(self.budget, quotas, started),
+            None => due.take_oldest(self.budget, cx.policy.late_timer_budget, quotas, started),
         };
         if chosen.is_empty() {
             return;
@@ -284,10 +284,15 @@ impl<'a> Due<'a> {
     /// Each function gets an equal part of the budget, and what one leaves goes to the others.
     fn take_oldest(
         &self,
-        mut budget: Duration,
+        budget: Duration,
+        late_budget: Duration,
         quotas: &mut Quotas,
         started: &mut Started,
     ) -> Vec<Chosen> {
+        let mut budget = budget + late_budget;
+        let late_share = TUNING.timers.max_started_late / usize::from(self.state.placement.workers);
+        let max_started =
+            TUNING.timers.max_started.max(if late_budget.is_zero() { 0 } else { late_share });
         let mut queues: BTreeMap<QueueId, (u64, Vec<PartitionId>)> = BTreeMap::new();
         for partition in self.state.partitions() {
             for (queue, first) in partition.timers.queues().filter(|it| it.1 <= self.time) {
@@ -302,8 +307,7 @@ impl<'a> Due<'a> {
         for (others, (queue, (_, partitions))) in queues {
             let (cost, parts, before) = (quotas.cost(queue), others + 1, chosen.len());
             let quota = budget.div_duration_f64(cost) as usize / parts;
-            let quota =
-                quota.max(1).min(TUNING.timers.max_started.saturating_sub(before).div_ceil(parts));
+            let quota = quota.max(1).min(max_started.saturating_sub(before).div_ceil(parts));
             let last_byte = bytes + TUNING.timers.max_started_bytes.saturating_sub(bytes) / parts;
             // Starts timers between two places, and returns the last.
             let mut take = |after: TimerRef, end: Option<TimerRef>, quota: usize| {

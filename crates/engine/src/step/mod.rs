@@ -37,6 +37,8 @@ pub struct EpochInput {
     pub skips_repeats: bool,
     /// About how long this worker may spend on new timers. A replay ignores it.
     pub timer_budget: Duration,
+    /// More such time, for timers that are late. The limits that keep an epoch short give way to it.
+    pub late_timer_budget: Duration,
     /// The logged plan, on every worker, if this is a replay.
     pub replay: Option<Plan>,
     /// The same on every worker. In a replay they only keep requests from running on guessed state.
@@ -173,6 +175,8 @@ pub struct EpochStats {
     pub serial: u64,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
     pub epochs_to_finish: [u64; 8],
+    /// The time of the runs and checks of calls, as opposed to timers.
+    pub call_time: Duration,
     pub timers: Box<TimerStats>,
     pub samples: Vec<Sample>,
     /// By the function that the client called.

@@ -1,6 +1,7 @@
 //! What workers tell each other in an epoch's first step, besides the engine's step summary.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use epochwright_engine::{PartitionId, StepSummary, Topic};
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub(crate) struct EpochStatus {
     pub(crate) events: EventProgress,
     /// Those whose backlog is too old or too large on some worker.
     pub(crate) blocked_topics: BTreeSet<Topic>,
+    /// The longest time that one worker spent on calls in the previous epoch.
+    pub(crate) call_time: Duration,
     /// The usage of the previous epoch.
     pub(crate) usage: Option<Box<Usage>>,
 }
@@ -63,6 +66,7 @@ impl Merge for PeerSummary {
         ours.shards.extend(&theirs.shards);
         ours.clocks.extend(&theirs.clocks);
         ours.machines = ours.machines.max(theirs.machines);
+        ours.call_time = ours.call_time.max(theirs.call_time);
         ours.is_late |= theirs.is_late;
         ours.checkpoint |= theirs.checkpoint;
         ours.hands_over |= theirs.hands_over;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use epochwright_engine::TimerStats;
+
 use crate::tuning::TUNING;
 use crate::worker::Wake;
 
@@ -10,12 +12,28 @@ pub(crate) struct TimerBudget {
     pub(crate) due: Wake,
     /// The time that the next epoch gives to timers.
     pub(crate) time: Duration,
+    /// What it gives them beyond that, because they are late.
+    pub(crate) late_time: Duration,
+    /// How late the timers that finished most recently were, while more are due.
+    lateness: Duration,
     last_finish: Duration,
 }
 
 impl TimerBudget {
     pub(crate) fn new(due: Wake, now: Duration) -> Self {
-        Self { due, time: TUNING.worker.min_timer_budget, last_finish: now }
+        let (late_time, lateness) = Default::default();
+        Self { due, time: TUNING.worker.min_timer_budget, late_time, lateness, last_finish: now }
+    }
+
+    /// The later timers are, the more they get for each second that calls take. `call_time` is that of
+    /// the busiest worker in one epoch. Only timers that finish count, so blocked ones earn nothing.
+    pub(crate) fn note_lateness(&mut self, stats: &TimerStats, call_time: Duration) {
+        let newest = stats.lateness.iter().max().copied();
+        self.lateness = newest.unwrap_or(self.lateness / 2).min(stats.overdue);
+        let excess = self.lateness.saturating_sub(TUNING.worker.usual_timer_lateness);
+        let factor = excess.div_duration_f64(TUNING.worker.usual_timer_lateness);
+        self.late_time = (call_time.mul_f64(factor.min(TUNING.worker.max_late_timer_factor)))
+            .min(TUNING.worker.max_late_timer_budget);
     }
 
     /// Takes the times of an epoch, and when the next timer is `due` after it.
@@ -53,6 +71,28 @@ mod tests {
     #[test]
     fn overdue_timers_get_their_share_of_the_time_between_epochs() {
         assert_eq!(budget_in_millis(0, false), 16);
+    }
+
+    #[test]
+    fn timers_gain_on_calls_with_their_lateness() {
+        let late_millis = |ran: &[u64], overdue| {
+            let lateness = ran.iter().copied().map(Duration::from_secs).collect();
+            let stats = TimerStats {
+                lateness,
+                overdue: Duration::from_secs(overdue),
+                ..TimerStats::default()
+            };
+            let mut budget = TimerBudget::new(None, Duration::ZERO);
+            budget.note_lateness(&stats, Duration::from_millis(500));
+            budget.late_time.as_millis()
+        };
+        assert_eq!([1, 6, 9, 60].map(|late| late_millis(&[late], late)), [0, 500, 1000, 1500]);
+        assert_eq!(late_millis(&[60], 0), 0, "no more are due");
+        assert_eq!(
+            [late_millis(&[], 60), late_millis(&[0], 60)],
+            [0, 0],
+            "the old ones are blocked"
+        );
     }
 
     #[test]
