@@ -15,9 +15,15 @@ pub(crate) struct Worker {
     /// Otherwise the gap between epochs grows with the log's latency, up to this many times
     /// [`Settings::epoch_gap`](super::Settings::epoch_gap).
     pub(crate) max_gap_factor: u32,
-    /// The most time that one epoch adds to the estimate of a replay. A longer epoch was waiting
-    /// for something, and its replay would not.
-    pub(crate) max_epoch_work: Duration,
+    /// The most time that one epoch adds to the estimate of a replay, beyond the workers' busy time. A
+    /// longer epoch was waiting for something, and its replay would not.
+    pub(crate) max_epoch_wait: Duration,
+    /// Input stops once the epochs that no spilled redo log covers have taken this fraction of
+    /// [`Settings::unsaved_time`](super::Settings::unsaved_time), which is later than spills begin,
+    pub(crate) unspilled_divisor: u32,
+    /// and the workers' busy time in them adds up to this fraction. The rest is left for the calls that
+    /// were already admitted, and for loading.
+    pub(crate) replay_divisor: u32,
     /// A worker spends about this share of an epoch's time on its timers, and of the time for which
     /// they had waited for it. Calls then wait about a third longer while timers have a backlog.
     pub(crate) timer_share: f64,
@@ -122,7 +128,9 @@ pub(super) const WORKER: Worker = Worker {
     max_deferred: 500_000,
     hurry_divisor: 200,
     max_gap_factor: 4,
-    max_epoch_work: Duration::from_secs(1),
+    max_epoch_wait: Duration::from_secs(1),
+    unspilled_divisor: 6,
+    replay_divisor: 2,
     timer_share: 0.25,
     min_timer_budget: Duration::from_millis(2),
     max_timer_budget: Duration::from_millis(20),

@@ -15,10 +15,11 @@
 //! - Spills are about three times the bytes of the calls, and a log may have no room for them. So
 //!   they give way while calls are late.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::WorkerIndex;
+use epochwright_engine::{Epoch, WorkerIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::redo_log::{Author, RedoEntry};
@@ -36,6 +37,8 @@ pub(crate) struct Spiller {
     next_at: Duration,
     /// Since when the gateways' calls have been late.
     late_since: Option<Duration>,
+    /// The runs of consecutive epochs that were spilled, each as its first and its last.
+    spilled: VecDeque<[Epoch; 2]>,
 }
 
 impl Spiller {
@@ -55,9 +58,23 @@ impl Spiller {
         // An entry that is too large leaves a gap, and a recovery replays from there.
         if record.len() <= cx.settings.record_bytes {
             self.is_appending = true;
+            for RedoEntry { epoch, .. } in entries {
+                match self.spilled.back_mut() {
+                    Some([_, last]) if *last + 1 == *epoch => *last = *epoch,
+                    _ => self.spilled.push_back([*epoch; 2]),
+                }
+            }
+            while self.spilled.pop_front_if(|[_, last]| *last < cx.history.base()).is_some() {}
             let (view, shard) = (author.0, shard_of(cx, author.1));
             cx.effects.push_back(Effect::Spill { view, shard, record });
         }
+    }
+
+    /// The last epoch that a recovery could redo from the log, starting at the checkpoint `base`. It
+    /// would have to replay all later ones.
+    pub(crate) fn covers(&self, base: Epoch) -> Epoch {
+        let run = self.spilled.iter().find(|[first, last]| (*first..=*last).contains(&(base + 1)));
+        run.map_or(base, |[_, last]| *last)
     }
 
     /// Takes the longest wait of a call, if any gateway has reported one.
