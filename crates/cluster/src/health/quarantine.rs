@@ -249,6 +249,7 @@ impl QuarantineDecisions {
             shed_functions: self.shed_functions.clone(),
             shed_exponent,
             seed: self.view,
+            timers: None,
         }
     }
 }

@@ -113,7 +113,7 @@ impl MissingInput {
 }
 
 impl Attempt {
-    pub(super) fn new(packed: &PackedTransaction, cx: &Context) -> Self {
+    pub(super) fn new(packed: &PackedTransaction, cx: &mut Context) -> Self {
         let mut transaction = packed.unpack();
         transaction.history.must_free |= cx.policy.is_short_of_memory
             && !cx.directives.is_replay()
@@ -121,6 +121,10 @@ impl Attempt {
         let status = match cx.directives.for_call(&transaction) {
             Directive::Run => Status::Ready,
             Directive::Defer(lane) => policy::defer(transaction.order, lane),
+            Directive::Screen(lane) => {
+                cx.stats.timers.unscreened.push(transaction.request);
+                policy::defer(transaction.order, lane)
+            }
             Directive::Shed => Status::Shed,
             Directive::SetAside => Status::SetAside,
             Directive::OutOfStack => Status::OutOfStack,

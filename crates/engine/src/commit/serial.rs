@@ -48,7 +48,7 @@ pub(super) struct Serial {
 }
 
 impl Serial {
-    pub(super) fn enqueue(&mut self, packed: &PackedTransaction, cx: &Context) {
+    pub(super) fn enqueue(&mut self, packed: &PackedTransaction, cx: &mut Context) {
         assert_eq!(cx.state.me, cx.directives.serial_worker_for(packed.order));
         self.queue.push(Attempt::new(packed, cx));
     }

@@ -29,6 +29,17 @@ pub struct CoolDown {
     pub shed_exponent: u32,
     /// With the same seed a request always gets the same decision, however often it is sent.
     pub seed: u64,
+    /// Set while input is suspected of killing workers outside application code.
+    pub timers: Option<TimerScreen>,
+}
+
+/// Timers pass through no reader, so the worker that is about to run one screens it. One that is in
+/// neither set is deferred, and named in [`TimerStats::unscreened`](crate::TimerStats::unscreened).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TimerScreen {
+    pub admitted: BTreeSet<RequestHash>,
+    /// These are shed, and so stay due.
+    pub refused: BTreeSet<RequestHash>,
 }
 
 impl CoolDown {

@@ -13,6 +13,8 @@ use crate::{CoolDown, FunctionId, QuarantineDecision, RequestHash, WorkerIndex};
 pub(crate) enum Directive {
     Run,
     Defer(Lane),
+    /// Defer this timer, and ask the worker to screen it.
+    Screen(Lane),
     Shed,
     SetAside,
     OutOfStack,
@@ -142,7 +144,14 @@ impl Directives {
             },
             None => match self.decisions.get(&request) {
                 None if self.cool_down.sheds(request, function) => Directive::Shed,
-                None => Directive::Run,
+                None => match self.cool_down.timers.as_ref().filter(|_| order.is_timer()) {
+                    Some(screen) if screen.refused.contains(&request) => Directive::Shed,
+                    Some(screen) if !screen.admitted.contains(&request) => {
+                        let is_serial = order.lane() == Lane::Serial;
+                        Directive::Screen(if is_serial { Lane::Serial } else { Lane::Retry })
+                    }
+                    _ => Directive::Run,
+                },
                 Some(_) if self.cool_down.held.contains(&request) => Directive::Shed,
                 Some(QuarantineDecision::IsolatedRetry(worker))
                     if order.lane() == Lane::Serial

@@ -193,6 +193,8 @@ pub struct TimerStats {
     pub aborted: u64,
     /// Those that stay due, because they emit to a topic that takes no events now.
     pub topic_blocked: u64,
+    /// Those that this worker has deferred until they are [screened](crate::TimerScreen).
+    pub unscreened: Vec<RequestHash>,
     /// Those that have yet to run, and how long the oldest has been due.
     pub pending: u64,
     pub overdue: Duration,

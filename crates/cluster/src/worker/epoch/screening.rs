@@ -3,12 +3,15 @@
 //! unchanged.
 //!
 //! A read can kill a worker just as a call can. Reads that need screening join the next epoch's
-//! input, as if they came from one more shard.
+//! input, as if they came from one more shard. So can a timer. The engine defers each timer until it has
+//! been through the same screening, as if it came from yet another shard.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochwright_engine::{Batch, Epoch, Refusal, Refusals, Request, RequestHash, WorkerIndex};
+use epochwright_engine::{
+    Batch, Epoch, Refusal, Refusals, Request, RequestHash, TimerScreen, WorkerIndex,
+};
 
 use super::input_reader::Input;
 use super::membership::Membership;
@@ -20,6 +23,7 @@ use crate::{ControlRecord, ScreenedBatch, ViewNumber};
 
 /// The shard number that stands for reads.
 const READS: u16 = u16::MAX;
+const TIMERS: u16 = READS - 1;
 
 /// What this worker gives to one epoch.
 #[derive(Default)]
@@ -27,6 +31,7 @@ pub(crate) struct ScreenedInput {
     pub(crate) input: Input,
     pub(crate) refusals: Refusals,
     reads: Vec<Batch>,
+    timers: Vec<RequestHash>,
 }
 
 impl ScreenedInput {
@@ -66,6 +71,9 @@ pub(crate) struct Screening {
     reported: BTreeSet<RequestHash>,
     /// Reads that wait to be screened with the next input.
     reads: Vec<Batch>,
+    /// The same for timers, and what has been decided about others.
+    timers: BTreeSet<RequestHash>,
+    timer_screen: TimerScreen,
 }
 
 impl Screening {
@@ -88,6 +96,8 @@ impl Screening {
             append_at: Duration::ZERO,
             reported: BTreeSet::new(),
             reads: Vec::new(),
+            timers: BTreeSet::new(),
+            timer_screen: TimerScreen::default(),
         }
     }
 
@@ -113,6 +123,56 @@ impl Screening {
         }
     }
 
+    /// Takes the timers that the last epoch deferred for screening. `deferred` is for the whole cluster.
+    pub(crate) fn note_timers(&mut self, unscreened: &[RequestHash], deferred: bool) {
+        let listed = match &self.stage {
+            Stage::Listed(share, _) => &share.timers[..],
+            _ => &[],
+        };
+        let is_new = |timer: &&RequestHash| listed.binary_search(timer).is_err();
+        self.timers = unscreened.iter().filter(is_new).copied().collect();
+        self.timer_screen.refused.clear();
+        if !deferred || self.timer_screen.admitted.len() > TUNING.quarantine.max_struck {
+            self.timer_screen.admitted.clear();
+        }
+    }
+
+    /// Whether timers wait to be screened, so that starting more would not help.
+    pub(crate) fn has_timers(&self) -> bool {
+        !self.timers.is_empty()
+    }
+
+    /// Which timers the next epoch may run, unless all may. One that takes no input screens none.
+    pub(crate) fn timer_screen(
+        &self,
+        cx: &Context,
+        running_for: Duration,
+        takes_input: bool,
+    ) -> Option<TimerScreen> {
+        (screens_all(cx, running_for) || cx.history.log().strikes().len() > 0).then(|| {
+            let mut screen = self.timer_screen.clone();
+            if !takes_input {
+                screen.refused.extend(&self.timers);
+                if let Stage::Listed(share, _) = &self.stage {
+                    screen.refused.extend(&share.timers);
+                }
+            }
+            screen
+        })
+    }
+
+    /// Takes the timers out of an input that is about to run.
+    fn decide_timers(&mut self, mut share: ScreenedInput) -> ScreenedInput {
+        let TimerScreen { admitted, refused } = &mut self.timer_screen;
+        for (index, timer) in share.timers.drain(..).enumerate() {
+            match share.refusals.remove(&(TIMERS, index)) {
+                Some(_) => refused.insert(timer),
+                None => admitted.insert(timer),
+            };
+        }
+        share
+    }
+
     /// Moves the screened batch to its next stage. `finished` is the last epoch.
     pub(crate) fn advance(&mut self, cx: &mut Context, finished: Epoch) -> Wake {
         let accepted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
@@ -125,6 +185,7 @@ impl Screening {
             }
             Stage::Watched { until, .. } if until <= finished => {
                 self.stage = Stage::Closed;
+                self.timer_screen.admitted.clear();
                 self.list(BTreeSet::new());
             }
             _ => {}
@@ -163,7 +224,9 @@ impl Screening {
         match self.stage {
             Stage::Listed(..) => self.logged(cx).is_some(),
             Stage::Running(_) | Stage::Watched { .. } if screens_all(cx, running_for) => false,
-            _ => !(membership.input_reader.is_empty() && self.reads.is_empty()),
+            _ => {
+                !(membership.input_reader.is_empty() && self.reads.is_empty()) || self.has_timers()
+            }
         }
     }
 
@@ -199,13 +262,14 @@ impl Screening {
             let denied = listed.iter().filter(|(_, request)| !granted.contains(request));
             share.refusals.extend(denied.map(|(place, _)| (*place, Refusal::SendAgain)));
             (self.stage, self.began) = (Stage::Running(epoch), (epoch, cx.now.elapsed));
-            return share;
+            return self.decide_timers(share);
         }
         let (input, refusals) = membership.input_reader.take_share(cx);
-        let mut share = ScreenedInput { input, refusals, reads: std::mem::take(&mut self.reads) };
+        let (reads, timers) = (std::mem::take(&mut self.reads), std::mem::take(&mut self.timers));
+        let mut share = ScreenedInput { input, refusals, reads, timers: Vec::from_iter(timers) };
         let listed = self.classify(cx, epoch, running_for, &mut share);
         if listed.is_empty() {
-            return share;
+            return self.decide_timers(share);
         }
         self.list(listed.iter().map(|(_, request)| *request).collect());
         self.stage = Stage::Listed(share, listed);
@@ -230,21 +294,25 @@ impl Screening {
         let samples = strikes.sheds() && cool_down.shed_functions.contains(&None);
         let mut candidates = Vec::new();
         let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
-        for (shard, batches) in shards.chain([(&READS, &share.reads[..])]) {
-            for (index, request) in batches.iter().flat_map(Batch::requests).enumerate() {
-                let (place, hash) = ((*shard, index), hash(cx, *shard, &request));
-                match strikes.of(&hash) {
-                    _ if share.refusals.contains_key(&place) => {}
-                    Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
-                        self.report(&request, hash, struck);
-                        share.refusals.insert(place, Refusal::Quarantined);
-                    }
-                    _ if samples && cool_down.is_sampled_out(hash) => {
-                        share.refusals.insert(place, Refusal::Quarantined);
-                    }
-                    None if !screens_all => {}
-                    struck => candidates.push((struck.map(|it| it.group), place, hash)),
+        let requests = shards.chain([(&READS, &share.reads[..])]).flat_map(|(&shard, batches)| {
+            let requests = batches.iter().flat_map(Batch::requests).enumerate();
+            requests.map(move |(index, it)| ((shard, index), hash(cx, shard, &it), Some(it)))
+        });
+        let timers = share.timers.iter().enumerate();
+        for (place, hash, request) in
+            requests.chain(timers.map(|(index, it)| ((TIMERS, index), *it, None)))
+        {
+            match strikes.of(&hash) {
+                _ if share.refusals.contains_key(&place) => {}
+                Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
+                    self.report(request.as_ref(), hash, struck);
+                    share.refusals.insert(place, Refusal::Quarantined);
                 }
+                _ if samples && cool_down.is_sampled_out(hash) => {
+                    share.refusals.insert(place, Refusal::Quarantined);
+                }
+                None if !screens_all => {}
+                struck => candidates.push((struck.map(|it| it.group), place, hash)),
             }
         }
         // The smallest groups go first. Otherwise repeats of requests that have passed, which come
@@ -270,13 +338,13 @@ impl Screening {
         listed
     }
 
-    fn report(&mut self, request: &Request<'_>, hash: RequestHash, struck: &Struck) {
+    fn report(&mut self, request: Option<&Request<'_>>, hash: RequestHash, struck: &Struck) {
         if struck.is_quarantined() && self.reported.insert(hash) {
-            let call = request.action.call();
+            let call = request.and_then(|request| request.action.call());
             let call = call.map(|call| format!("{}/{}/{}", call.entity, call.key, call.function));
             tracing::error!(
-                id = ?request.id,
-                call = ?call.as_deref().unwrap_or("a lookup"),
+                id = ?request.map_or("", |request| request.id),
+                call = ?call.as_deref().unwrap_or(request.map_or("a timer", |_| "a lookup")),
                 failures = struck.strikes,
                 delay = ?struck.delay(),
                 "quarantined a request: a worker failed each time that it ran, also when it ran \
