@@ -130,7 +130,7 @@ pub(super) const WORKER: Worker = Worker {
     max_gap_factor: 4,
     max_epoch_wait: Duration::from_secs(1),
     unspilled_divisor: 6,
-    replay_divisor: 2,
+    replay_divisor: 3,
     timer_share: 0.25,
     min_timer_budget: Duration::from_millis(2),
     max_timer_budget: Duration::from_millis(20),

@@ -10,14 +10,14 @@ pub(crate) struct Counter {
     version: String,
     /// Workers that differ in this are an application that is not deterministic.
     stride: u8,
-    functions: [Function; 2],
+    functions: [Function; 3],
 }
 
 impl Counter {
     pub(crate) fn new(version: String, stride: u8) -> Self {
         let function =
             |name: &str| Function { entity: "counter".into(), name: name.into(), internal: false };
-        Self { version, stride, functions: ["add", "time"].map(function) }
+        Self { version, stride, functions: ["add", "time", "add_later"].map(function) }
     }
 }
 
@@ -37,6 +37,10 @@ impl Application for Counter {
     fn invoke(&self, call: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         if self.functions[usize::from(call.function.0)].name == "time" {
             return Ok(scope.now().to_string().as_bytes().into());
+        }
+        if self.functions[usize::from(call.function.0)].name == "add_later" {
+            scope.schedule(None, 0, Invocation { function: FunctionId(0), ..call })?;
+            return Ok(b"null"[..].into());
         }
         let count = match scope.read(COUNT)? {
             Some(Stored::Small(&[count])) => count + self.stride,

@@ -5,7 +5,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [screening-ms=]` | start workers, as new incarnations |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [redo=] [screening-ms=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
@@ -16,6 +16,8 @@
 //! | `land N` | append the Nth record that was previewed |
 //! | `read-time W` | send a worker a read of the cluster's time, which is in ms here |
 //! | `call-time ID [shard=]` | append a call that returns the cluster's time |
+//! | `call-later ID` | append a call that sets a timer, which adds as soon as it can |
+//! | `busy` | from now on, workers count all the time that passes as work |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, `saves`, `loads`, or `W`'s control reads |
@@ -57,6 +59,7 @@ impl Runner for World {
                     record_bytes: arguments.lookup_parse("record")?.unwrap_or(usize::MAX),
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
+                    redo_log_bytes: arguments.lookup_parse("redo")?.unwrap_or(usize::MAX),
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
                         .map_or(Duration::MAX, Duration::from_millis),
@@ -81,8 +84,10 @@ impl Runner for World {
             ("land", [number]) => self.land(number.parse()?),
             ("read-time", [name]) => self.read_time(name),
             ("call-time", [id]) => {
-                self.call_time(arguments.lookup_parse("shard")?.unwrap_or(0), id)
+                self.call_other("time", arguments.lookup_parse("shard")?.unwrap_or(0), id)
             }
+            ("call-later", [id]) => self.call_other("add_later", 0, id),
+            ("busy", []) => self.is_busy = true,
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
             ("kill", names) => names.iter().for_each(|name| self.kill(name)),
@@ -123,6 +128,7 @@ scenarios! {
     oversized_cut
     screening
     screening_order
+    screening_timers
     unconfirmed_replies
     broken_link
     relayed_records
@@ -140,6 +146,8 @@ scenarios! {
     planned_move
     stalled_store
     too_much_to_replay
+    long_epochs
+    gap_in_a_redo_log
     trimming
     trimming_during_a_move
     divergence

@@ -130,7 +130,7 @@ impl Screening {
             _ => &[],
         };
         let is_new = |timer: &&RequestHash| listed.binary_search(timer).is_err();
-        self.timers = unscreened.iter().filter(is_new).copied().collect();
+        self.timers.extend(unscreened.iter().filter(is_new));
         self.timer_screen.refused.clear();
         if !deferred || self.timer_screen.admitted.len() > TUNING.quarantine.max_struck {
             self.timer_screen.admitted.clear();
@@ -142,7 +142,8 @@ impl Screening {
         !self.timers.is_empty()
     }
 
-    /// Which timers the next epoch may run, unless all may. One that takes no input screens none.
+    /// Which timers the next epoch may run, unless all may. One that takes no input screens none, so it
+    /// sheds those that wait. They are screened with the next input, and then start again.
     pub(crate) fn timer_screen(
         &self,
         cx: &Context,

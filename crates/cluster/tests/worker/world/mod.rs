@@ -32,6 +32,8 @@ pub(crate) struct World {
     pub(crate) store: BTreeMap<(ViewNumber, Epoch, PartitionId), Image>,
     pub(crate) garbling: Option<(String, String)>,
     pub(crate) is_store_taken: bool,
+    /// Whether workers count all the time that passes as work.
+    pub(crate) is_busy: bool,
     millis: u64,
     nodes: BTreeMap<String, Node>,
     members: BTreeMap<String, Member>,
@@ -150,8 +152,8 @@ impl World {
         self.tell(name, Event::Reads(ReadBatch { view: self.decided.view_number(), batch }));
     }
 
-    pub(crate) fn call_time(&mut self, shard: usize, id: &str) {
-        let record = self.calls_to("time", &[id], Duration::ZERO);
+    pub(crate) fn call_other(&mut self, function: &str, shard: usize, id: &str) {
+        let record = self.calls_to(function, &[id], Duration::ZERO);
         self.shards[shard].records.push(record);
     }
 
@@ -214,6 +216,9 @@ impl World {
         }
         for _ in 0..millis {
             self.millis += 1;
+            for node in self.nodes.values_mut().filter(|_| self.is_busy) {
+                node.worker.worked(Duration::from_millis(1));
+            }
             let names = Vec::from_iter(self.nodes.keys().cloned());
             while names.iter().filter(|name| self.next_step(name)).count() > 0 {}
         }
