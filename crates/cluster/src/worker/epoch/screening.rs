@@ -123,8 +123,8 @@ impl Screening {
         }
     }
 
-    /// Takes the timers that the last epoch deferred for screening. `deferred` is for the whole cluster.
-    pub(crate) fn note_timers(&mut self, unscreened: &[RequestHash], deferred: bool) {
+    /// Takes the timers that the last epoch deferred for screening.
+    pub(crate) fn note_timers(&mut self, unscreened: &[RequestHash]) {
         let listed = match &self.stage {
             Stage::Listed(share, _) => &share.timers[..],
             _ => &[],
@@ -132,7 +132,8 @@ impl Screening {
         let is_new = |timer: &&RequestHash| listed.binary_search(timer).is_err();
         self.timers.extend(unscreened.iter().filter(is_new));
         self.timer_screen.refused.clear();
-        if !deferred || self.timer_screen.admitted.len() > TUNING.quarantine.max_struck {
+        // A timer may need many epochs, and move between workers, so it stays admitted.
+        if self.timer_screen.admitted.len() > TUNING.quarantine.max_struck {
             self.timer_screen.admitted.clear();
         }
     }
@@ -186,7 +187,6 @@ impl Screening {
             }
             Stage::Watched { until, .. } if until <= finished => {
                 self.stage = Stage::Closed;
-                self.timer_screen.admitted.clear();
                 self.list(BTreeSet::new());
             }
             _ => {}
