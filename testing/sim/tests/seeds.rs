@@ -291,3 +291,8 @@ fn many_more_seeds_go_on_from_a_backup() {
 fn a_screened_batch_that_waits_for_the_store_leaves_few_epochs_to_replay() {
     assert_eq!(poison(469_534, false).failure, None);
 }
+
+#[test]
+fn a_backlog_of_repeats_is_not_run_again_in_every_view() {
+    assert_eq!(poison(101_202, false).failure, None);
+}

@@ -14,7 +14,8 @@
 //!
 //! **Growth.** Each record reports its gateway's [`Trend`]. While a backlog is growing, calls that
 //! are already late give way to the others, so the calls that do run are quick. This is close to
-//! adaptive LIFO (Maurer, 2015). When the growth stops, the oldest calls go first again.
+//! adaptive LIFO (Maurer, 2015). When the growth stops, the oldest calls go first again. The oldest
+//! record never gives way for long.
 //!
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
 //! queues are shed. Each reply names its flow, and the gateway then throttles that flow.
@@ -71,6 +72,8 @@ pub struct Scheduler {
     backlogged_epochs: u32,
     /// How many epochs in a row took no input although calls were waiting.
     missed_epochs: u32,
+    /// The last epoch began with the oldest record, though that was late.
+    has_served_oldest: bool,
 }
 
 impl Scheduler {
@@ -202,7 +205,12 @@ impl Scheduler {
         let (Tuning { shed_rate, min_work, .. }, longest) = (sizer.tuning, self.longest().0);
         usage.heavy_flows = usage.heavy_flows.max(self.heavy.len());
         let mut bytes = 0;
-        for index in (late..queue.len()).chain((0..late).rev()) {
+        // A new view reads on from the oldest record that has not run. If that one could give way for ever,
+        // every view would first have to run all the later ones again.
+        let is_starved = late > 0 && now - queue[0].read_at > sizer.tuning.hopeless_wait / 4;
+        self.has_served_oldest = is_starved && !self.has_served_oldest;
+        let first = usize::from(self.has_served_oldest);
+        for index in (0..first).chain(late..queue.len()).chain((first..late).rev()) {
             let (record, is_full) = (&mut *queue[index], bytes > max_bytes);
             bytes += record.choose(false, |group| {
                 let share = self.shares.get_mut(&group.flow).expect("every flow has a share");
