@@ -9,7 +9,14 @@ pub(super) const AREA: Area =
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a call is set aside without an isolated retry",
-        edits: &[("cluster/src/health/quarantine.rs", "if *is_isolated_retry && earlier.is_some() && ", "if ")],
+        edits: &[
+            ("cluster/src/health/quarantine.rs", "if earlier.is_some() {", "if earlier.is_some() || !is_kill {"),
+            ("cluster/src/health/quarantine.rs", "|= *is_isolated_retry && !is_kill;", "|= !is_kill || *is_isolated_retry && false;"),
+        ],
+    },
+    Mutant {
+        bug: "a kill sets a call aside",
+        edits: &[("cluster/src/health/quarantine.rs", "suspect.is_confirmed |= *is_isolated_retry && !is_kill;", "suspect.is_confirmed |= *is_isolated_retry;")],
     },
     Mutant {
         bug: "a preload that lags skips a checkpoint",
