@@ -4,10 +4,12 @@
 
 **Cause.** Deleted objects waited up to 20 s for the garbage collector. Collecting them takes writes, which a full Ceph refuses.
 
-**Fix.** Garbage is collected within about 3 s. If the store is full, one OSD's sidecar removes the garbage by force. The store counts as full at 85%, and if it still is, the sidecar raises that limit to 98% for 3 s, so that waiting deletions go through.
+**Fix.** Garbage is collected within about 3 s. If the store is full, one OSD's sidecar removes the garbage by force. If it still is full, the sidecar opens a reserve for some seconds, a step at a time, so that compaction and waiting deletions go through.
+An OSD's sparse file is now twice the nominal size, and counts as full at half. With a reserve of only 15%, the writes that had been waiting ran the OSDs out of space before Ceph noticed, and they aborted.
 
 **Test.** `a_full_store_collects_its_garbage`, in `testing/infra/src/ceph/test_store.rs`.
 
-**Cost.** A new store holds 85% of `--store-gib`, where it held 95%. A store that exists already keeps its limit until it is next full.
+**Cost.** A store that fills up can take more of the disk than `--store-gib`, at most twice as much. A store that exists already gets no reserve.
 
-**Still open.** A store that is 98% full of objects that have not been deleted yet also refuses to delete them.
+**Still open.** Ceph cannot tell new data from the writes that free space. So a load that goes on writing faster than compaction frees can fill the reserve too, with objects that have not been deleted yet. The store then stays full.
+While the reserve is in use, checkpoints pause for some seconds at a time. In the run that first showed the bug, that still went on 90 s after the rewriting had stopped.

@@ -57,7 +57,7 @@ pub struct UpArgs {
     /// With --replicated, where to install Kafka and Ceph [default: .tools in the launcher's checkout]
     #[arg(long, value_name = "DIR", env = "EPOCHWRIGHT_TOOLS")]
     pub(crate) tools: Option<String>,
-    /// With --replicated, the size of each store replica's sparse file; keep it twice the live data
+    /// With --replicated, how much each store replica holds; keep it twice the live data
     #[arg(long, default_value_t = DEFAULT_STORE_GIB)]
     pub(crate) store_gib: u32,
     /// With --replicated, detect failures only by Kafka's own timeouts, as your own Kafka would

@@ -18,9 +18,14 @@ use tracing::warn;
 use super::cli::{CephCli, output};
 use crate::daemon::Lifetime;
 
-/// The shares of an OSD that may be used: usually, as in `ceph.conf`, and with the reserve.
-const FULL: f64 = 0.85;
-const WITH_RESERVE: f64 = 0.98;
+/// The shares of an OSD that may be used: usually, as in `ceph.conf`, and with more and more of the
+/// reserve.
+const FULL: f64 = 0.5;
+const WITH_RESERVE: [f64; 4] = [0.6, 0.7, 0.8, 0.9];
+
+/// How many times its nominal size an OSD's sparse data file is. Ceph checks once a second whether it
+/// is full, and an OSD aborts if it runs out of space meanwhile.
+pub(super) const OVERSIZE: u64 = 2;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// How long it takes until the monitors know how full the OSDs are, and waiting writes are done.
@@ -34,8 +39,8 @@ const QUEUES: [&str; 4] = ["--pool", "default.rgw.log", "--namespace", "gc"];
 /// Watches the OSD `id`, whose sparse data file is `block`.
 pub(super) fn keep(cli: &CephCli, id: u32, block: &Path, lifetime: &Lifetime) {
     while lifetime.lasts() {
-        // Asking the monitors is costly, and pointless unless the file has ever been half full.
-        if block.metadata().is_ok_and(|file| file.blocks() * 512 > file.len() / 2) {
+        // Asking the monitors is costly, and pointless unless the file has ever been a quarter full.
+        if block.metadata().is_ok_and(|file| file.blocks() * 512 > file.len() / 4) {
             make_room(cli, id).unwrap_or_else(|error| warn!("cannot collect garbage: {error:#}"));
         }
         sleep(INTERVAL);
@@ -49,7 +54,7 @@ pub(super) fn make_room(cli: &CephCli, id: u32) -> anyhow::Result<()> {
     if map.up().first() != Some(&id) {
         return Ok(());
     }
-    if map.full_ratio > WITH_RESERVE - 0.001 {
+    if WITH_RESERVE.iter().any(|share| (map.full_ratio - share).abs() < 0.001) {
         // An earlier round was interrupted.
         allow(FULL)?;
     }
@@ -57,14 +62,23 @@ pub(super) fn make_room(cli: &CephCli, id: u32) -> anyhow::Result<()> {
         return Ok(());
     }
     warn!("the store is full; removing its garbage");
-    let removed = remove_garbage(cli);
+    remove_garbage(cli)?;
     sleep(SETTLING);
-    if cli.osd_map().is_some_and(|map| map.is_full()) {
-        allow(WITH_RESERVE)?;
-        sleep(SETTLING);
-        allow(FULL)?;
+    let is_full = || cli.osd_map().is_some_and(|map| map.is_full());
+    // An older store has a higher limit, and no reserve.
+    if map.full_ratio > 0.91 || !is_full() {
+        return Ok(());
     }
-    removed
+    for share in WITH_RESERVE {
+        allow(share)?;
+        sleep(SETTLING);
+        remove_garbage(cli)?;
+        if !is_full() {
+            break;
+        }
+    }
+    sleep(SETTLING);
+    allow(FULL)
 }
 
 fn remove_garbage(cli: &CephCli) -> anyhow::Result<()> {

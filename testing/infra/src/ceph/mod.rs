@@ -60,7 +60,7 @@ pub enum CephNode {
         /// This replica's name, which must stay the same when its disk is replaced
         #[arg(long)]
         name: String,
-        /// The size of a new replica's sparse data file
+        /// How much a new replica holds; its sparse data file is twice as long
         #[arg(long, default_value_t = DEFAULT_STORE_GIB)]
         gib: u32,
     },

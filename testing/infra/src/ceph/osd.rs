@@ -109,7 +109,10 @@ pub(super) fn create(cli: &CephCli, data: &Path, gib: u32) -> anyhow::Result<u32
     fs::create_dir(data)?;
     let mut format = osd(cli, id, data);
     format.args(["--mkfs", "--osd-uuid", &uuid]);
-    output(format.args(["--bluestore-block-size", &(u64::from(gib) << 30).to_string()]))?;
+    output(format.args([
+        "--bluestore-block-size",
+        &(garbage::OVERSIZE * (u64::from(gib) << 30)).to_string(),
+    ]))?;
     Ok(id)
 }
 
