@@ -153,7 +153,9 @@ fn a_purge_leaves_no_trace_in_kafka_or_ceph() {
 fn a_purge_fails_and_names_a_damaged_object() {
     let (dir, cluster) = start(&["--workers", "1"]);
     let (client, text) = (Client::of(&cluster, 0), secret());
-    let profile = json!({"profile": text}).to_string();
+    // It is a large value, so a recovery does not read it.
+    let padding = String::from_iter((0..30).map(|_| secret()));
+    let profile = json!({"profile": format!("{text}{padding}")}).to_string();
     await_checkpoint(&client, client.call("set", "wallet/ada/set_profile", &profile).position()[0]);
     let objects = fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path());
     let damaged = Vec::from_iter(objects.filter_map(|path| {
@@ -164,6 +166,9 @@ fn a_purge_fails_and_names_a_damaged_object() {
         Some(path.file_name()?.to_str()?.to_owned())
     }));
     assert!(!damaged.is_empty());
+    // Otherwise the worker would save the value again from its memory, and the purge would succeed.
+    cluster.kill("worker-0").unwrap();
+    client.commit("back", "wallet/bob/deposit", r#"{"amount": 1}"#);
 
     let mut purge = Command::new(LARKSPUR);
     let mut purge =
