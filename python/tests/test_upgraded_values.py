@@ -6,6 +6,9 @@
 import contextlib
 import random
 import re
+import subprocess
+import urllib.error
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -13,7 +16,7 @@ from typing import Any
 import msgspec
 import pytest
 
-from cluster import run, up
+from cluster import COMMAND, free_port, run, up, wait_until
 from epochwright import Client, Value
 from epochwright._schema import refuse_lost_parts
 from epochwright._shape import shape
@@ -178,6 +181,40 @@ def test_a_key_of_a_sorted_map_does_not_turn_into_a_time(tmp_path: Path) -> None
         client.entity("thing", "a").write()
         refusal = files.upgrade(first.replace("Map[int", "Map[datetime"), "--check")
         assert "a key's `int` would be read as `datetime`" in refusal
+
+
+@pytest.mark.parametrize("dropped", ["type", "field"])
+def test_another_version_does_not_show_dropped_entities(tmp_path: Path, dropped: str) -> None:
+    files, text = Files(tmp_path), source("", "7", "int", False)
+    first = files.make(text)
+    afresh = {
+        "type": text + "__dropped__ = ['thing']",
+        "field": text.replace("Thing(Entity", "Thing(Entity, dropped=['it']"),
+    }
+    with up(first, files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert not files.upgrade(afresh[dropped])
+        export = run("export", first, "--entity", "thing", "--dir", files.data)
+        assert "with the version that the workers run" in export.stderr
+
+        worker, address = cluster.node("worker-0")["command"], f"127.0.0.1:{free_port()}"
+        options = [it for name in ("--log", "--store") for it in worker[worker.index(name) :][:2]]
+        line = [COMMAND, "gateway", str(first), *options, "--listen", address]
+
+        def is_refused() -> bool:
+            try:
+                page = urllib.request.urlopen(f"http://{address}/v1/entities/thing").read()
+            except urllib.error.HTTPError as refusal:
+                return b"version" in refusal.read()
+            except OSError:
+                return False
+            raise AssertionError(page)
+
+        with subprocess.Popen(line) as gateway:
+            try:
+                wait_until(is_refused)
+            finally:
+                gateway.kill()
 
 
 def test_assigning_a_converted_field_lets_a_purge_remove_its_earlier_value(tmp_path: Path) -> None:

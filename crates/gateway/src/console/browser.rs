@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use epochwright_cluster::{Checkpoint, ControlLog};
-use epochwright_engine::{Application, Exporter, PartitionId, Position};
+use epochwright_engine::{Application, Exporter, PartitionId, Position, SchemaCheck, version_hash};
 use epochwright_snapshot::{CheckpointReader, Error, Snapshots, StoreAddress, TokioSpawner};
 use hyper::StatusCode;
 use serde_json::json;
@@ -65,9 +65,18 @@ impl Browser {
                 unopened.insert(Snapshots::new(store, Arc::new(TokioSpawner), Default::default()))
             }
         };
-        let checkpoint = control.borrow().checkpoint().cloned();
+        let (checkpoint, history) = {
+            let control = control.borrow();
+            (control.checkpoint().cloned(), control.schema().clone())
+        };
         let checkpoint = checkpoint.ok_or_else(|| unavailable("there is no checkpoint yet"))?;
-        read_page(snapshots, &checkpoint, exporter, query).await.map_err(unavailable)
+        // As for an export, another version must find just the data that the workers have.
+        let version = version_hash(self.application.version());
+        let check = history.last_version().filter(|theirs| *theirs != version);
+        let check =
+            check.map(|_| SchemaCheck::for_export(Arc::clone(&self.application), &history, entity));
+        let check = check.transpose().map_err(unavailable)?;
+        read_page(snapshots, &checkpoint, exporter, check, query).await.map_err(unavailable)
     }
 }
 
@@ -100,6 +109,7 @@ async fn read_page(
     snapshots: &Snapshots,
     checkpoint: &Checkpoint,
     exporter: Exporter,
+    check: Option<SchemaCheck>,
     query: Query,
 ) -> Result<Vec<u8>, Error> {
     let reader = snapshots.reader(checkpoint).await?;
@@ -119,6 +129,12 @@ async fn read_page(
     let Position { epoch, rank } = Position::after(checkpoint.epoch);
     let next = json!(next.map(|(partition, key)| format!("{partition}:{key}")));
     let encode = move || {
+        if let Some(check) = check {
+            partitions
+                .iter()
+                .try_for_each(|it| check.check_partition(it))
+                .map_err(Error::Unreadable)?;
+        }
         let mut page =
             format!(r#"{{"position":[{epoch},{rank}],"next":{next},"entities":["#).into_bytes();
         let entities =
@@ -130,9 +146,9 @@ async fn read_page(
             }
         }
         page.extend_from_slice(b"]}");
-        page
+        Ok(page)
     };
-    spawn_blocking(encode).await.map_err(Error::unavailable)
+    spawn_blocking(encode).await.map_err(Error::unavailable)?
 }
 
 /// Returns the entities of one page, and where the next begins. A search that takes long gives a
