@@ -99,7 +99,8 @@ impl Clock {
     }
 
     fn believe(&mut self, time: u64, now: Now) {
-        self.anchor = Some((time.max(self.carried(now)), now.elapsed));
+        let carried = self.anchor.map_or(0, |_| self.carried(now));
+        self.anchor = Some((time.max(carried), now.elapsed));
         (self.is_sure, self.is_in_doubt) = (true, false);
     }
 
@@ -155,7 +156,12 @@ impl Clock {
             let vote = if is_close(present, carried) { present } else { carried };
             time = median([&walls[..], &vec![vote; absent]].concat())?;
         }
-        if is_known && is_fresh && !self.is_sure {
+        // A cut shows this time too, but only after the epoch, which may be long.
+        let is_news = match absent {
+            0 => !self.is_sure || time > self.carried(now),
+            _ => !self.is_sure && is_known,
+        };
+        if is_news && is_fresh {
             self.believe(time, now);
         }
         let agrees =
@@ -272,6 +278,20 @@ mod tests {
             assert_eq!(cluster.run(10_000, |_| vec![wrong]), Some(0));
             assert!(!cluster.clocks[0].may_forget_absent_machines(cluster.now(wrong)));
         }
+    }
+
+    #[test]
+    fn the_time_is_carried_on_from_the_start_of_a_long_epoch() {
+        let member = |n| Member { address: format!("{n}:1"), ..Member::default() };
+        let members = Vec::from_iter((0..3).map(member));
+        let wall = |worker| if worker == 0 { 999 * SECOND } else { 50 * SECOND };
+        let reading = |worker| Reading { worker, wall: wall(worker), carried: 0, is_sure: false };
+        let after = |seconds| Now { elapsed: Duration::from_secs(seconds), unix_micros: wall(0) };
+        let mut clock = Clock::default();
+        clock.agree((&members, 3), &[0, 1, 2].map(reading), true, after(0));
+        clock.take_cut((1, 50 * SECOND), [3, 3], after(5));
+        let Reading { carried, is_sure, .. } = clock.read(0, Some(Duration::ZERO), after(6));
+        assert_eq!((carried, is_sure), (56 * SECOND, true));
     }
 
     #[test]
