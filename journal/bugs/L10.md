@@ -10,6 +10,7 @@ neither was rebooted, copied or damaged. That is safe if the two were in sync. F
 **Test.** `a_lost_tail_is_taken_from_a_peer_before_kafka_starts` and `a_lost_tail_makes_no_majority_with_a_node_that_is_behind`, in `crates/log/tests/log/kafka.rs`.
 
 **Cost.** A broker no longer starts while both others are down, so its JVM's start does not overlap with that wait. A restart takes up to 2 s longer beside two running peers, and up to 3 s longer beside one.
+With all three killed and two restarted, appends paused for 7 to 12 s in 15 of 16 trials on a busy machine. One took 20 s, and we do not know why.
 A start reads its own logs up to three times instead of once, and each peer that compares reads them too. That was 1.3 s per GiB for one reading; we have not timed gigabytes again.
 A node that is killed within 10 ms of truncating a log needs both peers. The launchers of one cluster must be upgraded together.
 
