@@ -13,3 +13,8 @@ Only an exact number may change its type, such as an `int` in a `float`.
 
 **Cost.** One comparison for each write. Calls that stored a similar type, such as a `list` for a `tuple` or a `Decimal` under `Any`, now abort.
 So a replay of such a call would differ: stop a cluster cleanly before changing to this package.
+
+**Limits.** An attribute that is not stored is compared through what Python shows of it. A change to state that even `pickle` cannot see, such as that of a closure or a `hashlib` object, is not noticed. No field's type can hold such an object.
+
+**Attacked.** An independent check tried 55 more pairs of type and value. A draw from a `Random` that `__post_init__` had made was still lost, and so was a step of an iterator, because their state is in C. A record that held one of its own methods was refused for no reason.
+Both are mended (`test_so_does_a_change_to_state_that_is_kept_in_c`). The refusal of similar types stays, because each would behave differently in the next call: `update` adds to a `Counter` and replaces in a `dict`, and a `str` is not the enum's member.

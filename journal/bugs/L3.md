@@ -10,3 +10,5 @@ A zone whose offset varies, such as a `ZoneInfo`, has no such text. Storing one 
 **Test.** `test_a_datetime_keeps_its_offset` and the generated types in `python/tests/test_stored.py`.
 
 **Cost.** Such a value is encoded twice, and takes about 20 bytes more. Earlier versions can read the text. Values that they stored stay in UTC.
+
+**Attacked.** An independent check tried offsets in keys, sets and records, from `strptime` and `astimezone`, and the first and last dates. All kept their offset. A zone with a name of its own, such as `JST`, aborts, since the name would be lost.

@@ -9,3 +9,5 @@
 **Test.** `test_reading_a_field_does_not_write_it` and its neighbours in `python/tests/test_stored.py`.
 
 **Cost.** A run that reads a mutable field decodes it twice and compares, where it decoded and encoded it once.
+
+**Attacked.** An independent check tried reads of flags, `TypedDict`s, records with `omit_defaults`, and records that hold a pattern, a logger or a lock. None counted as a write.

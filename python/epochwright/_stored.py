@@ -5,14 +5,17 @@ that `__post_init__` overwrites. So every write is decoded again and compared wi
 Only a number that stays exact may change its type on the way, such as an `int` in a `float`.
 """
 
+import contextlib
 import copy
 import dataclasses
 import enum
 import functools
+import operator
 import weakref
 from collections.abc import Callable
 from datetime import datetime, time
 from decimal import Decimal
+from types import MethodType
 from typing import Any
 
 import msgspec
@@ -114,8 +117,12 @@ class _Splitters(dict[type, Callable[[Any], Any] | None]):
             split = Decimal.as_tuple
         elif issubclass(kind, weakref.ref):
             split = type
-        elif names or dataclasses.is_dataclass(kind) or kind.__eq__ is object.__eq__:
+        elif kind is MethodType:
+            split = operator.attrgetter("__func__", "__self__")
+        elif names or dataclasses.is_dataclass(kind):
             split = functools.partial(_attributes, names)
+        elif kind.__eq__ is object.__eq__:
+            split = _attributes_and_state
         self[kind] = split
         return split
 
@@ -141,6 +148,18 @@ def _attributes(names: list[str], value: Any) -> dict[str, Any]:
         for name in sorted(found)
         if not isinstance(getattr(kind, name, None), functools.cached_property)
     }
+
+
+def _attributes_and_state(value: Any) -> dict[str, Any]:
+    """A `Random`, an iterator or a `StringIO` has state in C, which it shows to `pickle`."""
+    found = _attributes([], value)
+    kind: Any = type(value)
+    with contextlib.suppress(Exception):
+        if kind.__getstate__ is not object.__getstate__:
+            found["its state"] = value.__getstate__()
+        elif kind.__reduce__ is not object.__reduce__:
+            found["its state"] = value.__reduce__()[1:3]
+    return found
 
 
 def _is_same_number(written: Any, read: Any) -> bool:

@@ -4,7 +4,7 @@
 //! may define it as it likes. This compares the types and the parts of both values at every depth.
 //! It never looks at an address or at a cache, so every worker comes to the same verdict.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::intern;
@@ -65,12 +65,13 @@ struct Walk<'a> {
     depth: usize,
     has_widened: bool,
     /// The pairs of objects that are being compared or were equal. Attributes may form cycles.
-    entered: BTreeSet<(usize, usize)>,
+    /// They are kept alive, so that no other pair gets their addresses.
+    entered: BTreeMap<(usize, usize), [Py<PyAny>; 2]>,
 }
 
 impl<'a> Walk<'a> {
     fn new(comparer: &'a Comparer) -> Self {
-        Self { comparer, depth: 0, has_widened: false, entered: BTreeSet::new() }
+        Self { comparer, depth: 0, has_widened: false, entered: BTreeMap::new() }
     }
 
     fn compare<'py>(&mut self, one: &Bound<'py, PyAny>, read: &Bound<'py, PyAny>) -> Verdict {
@@ -178,7 +179,8 @@ impl<'a> Walk<'a> {
         }
         let parts = split.call1((one,))?;
         let pair = (one.as_ptr().addr(), read.as_ptr().addr());
-        if parts.is_exact_instance_of::<PyDict>() && !self.entered.insert(pair) {
+        let kept = || [one, read].map(|object| object.clone().unbind());
+        if parts.is_exact_instance_of::<PyDict>() && self.entered.insert(pair, kept()).is_some() {
             return Ok(None);
         }
         let Some(difference) = self.compare(&parts, &split.call1((read,))?)? else {

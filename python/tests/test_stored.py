@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import enum
 import functools
+import io
 import random
 from collections.abc import Callable
 from datetime import UTC, date, datetime, time, timedelta, timezone
@@ -125,6 +126,26 @@ def test_a_change_that_decoding_would_undo_aborts(hint: Any, member: str) -> Non
     entity.call(0)
     with pytest.raises(Aborted, match=f"bad_field.*`{hint.__name__}` would not read back"):
         entity.call(1)
+
+
+@dataclasses.dataclass
+class Deck:
+    size: int
+
+    def __post_init__(self) -> None:
+        self.dice = random.Random(self.size)
+        self.cards = iter(range(self.size))
+        self.notes = io.StringIO()
+        self.on_change = self.__post_init__
+
+
+@pytest.mark.parametrize("change", ["dice.random()", "cards.__next__()", "notes.write('a')"])
+def test_so_does_a_change_to_state_that_is_kept_in_c(change: str) -> None:
+    entity = thing(list[Deck], [], assign([Deck(5)]), get, lambda self: eval(f"self.x[0].{change}"))
+    entity.call(0)
+    entity.read(1)
+    with pytest.raises(Aborted, match="bad_field.*would not read back"):
+        entity.call(2)
 
 
 def test_a_change_in_place_that_keeps_the_encoding_is_checked_too() -> None:
