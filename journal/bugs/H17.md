@@ -10,4 +10,7 @@
 
 **Cost.** Importing inside a function no longer saves time or memory at the start.
 
-**Still open.** A module whose name is computed with no constant beginning, and a library's own late import, still run in the first call. If they change a global variable that functions read, that is a use of global variables.
+**Limits.** A module whose name is computed with no constant beginning, and a library's own late import, still run in the first call, though apart from it. So does every late import in the test kit. That matters only if the module changes a global variable that functions read, which the guide rules out.
+
+**Attacked.** An independent check tried a script that only an unused `main` imports, and every node ran it at its start. Now a plain function that nothing names has its imports put in the version without running them, unless the application looks functions up by name
+(`test_loading_does_not_run_a_script_that_no_call_can_reach`). The tests also ran on Python 3.12.1 and 3.13.0.

@@ -11,3 +11,6 @@ Comments and docstrings count too if the application can see them, through `__do
 **Test.** `test_every_source_file_is_in_the_version` and its neighbours in `python/tests/test_sources.py`.
 
 **Cost.** The version of an application with several files changes once. Its files are compiled at every start.
+
+**Attacked.** An independent check tried files that are loaded through `spec_from_file_location`, `runpy` and `exec`. None of them was in the version. Now every `.py` file of the application's that is read while it loads counts, with the modules that it imports
+(`test_a_file_that_is_loaded_by_its_path_is_in_the_version` and the test after it).

@@ -118,14 +118,15 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
     sources.install()
     _ambient.guard()
     before = set(sys.modules)
-    module = importlib.import_module(file.stem)
-    if getattr(module, "__file__", None) != sources.main:
-        sys.exit(f"error: Python already has a module named `{file.stem}`; rename {file.name}")
-    entities = [entity for entity in _subclasses(Entity) if is_entity_type(entity)]
-    if not entities:
-        sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
+    with sources.keeping_files():
+        module = importlib.import_module(file.stem)
+        if getattr(module, "__file__", None) != sources.main:
+            sys.exit(f"error: Python already has a module named `{file.stem}`; rename {file.name}")
+        entities = [entity for entity in _subclasses(Entity) if is_entity_type(entity)]
+        if not entities:
+            sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
 
-    sources.complete(entities)
+        sources.complete(entities)
     imported = [module for name, module in sys.modules.items() if name not in before]
     release = getattr(module, "__version__", "0")
     code = fingerprint(sources, imported, entities)

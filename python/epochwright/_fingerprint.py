@@ -6,6 +6,7 @@ So it covers the application's own code, and all that decides how a field is sto
 
 import ast
 import hashlib
+import os
 import re
 import sys
 import typing
@@ -37,6 +38,7 @@ def fingerprint(
     for name, source in sources.modules.items():
         text = repr(source.code) if is_reflective else _essence(source.code)
         parts.append(("" if source.path == sources.main else name) + text)
+    parts += [f"{n}{_essence(code)}" for n, code in enumerate(sources.files.values())]
     for entity in entities:
         declare(entity)
         classes = list(entity.__mro__)
@@ -55,8 +57,10 @@ def fingerprint(
     # What is left was not imported from `sources`: libraries, and its own compiled modules.
     files = [_file(module) for module in modules]
     seen = {Path(source.path) for source in sources.modules.values()}
+    seen.update(map(Path, sources.files))
     while files:
-        if (file := files.pop()) not in seen and file.is_file():
+        file = files.pop()
+        if seen.isdisjoint([file, Path(os.path.abspath(file))]) and file.is_file():
             seen.add(file)
             parts.append(_essence(code := file.read_bytes()))
             if file.suffix == ".py":

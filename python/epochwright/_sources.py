@@ -5,13 +5,16 @@ bytes that are hashed are the bytes that are compiled, and a process hands them 
 that take its place. Once the application has loaded, no other file of its own can be imported.
 
 A module's top level may change anything in the process, so it must not run in whichever call is
-first to import it. The modules that functions import are therefore imported while loading.
+first to import it. The modules that functions import are therefore imported while loading,
+unless no call can reach the function.
 """
 
 import ast
+import builtins
 import contextlib
 import functools
 import importlib.util
+import io
 import linecache
 import os
 import sys
@@ -29,6 +32,10 @@ from . import _native
 NOT_THE_APPLICATIONS = {*sys.stdlib_module_names, "epochwright"}
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _NEVER_TRUE = {"TYPE_CHECKING", "typing.TYPE_CHECKING", "__name__ == '__main__'"}
+#: With these, code may call a function that it does not name.
+_FINDS_FUNCTIONS = frozenset(
+    "getattr globals locals vars eval exec __dict__ getmembers attrgetter methodcaller".split()
+)
 
 
 class Source(msgspec.Struct):
@@ -45,10 +52,58 @@ class Sources(msgspec.Struct):
     modules: dict[str, Source] = {}
     #: Installed packages that define entity types, and so are the application's own.
     packages: list[str] = []
+    #: By path: the source files that were read without being imported.
+    files: dict[str, bytes] = {}
     is_complete: bool = False
 
     def install(self) -> None:
         sys.meta_path.insert(0, self)
+
+    @contextlib.contextmanager
+    def keeping_files(self) -> Iterator[None]:
+        """Meanwhile, a source file that is read by its path, as for `exec`, comes from `files`."""
+        get_code, open_file, open_code = SourceFileLoader.get_code, io.open, io.open_code
+
+        def get_kept_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
+            if (code := self._kept(loader.path)) is None:
+                return get_code(loader, fullname)
+            return _Loader(fullname, Source(loader.path, code)).get_code(fullname)
+
+        def open_kept(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
+            if mode in ("r", "rb", "rt") and (code := self._kept(file)) is not None:
+                kwargs.setdefault("opener", lambda *_: _memory_file(code))
+            return open_file(file, mode, *args, **kwargs)
+
+        def open_kept_code(path: str) -> Any:
+            return open_code(path) if self._kept(path) is None else open_kept(path, "rb")
+
+        places = [
+            (SourceFileLoader, "get_code"),
+            (builtins, "open"),
+            (io, "open"),
+            (io, "open_code"),
+        ]
+        stand_ins = [get_kept_code, open_kept, open_kept, open_kept_code]
+        with contextlib.ExitStack() as undo:
+            for (owner, name), stand_in in zip(places, stand_ins, strict=True):
+                undo.callback(setattr, owner, name, getattr(owner, name))
+                setattr(owner, name, stand_in)
+            yield
+
+    def _kept(self, file: Any) -> bytes | None:
+        if not isinstance(file, str | Path) or not str(file).endswith(".py"):
+            return None
+        path = os.path.abspath(file)
+        if not self.is_complete and path not in self.files and self._owns_file(path):
+            self.files[path] = _read(path)
+        return self.files.get(path)
+
+    def _owns_file(self, path: str) -> bool:
+        """Like `owns`, for a file that has no module's name."""
+        if not _is_source(path) or Path(path).is_relative_to(Path(__file__).parent):
+            return False
+        main = Path(self.main)
+        return not any(_holds_libraries(it) for it in Path(path).parents if it not in main.parents)
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
@@ -94,17 +149,60 @@ class Sources(msgspec.Struct):
             for name, module in list(sys.modules.items()):
                 if name.partition(".")[0] in self.packages and name not in self.modules:
                     self._add(name, getattr(module, "__file__", None))
+        # The top-level statements of the loaded modules, each with its module's name.
+        statements: dict[ast.stmt, str] = {}
         seen: set[str] = set()
+        done: set[ast.stmt] = set()
         while names := sorted((self.modules.keys() & sys.modules.keys()) - seen):
             seen.update(names)
             for name in names:
-                self._import_early(name, self.modules[name])
+                statements |= dict.fromkeys(ast.parse(self.modules[name].code).body, name)
+            for statement in _reachable(statements):
+                if statement not in done:
+                    done.add(statement)
+                    self._import_early(statements[statement], statement)
+        if not self.is_complete:
+            for statement, name in statements.items():
+                if statement not in done:
+                    self._add_imported(self._package_of(name), statement)
+            for code in list(self.files.values()):
+                # A file that was only read may be a template.
+                with contextlib.suppress(SyntaxError, ValueError):
+                    self._add_imported("", ast.parse(code))
         self.is_complete = True
 
-    def _import_early(self, name: str, source: Source) -> None:
-        package = name if Path(source.path).stem == "__init__" else name.rpartition(".")[0]
+    def _package_of(self, name: str) -> str:
+        return name if Path(self.modules[name].path).stem == "__init__" else name.rpartition(".")[0]
+
+    def _add_imported(self, package: str, tree: ast.AST) -> None:
+        """Takes in what this part of a module imports, at any depth, without running any of it."""
+        for node in ast.walk(tree):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                start = ""
+                if isinstance(node, ast.ImportFrom):
+                    start = "." * node.level + (f"{node.module}." if node.module else "")
+                for alias in node.names:
+                    with contextlib.suppress(Exception):
+                        self._add_named(importlib.util.resolve_name(start + alias.name, package))
+            elif _is_importer(node):
+                self._cover("")
+
+    def _add_named(self, name: str) -> Sequence[str]:
+        """Takes in a module of its own and its packages. Returns where its submodules are."""
+        parent = name.rpartition(".")[0]
+        folders = self._add_named(parent) if parent else sys.path
+        if name in sys.modules:
+            return getattr(sys.modules[name], "__path__", ())
+        spec = PathFinder.find_spec(name, folders) if folders else None
+        if spec and _is_source(spec.origin) and name not in self.modules:
+            if self.owns(name, spec.origin):
+                self._add(name, spec.origin)
+                self._add_imported(self._package_of(name), ast.parse(self.modules[name].code))
+        return [*(spec and spec.submodule_search_locations or ())]
+
+    def _import_early(self, name: str, tree: ast.stmt) -> None:
+        package = self._package_of(name)
         known = {"__name__": name, "__package__": package}
-        tree = ast.parse(source.code)
         callees = {id(it.func) for it in ast.walk(tree) if isinstance(it, ast.Call)}
         if any(_is_importer(it) and id(it) not in callees for it in ast.walk(tree)):
             # It is renamed or passed on, so its calls cannot be found.
@@ -150,7 +248,7 @@ class Sources(msgspec.Struct):
 
     def _add(self, name: str, file: Any) -> None:
         if _is_source(file):
-            self.modules[name] = Source(file, Path(file).read_bytes())
+            self.modules[name] = Source(file, _read(file))
 
 
 class _Loader(SourceFileLoader):
@@ -169,6 +267,20 @@ class _Loader(SourceFileLoader):
         # An entry without a time is never read again, so tracebacks show the code that ran.
         linecache.cache[self.path] = (len(self._code), None, lines, self.path)
         return code
+
+
+def _read(path: str) -> bytes:
+    """It does not use `open`, which `keeping_files` replaces."""
+    with io.FileIO(path) as file:
+        return file.readall()
+
+
+def _memory_file(content: bytes) -> int:
+    descriptor = os.memfd_create("source")
+    with open(descriptor, "wb", closefd=False) as file:
+        file.write(content)
+        file.seek(0)
+    return descriptor
 
 
 def _is_source(file: object) -> bool:
@@ -198,6 +310,27 @@ def _in_functions(node: ast.AST, is_inside: bool) -> Iterator[ast.AST]:
     is_dead = isinstance(node, ast.If) and ast.unparse(node.test) in _NEVER_TRUE
     for child in getattr(node, "orelse", ()) if is_dead else ast.iter_child_nodes(node):
         yield from _in_functions(child, is_inside or isinstance(node, _FUNCTIONS))
+
+
+def _reachable(statements: Iterable[ast.stmt]) -> list[ast.stmt]:
+    """All but the plain functions that nothing names, such as a script's `main`."""
+    waiting = {
+        it: it.name
+        for it in statements
+        if isinstance(it, ast.FunctionDef) and not it.decorator_list and it.name[:2] != "__"
+    }
+    named: set[str] = set()
+    found: list[ast.stmt] = [it for it in statements if it not in waiting]
+    while found:
+        for node in (node for statement in found for node in _in_functions(statement, True)):
+            match node:
+                case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name):
+                    named.add(name)
+                case ast.Constant(value=str(text)):
+                    named.add(text)
+        found = [it for it, name in waiting.items() if name in named or named & _FINDS_FUNCTIONS]
+        waiting = {it: name for it, name in waiting.items() if it not in found}
+    return [it for it in statements if it not in waiting]
 
 
 def _is_importer(node: ast.AST) -> bool:

@@ -181,6 +181,76 @@ def test_the_version_covers_what_a_computed_name_may_mean(
     assert (version(tmp_path / "app.py") == second) == is_exact
 
 
+BY_PATH = """
+import importlib.util, pathlib, runpy
+PATH = pathlib.Path(__file__).with_name("fee-table.py")
+def load():
+    spec = importlib.util.spec_from_file_location("table", PATH)
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    return module
+"""
+
+
+@pytest.mark.parametrize("how", ["load()", "runpy.run_path(str(PATH))", "exec(PATH.read_text())"])
+def test_a_file_that_is_loaded_by_its_path_is_in_the_version(tmp_path: Path, how: str) -> None:
+    source = f"{BY_PATH}\n{how}\n" + ENTITY.format("pass")
+    write(tmp_path, {"app.py": source, "fee-table.py": "FEE = 1"})
+    before = version(tmp_path / "app.py")
+    assert version(tmp_path / "app.py") == before
+    write(tmp_path, {"fee-table.py": "FEE = 2"})
+    assert version(tmp_path / "app.py") != before
+
+
+def test_so_is_what_its_functions_import(tmp_path: Path) -> None:
+    source = f"{BY_PATH}\nload()\n" + ENTITY.format("pass")
+    files = {"fee-table.py": "def fee(): from bank import fees", "bank/fees.py": "import rates"}
+    write(tmp_path, {"app.py": source, "rates.py": "", **files})
+    before = version(tmp_path / "app.py")
+    write(tmp_path, {"rates.py": "RATE = 1"})
+    assert version(tmp_path / "app.py") != before
+
+
+def test_a_file_that_is_only_read_need_not_be_valid(tmp_path: Path) -> None:
+    source = f"{BY_PATH}\nPATH.read_text()\n" + ENTITY.format("pass")
+    write(tmp_path, {"app.py": source, "fee-table.py": "FEE = $fee"})
+    version(tmp_path / "app.py")
+
+
+def test_a_cluster_keeps_a_file_that_was_loaded_by_its_path(tmp_path: Path) -> None:
+    fees = """
+with open(PATH) as file:
+    exec(compile(file.read(), file.name, "exec"))
+FEES = [FEE, load().FEE, runpy.run_path(str(PATH))["FEE"]]
+"""
+    source = BY_PATH + fees + ENTITY.format("return FEES")
+    write(code := tmp_path / "code", {"app.py": source, "fee-table.py": "FEE = 'old'"})
+    with (
+        up(code / "app.py", tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        write(code, {"fee-table.py": "FEE = 'newer'"})
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.revive(name)
+        assert client.entity("till", "a").f() == ["old"] * 3
+
+
+@pytest.mark.parametrize(
+    ("body", "is_run"),
+    [("pass", False), ("main()", True), ("globals()[self.key]()", True), ("import user", True)],
+)
+def test_loading_does_not_run_a_script_that_no_call_can_reach(
+    tmp_path: Path, body: str, is_run: bool
+) -> None:
+    tools = "def seed(): import script\ndef main(): seed()\nif __name__ == '__main__': main()\n"
+    files = {"script.py": "print('it ran')", "user.py": "def f(): import app; app.seed()\nF = f"}
+    write(tmp_path, {"app.py": tools + ENTITY.format(body), **files})
+    assert ("it ran" in (before := version(tmp_path / "app.py"))) == is_run
+    write(tmp_path, {"script.py": "print('it ran'); x = 1"})
+    assert version(tmp_path / "app.py") != before
+
+
 def test_comments_count_if_the_code_can_see_them(tmp_path: Path) -> None:
     source = "import traceback\n" + ENTITY.format("return traceback.format_stack()")
     write(tmp_path, {"app.py": source})
