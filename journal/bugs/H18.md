@@ -9,3 +9,5 @@
 **Test.** The new entries of `REFUSED`, and `Item.side`, in `python/tests/test_sets.py`.
 
 **Cost.** Applications with such sets are refused until they use a `Value`.
+
+**Attacked.** An independent check tried the tests on Python 3.12.1 and 3.13.0, and read the new refusals for sets that are in fact stable. It found none.

@@ -11,4 +11,6 @@ The stack of frames leaked in the same way, so `traceback` now stops at a call b
 
 **Cost.** None.
 
-**Still open.** A function that follows `f_back` by hand still reaches the frames of a caller on the same thread.
+**Limits.** A function that follows `f_back` by hand still reaches the frames of a caller on the same thread. Like `id()`, that looks at the process and not at the call, and the guide rules it out.
+
+**Attacked.** An independent check tried the tests on Python 3.12.1 and 3.13.0, whose thread states differ from 3.11's, and they passed. No later version was at hand.

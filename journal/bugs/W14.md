@@ -9,3 +9,5 @@
 **Test.** `test_what_an_aborted_call_leaves_behind_cannot_change_a_later_one` in `python/tests/test_plain_python.py`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried the tests on Python 3.12.1 and 3.13.0, where the collector runs at other points, and read the paths on which a generator is freed without the collector. It found nothing.

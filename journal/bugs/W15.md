@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Still open.** `type(self.items) is list` is still false for a default. `isinstance` is true.
+**Limits.** `type(self.items) is list` is false for a default, and `isinstance` is true. Only a subclass can note a change that leaves a default equal, which must be stored.
+
+**Attacked.** An independent check tried the test on Python 3.12.1 and 3.13.0, and read what `copy`, `pickle` and the operators make of a default. Each gives a plain value.

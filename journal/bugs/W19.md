@@ -9,3 +9,5 @@
 **Test.** `test_the_kit_passes_arguments_on_as_a_gateway_does` in `python/tests/test_plain_python.py`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried the test on Python 3.12.1 and 3.13.0. It found nothing.
