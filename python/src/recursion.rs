@@ -25,6 +25,8 @@ use pyo3::types::{PyDict, PyTuple, PyType};
 
 /// Python's usual limit.
 const MAX_FRAMES: c_int = 1000;
+/// What a frame that is called through C, such as a constructor's, takes of the second counter.
+const C_CALLS_PER_FRAME: c_int = 3;
 /// Every version's thread state is larger than this many `int`s, and has its counters among them.
 const SEARCHED_INTS: usize = 16;
 
@@ -135,7 +137,10 @@ pub(crate) fn with_full_limit<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     let state = unsafe { thread_state(py) };
     let indexes = COUNTERS.get().expect("the module is imported");
     let _outer = Restore(indexes.map(|i| (&state[i], state[i].get())));
-    indexes.iter().for_each(|&i| state[i].set(LIMIT.get().frames));
+    let [frames, c_calls] = *indexes;
+    state[c_calls].set(LIMIT.get().frames * C_CALLS_PER_FRAME);
+    // Where the two are one counter, it counts frames.
+    state[frames].set(LIMIT.get().frames);
     run()
 }
 

@@ -60,21 +60,24 @@ class Cart(Entity):
 """
 
 EDGE_APP = """
-import functools
 from epochwright import Entity
 
-@functools.cache
-def prepare(pattern, frames=20):
-    return prepare(pattern, frames - 1) if frames else True
+# Only shallow calls fill this cache, so running a deep call again does not help it.
+PREPARED = set()
+
+def prepare(frames=20):
+    return prepare(frames - 1) if frames else True
 
 def down(frames, pattern):
-    return down(frames - 1, pattern) if frames else prepare(pattern)
+    return down(frames - 1, pattern) if frames else pattern in PREPARED or prepare()
 
 class Diver(Entity):
     dives: int = 0
 
     def dive(self, frames: int, pattern: str) -> None:
         self.dives += down(frames, pattern)
+        if frames == 1:
+            PREPARED.add(pattern)
 
     def send(self, other: str, frames: int, pattern: str) -> None:
         Diver(other).dive(frames, pattern)

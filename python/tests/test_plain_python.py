@@ -1,7 +1,9 @@
 """Ordinary Python gives the answers that it gives when calls run one at a time."""
 
+import contextlib
 import dataclasses
 import decimal
+import functools
 import gc
 import math
 import pickle
@@ -32,6 +34,11 @@ PLAIN = Profile()
 
 def down(frames: int, code: str) -> Any:
     return down(frames - 1, code) if frames else eval(code)
+
+
+@functools.cache
+def remembered(frames: int) -> int:
+    return remembered(frames - 1) + 1 if frames else 0
 
 
 class Fan(Entity):
@@ -154,6 +161,28 @@ def test_filling_a_cache_does_not_count_towards_the_recursion_limit(code: str) -
     assert fan().evaluate(code, 988)
     assert pickle.loads(pickle.dumps(re.compile("a"))).match("a") and datetime.min
     re.purge()
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "remembered(30)",
+        "__import__('urllib.parse').parse.urlsplit('http://[::1]/unseen').path",
+        "__import__('fnmatch').fnmatch('a', '[!b]*unseen')",
+        "isinstance(PLAIN, Iterator)",
+    ],
+    ids=["its own", "urllib", "fnmatch", "abc"],
+)
+def test_a_call_at_the_limit_ends_alike_whether_or_not_a_cache_is_full(code: str) -> None:
+    def deepest() -> int:
+        for frames in range(1000, 900, -1):
+            with contextlib.suppress(Aborted):
+                entity.evaluate(code, frames)
+                return frames
+        raise AssertionError("it never fits")
+
+    entity = fan()
+    assert deepest() == deepest()
 
 
 def test_each_call_gets_its_own_default_argument() -> None:

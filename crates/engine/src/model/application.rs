@@ -240,8 +240,9 @@ impl Abort {
     /// The abort of a function that has reached its limit on stack or recursion, even if it caught
     /// the error.
     ///
-    /// Running out of stack depends on the process, since filling a cache takes stack too. So this
-    /// abort is recorded in the [`Plan`](crate::Plan), and a replay repeats it without running the
+    /// Filling a cache takes stack too. So a call gets this abort only if it still runs out after a
+    /// run with more stack has filled the caches. Not every cache stays full, so the abort is also
+    /// recorded in the [`Plan`](crate::Plan), and a replay repeats it without running the
     /// transaction. Other transactions get more stack in a replay than they had, so none of them
     /// runs out.
     pub fn out_of_stack() -> Self {

@@ -8,6 +8,9 @@ pub const DEPTH: u32 = 256;
 /// A replay gives a function this many times its usual stack. That covers the function itself,
 /// and the filling of any cache that was already full in its first run.
 pub const REPLAY_STACK_FACTOR: usize = 2;
+/// Where that is too little, the replay fills the caches with this many times the usual stack. A
+/// function that remembers its own results may have filled one over many calls.
+pub const REPLAY_FILLING_STACK_FACTOR: usize = 16;
 /// `too_many_calls`.
 pub const CALLS: u32 = 1_000_000;
 /// One encoded field: `state_too_large`.

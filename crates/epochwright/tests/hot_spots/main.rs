@@ -10,7 +10,7 @@ use epochwright_engine::{Partition, Placement, QuarantineDecision, RequestHash, 
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
-use crate::node::{CLOCK, EXTRA_KIB, READ};
+use crate::node::{CLOCK, EXTRA_KIB, FILLING_KIB, READ};
 
 const MAX_STEPS: u32 = 7;
 
@@ -549,6 +549,22 @@ fn a_call_that_just_fitted_commits_in_a_replay_that_needs_more_stack() {
     for extra_kib in [400, 4000] {
         assert_eq!(dig_and_replay(0, extra_kib), vec![Ok("null".into()); 16]);
     }
+}
+
+#[test]
+fn filling_a_cache_does_not_count_towards_the_stack_limit() {
+    let mut cluster = Cluster::new();
+    for n in 0..8 {
+        FILLING_KIB.set(400);
+        let call = cluster.send(n, "dig_at", &format!(r#"{{"other":"{}","kib":8000}}"#, n + 8));
+        while !cluster.replies.contains_key(&call) {
+            cluster.epoch();
+        }
+        assert_eq!(cluster.replies[&call].0, Ok("null".into()));
+    }
+    // The replay lacks a cache that took many calls to fill.
+    FILLING_KIB.set(8800);
+    cluster.finish();
 }
 
 #[test]

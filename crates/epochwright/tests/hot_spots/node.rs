@@ -14,6 +14,8 @@ pub(crate) const READ: Duration = Duration::from_micros(20);
 thread_local! {
     /// The stack that `dig` needs in this process beyond what it is asked for, as for a cold cache.
     pub(crate) static EXTRA_KIB: Cell<usize> = const { Cell::new(0) };
+    /// The same, but only until `dig` has once got that far, as for a cache that it fills.
+    pub(crate) static FILLING_KIB: Cell<usize> = const { Cell::new(0) };
     /// Time passes only between steps, and where a function says so.
     pub(crate) static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static ISOLATED_RETRIES: Cell<bool> = const { Cell::new(false) };
@@ -60,8 +62,10 @@ impl Node {
     /// Uses a field with `kib` of stack in use, and goes on even if that unwinds.
     pub fn dig(&mut self, kib: usize) {
         let top = 0u8;
-        let bottom = (&raw const top).addr() - ((kib + EXTRA_KIB.get()) << 10);
-        _ = catch_unwind(AssertUnwindSafe(|| descend(bottom, &mut || self.value += 1)));
+        let bottom = (&raw const top).addr() - ((kib + EXTRA_KIB.get() + FILLING_KIB.get()) << 10);
+        if catch_unwind(AssertUnwindSafe(|| descend(bottom, &mut || self.value += 1))).is_ok() {
+            FILLING_KIB.set(0);
+        }
     }
 
     pub fn dig_at(&self, other: &str, kib: usize) -> Result<()> {
