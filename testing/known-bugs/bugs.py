@@ -13,4 +13,5 @@ class Bug:
 
 
 BUGS = [
+    Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
 ]
