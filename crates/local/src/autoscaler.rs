@@ -4,6 +4,9 @@
 //! seconds per second. It depends on the load and hardly on the number of workers, so it shows
 //! directly how many are needed. The cluster grows quickly and shrinks slowly. Either way, the new
 //! size is well inside the band in which nothing changes.
+//!
+//! The load does not show whether the state fits on fewer workers. So a shrink that does not finish
+//! is taken back, and that size is not tried again for a while.
 
 use std::cmp::Ordering;
 use std::str::FromStr;
@@ -40,6 +43,18 @@ impl FromStr for WorkerRange {
 pub(crate) struct Autoscaler {
     size: WorkerRange,
     trend: Option<Trend>,
+    shrink: Option<Shrink>,
+    /// The largest size that could not be reached, and until when it is ruled out.
+    too_few: Option<(u16, Duration)>,
+}
+
+/// A change to fewer workers that has not finished.
+struct Shrink {
+    from: u16,
+    to: u16,
+    began: Duration,
+    /// The newest epoch, and when it was first seen.
+    epoch: (u64, Duration),
 }
 
 /// A series of consecutive readings that all ask for more workers, or all for fewer.
@@ -52,7 +67,7 @@ struct Trend {
 
 impl Autoscaler {
     pub(crate) fn within(size: WorkerRange) -> Option<Self> {
-        (size.min < size.max).then_some(Self { size, trend: None })
+        (size.min < size.max).then_some(Self { size, trend: None, shrink: None, too_few: None })
     }
 
     /// Takes a reading. Returns the new number of workers if it is time to change.
@@ -61,6 +76,8 @@ impl Autoscaler {
             .contains(&(busy / f64::from(workers)));
         let needed =
             if is_comfortable { workers } else { (busy / TUNING.autoscaler.target).ceil() as u16 };
+        self.too_few.take_if(|(_, until)| *until <= now);
+        let needed = needed.max(self.too_few.map_or(0, |(size, _)| size + 1));
         let needed = needed.clamp(self.size.min, self.size.max);
         let direction = needed.cmp(&workers);
 
@@ -72,12 +89,30 @@ impl Autoscaler {
             Ordering::Equal => return None,
         };
         trend.workers = modest;
-        self.trend.take_if(|trend| now - trend.since >= wait).map(|trend| trend.workers)
+        let to = self.trend.take_if(|trend| now - trend.since >= wait)?.workers;
+        self.shrink =
+            (to < workers).then_some(Shrink { from: workers, to, began: now, epoch: (0, now) });
+        Some(to)
     }
 
-    /// Forgets the readings so far.
+    /// Takes a reading while a change is under way. Returns the number of workers to go back to, if
+    /// a shrink takes too long or commits have stopped. A worker that was told to stop is not
+    /// restarted, so after its failure the others may be unable to hold the state.
+    pub(crate) fn watch(&mut self, now: Duration, epoch: u64) -> Option<u16> {
+        let Shrink { from, to, .. } = self.shrink.take_if(|shrink| {
+            if epoch > shrink.epoch.0 {
+                shrink.epoch = (epoch, now);
+            }
+            now - shrink.epoch.1 >= TUNING.autoscaler.stalled_after
+                || now - shrink.began >= TUNING.autoscaler.shrink_timeout
+        })?;
+        self.too_few = Some((to, now + TUNING.autoscaler.failed_size_pause));
+        Some(from)
+    }
+
+    /// Forgets the readings so far, and the change that they led to.
     pub(crate) fn reset(&mut self) {
-        self.trend = None;
+        (self.trend, self.shrink) = (None, None);
     }
 }
 
@@ -103,6 +138,24 @@ mod tests {
         assert_eq!(sizes(&[(3, 3.9), (1, 1.0), (3, 3.9), (100, 0.0)]), [4]);
         assert_eq!(sizes(&[(100, 1.9), (15, 0.0), (100, 1.9)]), [4, 8]);
         assert_eq!(sizes(&[(10, 1.9), (10, 7.0), (100, 1.2), (100, 0.0)]), [4, 8, 12, 5, 4]);
+    }
+
+    #[test]
+    fn a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an_hour() {
+        let at = Duration::from_secs;
+        let idle = |autoscaler: &mut Autoscaler, from| {
+            (from..from + 30).find_map(|second| autoscaler.read(at(second), 4, 0.0))
+        };
+        // Commits stop, or go on while the leaving workers stay.
+        for (last_epoch, expected) in [(50, 60), (u64::MAX, 310)] {
+            let mut autoscaler = Autoscaler::within("1..4".parse().unwrap()).unwrap();
+            assert_eq!(idle(&mut autoscaler, 0), Some(1));
+            let back = (21..400).find_map(|second| {
+                Some((second, autoscaler.watch(at(second), second.min(last_epoch))?))
+            });
+            assert_eq!(back, Some((expected, 4)));
+            assert_eq!([400, 4000].map(|from| idle(&mut autoscaler, from)), [Some(2), Some(1)]);
+        }
     }
 
     #[test]

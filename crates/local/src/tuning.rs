@@ -26,6 +26,12 @@ pub(crate) struct AutoscalerTuning {
     pub(crate) reading_interval: Duration,
     /// When a resize is reported as failed. Moving large partitions can take minutes.
     pub(crate) resize_timeout: Duration,
+    /// The autoscaler takes back a shrink that has taken this long. It is less than `resize_timeout`.
+    pub(crate) shrink_timeout: Duration,
+    /// It does so sooner if there has been no epoch for this long.
+    pub(crate) stalled_after: Duration,
+    /// For how long it then keeps more workers than it had asked for. The state may shrink too.
+    pub(crate) failed_size_pause: Duration,
 }
 
 /// Restarting and stopping nodes.
@@ -81,6 +87,9 @@ pub(crate) const TUNING: Tuning = Tuning {
         shrink_after: Duration::from_secs(20),
         reading_interval: Duration::from_secs(1),
         resize_timeout: Duration::from_secs(300),
+        shrink_timeout: Duration::from_secs(290),
+        stalled_after: Duration::from_secs(10),
+        failed_size_pause: Duration::from_secs(3600),
     },
     supervisor: SupervisorTuning {
         first_restart_delay: Duration::from_millis(100),

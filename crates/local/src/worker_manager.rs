@@ -68,6 +68,9 @@ impl<'a> WorkerManager<'a> {
         } else if let Some(mut resizing) = self.resizing.take() {
             if self.has_moved(&mut resizing, supervisor) {
                 resizing.end(&Ok(()));
+            } else if let Some(workers) = self.size_to_go_back_to() {
+                warn!("the change to fewer workers has not finished; they may lack the memory");
+                self.begin(supervisor, workers, None);
             } else if resizing.began.elapsed() > TUNING.autoscaler.resize_timeout {
                 let error = anyhow!("the partitions have not moved; see the coordinators' logs");
                 resizing.end(&Err(error));
@@ -76,7 +79,10 @@ impl<'a> WorkerManager<'a> {
             }
         } else if let Some((request, caller)) = self.requests.take() {
             match request {
-                Request::Scale(workers) => self.begin(supervisor, workers, Some(caller)),
+                Request::Scale(workers) => {
+                    self.autoscaler.iter_mut().for_each(Autoscaler::reset);
+                    self.begin(supervisor, workers, Some(caller));
+                }
                 Request::Upgrade(..) if !caller.is_connected() => {}
                 Request::Upgrade(next, version) => {
                     let Self { worker_factory, gateways, restart, .. } = self;
@@ -97,18 +103,26 @@ impl<'a> WorkerManager<'a> {
     }
 
     fn size_for_the_load(&mut self, supervisor: &Supervisor) -> Option<u16> {
-        let is_due = self.last_reading.elapsed() >= TUNING.autoscaler.reading_interval;
-        let autoscaler = self.autoscaler.as_mut().filter(|_| is_due)?;
-        self.last_reading = Instant::now();
-        let status =
-            self.gateways.iter().find_map(|url| self.worker_factory.status_client().status(url))?;
+        let status = self.reading()?;
         let workers = supervisor.workers(self.restart).len().max(1) as u16;
-        autoscaler.read(self.origin.elapsed(), workers, status.busy_workers)
+        self.autoscaler.as_mut()?.read(self.origin.elapsed(), workers, status.busy_workers)
+    }
+
+    fn size_to_go_back_to(&mut self) -> Option<u16> {
+        let status = self.reading()?;
+        self.autoscaler.as_mut()?.watch(self.origin.elapsed(), status.epoch)
+    }
+
+    /// A gateway's status, if the autoscaler's next reading is due.
+    fn reading(&mut self) -> Option<Status> {
+        let is_due = self.last_reading.elapsed() >= TUNING.autoscaler.reading_interval;
+        self.autoscaler.as_ref().filter(|_| is_due)?;
+        self.last_reading = Instant::now();
+        self.gateways.iter().find_map(|url| self.worker_factory.status_client().status(url))
     }
 
     fn begin(&mut self, supervisor: &mut Supervisor, workers: u16, caller: Option<Caller>) {
         info!("changing to {workers} workers");
-        self.autoscaler.iter_mut().for_each(Autoscaler::reset);
         let resizing = Resizing { caller, began: Instant::now(), moved_at: None };
         match self.resize(supervisor, workers.into()) {
             Ok(()) => self.resizing = Some(resizing),
