@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochwright_cluster::shard_reader;
 use epochwright_cluster::worker::Pressure;
+use epochwright_cluster::{EngineState, shard_reader};
 use futures::future::{join, join_all};
 
 use crate::network::{NetworkFault, Node};
@@ -187,6 +187,47 @@ fn a_worker_that_was_told_to_stop_stays_until_the_others_have_room() {
             assert_eq!(members(world).len(), WORKERS);
             others.iter().for_each(|worker| worker.set_pressure(Pressure::Low));
             within(world, 35_000, "the move", || members(world).len() < WORKERS).await;
+        });
+    }
+}
+
+#[test]
+fn a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkpoint() {
+    under_load(1, 1, async |world| {
+        let [first, other] = [0, 1].map(|place| members(world)[place]);
+        let auditor = world.live_worker(first).unwrap();
+        world.audits_fail.set(Some(true));
+        within(world, 60_000, "an audit", || auditor.condition.get().misses_checkpoint).await;
+        world.sleep_random(1000..1001).await;
+        world.network.borrow_mut().troubles = vec![
+            NetworkFault::BrokenLink(Node::Worker(first), Node::Coordinator(0)),
+            NetworkFault::BrokenLink(Node::Worker(other), Node::Store),
+        ];
+        let view = world.log.borrow().control.view_number();
+        world.sleep_random(20_000..20_001).await;
+        assert_eq!(world.log.borrow().control.view_number(), view);
+        world.network.borrow_mut().troubles.clear();
+        world.audits_fail.set(Some(false));
+    });
+}
+
+#[test]
+fn two_workers_with_different_stalls_are_both_gone_in_time() {
+    for state in [EngineState::Blocked, EngineState::Computing] {
+        under_load(1, 1, async move |world| {
+            // The last worker has the fewest partitions, so it inherits some.
+            let [stuck, heir] = [1, WORKERS - 1].map(|place| members(world)[place]);
+            let stuck = world.live_worker(stuck).unwrap();
+            stuck.engine.set(state);
+            world.sleep_random(300..301).await;
+            world.network.borrow_mut().troubles =
+                vec![NetworkFault::StuckStore(Node::Worker(heir))];
+            let view = world.log.borrow().control.view_number();
+            let last_view = || world.log.borrow().control.last_cut().map(|cut| cut.view);
+            within(world, 30_000, "the recovery", || last_view() > Some(view)).await;
+            assert_eq!(members(world).len(), WORKERS - 2);
+            stuck.engine.set(EngineState::Responsive);
+            world.network.borrow_mut().troubles.clear();
         });
     }
 }

@@ -69,8 +69,8 @@ pub fn stalls(seed: u64, trace: bool) -> Run {
             // Fewer workers without the store are soon evicted by their probes.
             (world.config.workers, world.config.partitions) = (6, 32);
         }
-        // An audit's false alarm would rightly keep a worker that cannot save from being evicted.
-        world.config.fault_period = Duration::ZERO;
+        // A lost checkpoint would rightly keep a worker that cannot save from being evicted.
+        world.audits_fail.set(Some(false));
         world.size.set(world.config.workers);
         world.bad_calls = worker::BadCalls::default();
     };

@@ -61,6 +61,8 @@ pub(crate) struct World {
     pub(crate) audit_calls: Cell<usize>,
     /// Added to the time that each snapshot takes to store.
     pub(crate) checkpoint_delay: Cell<Duration>,
+    /// Whether every audit says that no worker could recover, or none does. Otherwise some do.
+    pub(crate) audits_fail: Cell<Option<bool>>,
     trace: bool,
     fingerprint: Cell<u64>,
     counts: RefCell<Counts>,
@@ -109,6 +111,7 @@ impl World {
             asked_again: RefCell::default(),
             audit_calls: Cell::default(),
             checkpoint_delay: Cell::default(),
+            audits_fail: Cell::default(),
             trace,
             fingerprint: Cell::default(),
             counts: RefCell::default(),

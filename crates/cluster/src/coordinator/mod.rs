@@ -171,6 +171,9 @@ impl Coordinator {
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.has_seen_live_cut |= is_live;
                 self.suspicions.cut(now);
+                if cut.checkpoint.is_some() {
+                    self.suspicions.blame.slow_saves.checkpoint_announced();
+                }
                 // A cut needs every member, so they are all alive, even if this coordinator cannot
                 // hear them.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Bootstrap);

@@ -83,17 +83,21 @@ impl SeenIntent {
         let view = &self.intent.view;
         let is_overdue =
             self.ready_since.is_some_and(|since| now - since >= TUNING.views.ready_timeout);
-        let has_waited = (is_overdue && view.adds_to(health.members))
-            || now - self.first_read >= TUNING.views.intent_timeout;
-        // Only worker 0 knows when another version can take over.
-        if has_waited && view.version() == health.version {
-            return Some(ControlRecord::View(view.clone()));
-        }
         let is_prepared = |member: &Member| {
             health.any_worker(|worker| {
                 worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
             })
         };
+        let loading = view.members.iter().filter(|member| !is_prepared(member));
+        let memory =
+            loading.filter_map(|it| Some(health.lately(it)?.heartbeat.condition.state_bytes));
+        let timeout = TUNING.views.preload_timeout(memory.max().unwrap_or(0));
+        let has_waited =
+            (is_overdue && view.adds_to(health.members)) || now - self.first_read >= timeout;
+        // Only worker 0 knows when another version can take over.
+        if has_waited && view.version() == health.version {
+            return Some(ControlRecord::View(view.clone()));
+        }
         let fits = !health.any_worker(|worker| worker.condition.lacks_memory);
         let ready = (self.intent.ready && fits) || view.members.iter().all(is_prepared);
         (ready != self.intent.ready || now - self.last_read >= TUNING.views.intent_interval)

@@ -31,7 +31,7 @@ pub enum Fault {
     StuckOnLog,
     /// Its recovery gets nothing from the store, although the store works.
     StuckOnStore,
-    /// It does not reach the store, and a recovery waits for it or for another such member.
+    /// It cannot use the store, and a recovery waits for it or for another such member.
     RecoveryWithoutStore,
     /// A checkpoint waits for its part, although the store works.
     StuckSaving,

@@ -16,7 +16,8 @@
 //! the same thing can be done. For the log, that is the coordinator, which appends a record and
 //! reads it back. For the store, it is another member with its [`StoreTest`].
 //!
-//! Time counts from the last progress. Neither a new view nor a backoff lengthens it.
+//! Time counts from the last progress. Neither a new view nor a backoff lengthens it. The exception
+//! is a late part of a checkpoint whose worker passes its tests: see [`SlowSaves`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,6 +43,58 @@ pub(super) struct Stalls {
     pub(super) doubts_log: bool,
     /// By incarnation and view, when a worker was last at an end of a stuck link.
     link_ends: BTreeMap<(u64, ViewNumber), Duration>,
+    pub(super) slow_saves: SlowSaves,
+}
+
+/// An upload shows no progress. So a worker whose large writes hang looks like one that has the
+/// largest part while the store is slow for all. The first such worker is evicted. If its heirs are
+/// late too, then the store is slow, and they are spared while they pass their tests.
+#[derive(Debug, Default)]
+pub(super) struct SlowSaves {
+    /// By incarnation, since when each part has been late, and whether its worker passes its test.
+    late: BTreeMap<u64, (Duration, bool)>,
+    /// Whether such a worker's part has been very late since the last checkpoint.
+    was_slow: bool,
+    /// Until when members are spared, and the evicted worker that is not.
+    spared: Option<(Duration, Option<u64>)>,
+}
+
+impl SlowSaves {
+    pub(super) fn checkpoint_announced(&mut self) {
+        if !std::mem::take(&mut self.was_slow) {
+            self.spared = None;
+        }
+    }
+
+    /// Removes the members that are spared from `late`.
+    fn spare(
+        &mut self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+        late: &mut Vec<(usize, Duration)>,
+    ) {
+        let before = std::mem::take(&mut self.late);
+        for member in late.iter().map(|(index, _)| &health.members[*index]) {
+            let since = before.get(&member.incarnation).map_or(now, |it| it.0);
+            let passes = health.lately(member).is_some_and(Entry::has_passed_store_test);
+            self.late.insert(member.incarnation, (since, passes));
+        }
+        for (worker, (since, passes)) in before {
+            if passes && now - since >= TUNING.detection.slow_save {
+                self.was_slow = true;
+                if !self.late.contains_key(&worker) {
+                    let evicted = health.member(worker).is_none().then_some(worker);
+                    self.spared = Some((now + TUNING.detection.slow_store, evicted));
+                }
+            }
+        }
+        if let Some((_, evicted)) = self.spared.filter(|(until, _)| now < *until) {
+            late.retain(|(index, _)| {
+                let worker = health.members[*index].incarnation;
+                !self.late[&worker].1 || evicted == Some(worker)
+            });
+        }
+    }
 }
 
 impl Stalls {
@@ -72,7 +125,9 @@ impl Stalls {
             (key, not_before.max(*before.get(&key).unwrap_or(&now)))
         });
         let mut timed = BTreeMap::from_iter(timed);
-        for (index, allowance) in unsaved(health, &heard) {
+        let mut late = unsaved(health, &heard);
+        self.slow_saves.spare(now, health, &mut late);
+        for (index, allowance) in late {
             let key = (health.members[index].incarnation, Fault::StuckSaving);
             timed.insert(key, (now + allowance).min(*before.get(&key).unwrap_or(&Duration::MAX)));
         }
@@ -196,6 +251,11 @@ fn store(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Blamed {
         }
         if works && waits(entry) && entry.is_responsive_in(health.number) {
             blamed.push((index, Fault::StuckOnStore, entry.advanced));
+            // Long work does not explain that a small write does not get through either.
+            if matches!(entry.heartbeat.self_check.store_test, StoreTest::Open | StoreTest::Failed)
+            {
+                blamed.push((index, Fault::RecoveryWithoutStore, entry.advanced));
+            }
         }
     }
     blamed

@@ -39,7 +39,7 @@ pub struct Condition {
     pub lacks_memory: bool,
     /// Its memory for state.
     pub state_bytes: u64,
-    /// It is running, and has found that the store has lost part of the newest checkpoint.
+    /// It is running, and knows that the store has lost part of the newest checkpoint.
     pub misses_checkpoint: bool,
     pub wait: Wait,
     /// The last hop whose frames it has sent in this view.

@@ -127,6 +127,10 @@ pub struct Detection {
     pub test_bytes: usize,
     /// A worker gets one more second to save its part of a checkpoint for each this many bytes.
     pub(crate) min_save_rate: u64,
+    /// A part that is this late, although its worker passes its tests, suggests a slow store.
+    pub(crate) slow_save: Duration,
+    /// For how long the store then counts as slow, unless a checkpoint is prompt.
+    pub(crate) slow_store: Duration,
     /// An eviction for a stall counts as at least this many failures. The worker's probes may have
     /// passed all along, and each relapse stops commits for seconds.
     pub(crate) stall_failures: usize,
@@ -168,6 +172,8 @@ pub(super) const DETECTION: Detection = Detection {
     store_test_timeout: ms(2000),
     test_bytes: 10_000,
     min_save_rate: 10 << 20,
+    slow_save: ms(6000),
+    slow_store: ms(120_000),
     stall_failures: 3,
     stall_relapse: ms(60_000),
 };

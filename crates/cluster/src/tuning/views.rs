@@ -46,6 +46,10 @@ pub struct Views {
     /// After this long the view changes even if it is not prepared, since cleaning the store cannot
     /// wait for ever. An upgrade is exempt: it reads every value, and lasts only as long as its command.
     pub(crate) intent_timeout: Duration,
+    /// It waits longer for a worker whose memory a preload would not have filled by then, at this
+    /// many bytes a second. Until then that worker cannot know whether the move fits.
+    pub(crate) min_preload_rate: u64,
+    pub(crate) max_intent_timeout: Duration,
     /// How often a command repeats its request for an upgrade or a drain, so that it does not
     /// expire.
     pub request_interval: Duration,
@@ -72,6 +76,15 @@ pub struct Views {
     pub(crate) shutdown_recovery_timeout: Duration,
 }
 
+impl Views {
+    /// How long a move waits for a worker that has this much memory for state, which is about half
+    /// of all its memory.
+    pub(crate) fn preload_timeout(&self, state_bytes: u64) -> Duration {
+        Duration::from_secs(state_bytes / self.min_preload_rate * 2)
+            .clamp(self.intent_timeout, self.max_intent_timeout)
+    }
+}
+
 pub(super) const VIEWS: Views = Views {
     poll_interval: Duration::from_millis(20),
     proposal_timeout: Duration::from_millis(500),
@@ -89,6 +102,8 @@ pub(super) const VIEWS: Views = Views {
     intent_ttl: Duration::from_secs(3),
     ready_timeout: Duration::from_secs(3),
     intent_timeout: Duration::from_secs(120),
+    min_preload_rate: 32_000_000,
+    max_intent_timeout: Duration::from_secs(3600),
     request_interval: Duration::from_millis(200),
     request_ttl: Duration::from_secs(2),
     lease_interval: Duration::from_secs(1),

@@ -211,7 +211,8 @@ impl Worker {
             prepared: self.preloads.prepared(&self.context),
             lacks_memory: self.memory_guard.is_intent_too_large(&self.context),
             state_bytes: self.context.settings.state_bytes as u64,
-            misses_checkpoint: activity == Activity::Running && self.context.store.has_failed(),
+            misses_checkpoint: activity == Activity::Running
+                && StoreWatch::knows_of_loss(&self.context),
             wait: self.wait().unwrap_or_default(),
             sent: membership.and_then(Membership::sent),
             read: caught_up.then(|| self.context.history.next_offset()),

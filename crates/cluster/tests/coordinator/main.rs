@@ -506,3 +506,12 @@ fn a_spare_takes_over_from_a_last_member_that_takes_no_connections() {
     rig.start(1);
     assert_eq!(rig.run(60_000), 0, "gateways reach this member");
 }
+
+#[test]
+fn a_move_is_not_forced_before_its_preload_could_have_filled_the_memory() {
+    let mut rig = Rig::running(2);
+    (rig.workers[0].preloads, rig.workers[0].state_bytes) = (false, 4_000_000_000);
+    rig.workers[1].leaving = true;
+    assert_eq!(rig.run(245_000), 0);
+    assert_eq!((rig.run(10_000), rig.members()), (1, vec![0]));
+}

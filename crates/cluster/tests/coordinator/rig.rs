@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
-    Activity, Condition, ControlLog, ControlRecord, Cut, EngineState, Intent, Liveness, Load,
-    Member, Service, TUNING, Upgrade, View,
+    Activity, Checkpoint, CheckpointPart, Condition, ControlLog, ControlRecord, Cut, EngineState,
+    Intent, Liveness, Load, Member, Service, TUNING, Upgrade, View,
 };
 use epochwright_engine::Secret;
 
@@ -45,6 +45,8 @@ pub(crate) struct Worker {
     pub(crate) lacks_memory: bool,
     pub(crate) state_bytes: u64,
     pub(crate) misses_checkpoint: bool,
+    /// Whether it has saved its part of a checkpoint that is in flight.
+    pub(crate) has_saved: Option<bool>,
     /// Nobody can connect to it, although its own connections work.
     pub(crate) drops_connections: bool,
     /// The newest view of another cluster, whose log it follows.
@@ -152,6 +154,7 @@ impl Rig {
             preloads: true,
             lacks_memory: false,
             misses_checkpoint: false,
+            has_saved: None,
             state_bytes: 1 << 30,
             drops_connections: false,
             foreign_view: None,
@@ -196,7 +199,7 @@ impl Rig {
             self.epoch += u64::from(is_whole);
             (0..self.workers.len()).for_each(|worker| self.tick(worker, is_round));
             if is_round && is_whole {
-                self.cut();
+                self.cut(None);
             }
             if let Some(upgrade) = self.upgrade.filter(|_| is_round) {
                 self.append(ControlRecord::Upgrade(upgrade));
@@ -236,6 +239,8 @@ impl Rig {
         let (lacks_memory, state_bytes) = (worker.lacks_memory && is_planned, worker.state_bytes);
         let misses_checkpoint = worker.misses_checkpoint;
         let condition = Condition { lacks_memory, state_bytes, misses_checkpoint, ..condition };
+        let part = |is_saved| CheckpointPart { epoch: 1, bytes: 0, is_saved };
+        let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
         worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);
@@ -334,7 +339,14 @@ impl Rig {
         })
     }
 
-    fn cut(&mut self) {
+    pub(crate) fn announce_checkpoint(&mut self) {
+        self.cut(Some(Checkpoint {
+            epoch: self.records.len() as u64 - 1,
+            view: self.view().clone(),
+        }));
+    }
+
+    fn cut(&mut self, checkpoint: Option<Checkpoint>) {
         let view = self.view();
         if self.now >= self.view_began + RECOVERY {
             self.append(ControlRecord::Cut(Cut {
@@ -352,7 +364,7 @@ impl Rig {
                 draining: false,
                 quiesced: false,
                 events: Default::default(),
-                checkpoint: None,
+                checkpoint,
                 metadata: Default::default(),
             }));
         }

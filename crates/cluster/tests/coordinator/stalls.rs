@@ -71,3 +71,41 @@ fn a_worker_that_may_have_the_only_copy_of_its_partitions_keeps_them_while_it_ru
     rig.workers[0].misses_checkpoint = false;
     assert_eq!((rig.run(200), rig.members()), (1, vec![0, 2]));
 }
+
+/// From now on only this worker's part of the checkpoint is missing. All pass their tests.
+fn hold_up_checkpoint(rig: &mut Rig, late: usize) {
+    for (index, worker) in rig.workers.iter_mut().enumerate() {
+        worker.has_saved = Some(index != late);
+    }
+}
+
+#[test]
+fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() {
+    let mut rig = Rig::running(4);
+    hold_up_checkpoint(&mut rig, 3);
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
+    rig.kill(3);
+    for _ in 0..5 {
+        hold_up_checkpoint(&mut rig, 2);
+        assert_eq!(rig.run(40_000), 0);
+        rig.workers[2].has_saved = Some(true);
+        rig.run(200);
+        rig.announce_checkpoint();
+    }
+    hold_up_checkpoint(&mut rig, 2);
+    assert_eq!((rig.run(130_000), rig.run(4000), rig.members()), (0, 1, vec![0, 1]));
+}
+
+#[test]
+fn once_checkpoints_are_prompt_the_next_worker_that_cannot_save_goes_as_soon() {
+    let mut rig = Rig::running(4);
+    for late in [3, 2] {
+        hold_up_checkpoint(&mut rig, late);
+        assert_eq!((rig.run(16_000), rig.members()), (1, Vec::from_iter(0..late)));
+        rig.kill(late);
+        for _ in 0..2 {
+            rig.run(1000);
+            rig.announce_checkpoint();
+        }
+    }
+}

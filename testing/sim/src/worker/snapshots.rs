@@ -67,7 +67,8 @@ impl StoreTasks {
                 world.fail(format!("checkpoint {} fails its audit: {loss:?}", checkpoint.epoch));
             }
             // A false alarm has stacks saved again, and later loads show whether they are right.
-            if world.is_fault_period() && world.one_in(6) {
+            if world.audits_fail.get() == Some(true) || (world.is_fault_period() && world.one_in(6))
+            {
                 world.count("stacks saved again");
                 let partitions = (0..world.config.partitions).filter(|_| world.one_in(2));
                 let stacks = partitions.flat_map(|partition| {
@@ -76,7 +77,8 @@ impl StoreTasks {
                         LostStack { partition, kind, bytes: 1 << 19, object }
                     })
                 });
-                let (detail, stops_recovery) = ("bad luck".into(), world.one_in(4));
+                let stops_recovery = world.audits_fail.get().unwrap_or_else(|| world.one_in(4));
+                let detail = "bad luck".into();
                 loss = Some(Loss { detail, stops_recovery, stacks: stacks.collect() });
             }
             host.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss });

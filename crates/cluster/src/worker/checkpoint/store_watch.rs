@@ -211,6 +211,14 @@ impl StoreWatch {
         self.failed.is_some()
     }
 
+    /// Whether any member's audit has failed. All report that, since a coordinator may not hear the
+    /// one that audits. Before the view's first checkpoint, input may have stopped for another reason.
+    pub(crate) fn knows_of_loss(cx: &Context) -> bool {
+        let saved_in = cx.history.checkpoint().map(|it| it.view.number);
+        cx.store.has_failed()
+            || (cx.store.stops_input && saved_in == Some(cx.history.view_number()))
+    }
+
     pub(crate) fn wants_checkpoint(&self) -> bool {
         self.needs_checkpoint || !self.unsaved.is_empty()
     }
