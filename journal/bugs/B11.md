@@ -9,3 +9,5 @@
 **Test.** `a_leaving_worker_that_restarts_itself_is_told_again` covers `up`'s part.
 
 **Cost.** Such a worker ends by SIGKILL, and not with status 0.
+
+**Attacked.** An independent check tried, by reading only, whether the repeated signal restarts or cuts short a worker's wait. It does neither. A leaving worker that ends is not restarted, which matters if the others lack the memory: see [H7](H7.md).

@@ -9,3 +9,5 @@
 **Test.** The two tests in `examples/larkspur/bench/src/check/mod.rs`. The second shows that no later attempt, lookup or other call with the ID excuses a position.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried, by reading only, to find a wrong order that the new rule excuses. It found none: only an attempt of the same call that may have taken effect counts.

@@ -9,3 +9,5 @@
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `Unheard(Store)`.
 
 **Cost.** A coordinator that cannot hear a healthy member may evict it, if a checkpoint is 15 s late for another reason.
+
+**Attacked.** An independent check tried new seeds of `Unheard(Store)`, also with false alarms from audits. In one, the worker that was cut off had just found the checkpoint incomplete, and calls were refused until the cut ended. That is meant, since its memory may hold the only copy. See [H2](H2.md).

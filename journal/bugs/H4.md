@@ -9,3 +9,5 @@
 **Test.** `other_failures_do_not_delay_evicting_a_member_that_no_coordinator_hears`, and `Unheard(Log)` in the simulator's `--stalls` runs.
 
 **Cost.** A member that only its peers can hear is evicted if its own load takes 10 s longer than all the others'.
+
+**Attacked.** An independent check tried 50 new seeds of `Unheard(Log)`, and read the rule. It found nothing.

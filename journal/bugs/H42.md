@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Still open.** Nothing was changed for the other three seeds. They end so close to the limit that unrelated changes make them pass or fail.
+**Limits.** Nothing was changed for the other three seeds. Commits never pause in them, so they break no promise: the simulator also demands that a backlog is gone after 30 s, which depends on the load. They end so close to that limit that unrelated changes make them pass or fail.
+
+**Attacked.** An independent check tried the four seeds again, and they passed. Their schedules have changed, so that shows little. It did not trace the original runs again.

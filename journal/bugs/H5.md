@@ -9,3 +9,5 @@
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `SharedStoreCut`.
 
 **Cost.** The first view after the death still gives them partitions, so such a pause lasts about 8 s.
+
+**Attacked.** An independent check tried 50 new seeds of `SharedStoreCut`, and read the rule. It found nothing.

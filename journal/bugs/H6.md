@@ -9,3 +9,5 @@
 **Test.** `of_two_machines_the_one_that_takes_no_connections_is_evicted`, and `a_spare_takes_over_from_a_last_member_that_takes_no_connections`.
 
 **Cost.** Heartbeats have one more field, in protocol 2. A worker closes any connection on which nothing is acknowledged for 3 s, as it did for its peers. While no gateway runs, two sets of workers that cannot reach each other take turns every 7 s.
+
+**Attacked.** An independent check tried the test of the takeover without its rule, and saw it fail. It only read the rest, and found nothing beyond the cost above.

@@ -10,4 +10,9 @@
 
 **Cost.** Heartbeats have two more fields, in protocol 2. A worker that was told to stop may stay until it is killed. The preload is tried again every 30 s, and each attempt gets calls refused for a moment.
 
-**Still open.** The autoscaler does not know the state's size, so it still asks for such a move, and none of the leaving workers goes. A preload that takes over two minutes to fill the memory is still overtaken by its move.
+**Limits.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. If a leaving worker then fails, the rest may be too few for the state until someone adds one.
+A move still goes ahead unchecked if its preload runs at under 32 MB/s for two minutes or more. A preload that is stuck must not keep workers for ever.
+
+**Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
+Commits then resumed after 12.5 s. A move is also no longer forced before its preload could have filled the worker's memory. That keeps old objects in the store for longer, and `up` no longer shrinks a cluster whose move takes over 290 s.
+The tests are `a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an_hour` and `a_move_is_not_forced_before_its_preload_could_have_filled_the_memory`. The second, and the earlier test in the simulator, were seen to fail without their changes.

@@ -9,3 +9,5 @@
 **Test.** `a_spare_that_keeps_stalling_or_restarting_does_not_prevent_a_bootstrap`.
 
 **Cost.** Workers that start over a span of more than 12 s may begin without the last ones, which then join as usual.
+
+**Attacked.** An independent check tried to find a way to restart the wait for ever, by reading only. It found none.

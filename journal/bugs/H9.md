@@ -9,3 +9,5 @@
 **Test.** `a_worker_of_another_cluster_neither_joins_nor_delays_an_eviction_or_a_start`, and `a_peer_that_dials_an_earlier_process_at_this_address_is_refused`.
 
 **Cost.** Handshakes and heartbeats have one more field, in protocol 2.
+
+**Attacked.** An independent check tried the test of the handshake without its rule, and saw it fail. That test does not cover the listener's use of the rule, which was only read.
