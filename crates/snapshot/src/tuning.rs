@@ -130,6 +130,8 @@ pub(crate) struct BackendTuning {
     /// Once every gateway has been asked, a request fails after this many hedge delays. A retry
     /// would only add load to a slow store.
     pub(crate) timeout_factor: u32,
+    /// How many hedge delays one gateway's word that an object is missing waits for a second.
+    pub(crate) doubt_factor: u32,
     /// How much of a slow answer is remembered after each faster one, so that the hedge delay
     /// shrinks gradually.
     pub(crate) slowness_decay: f64,
@@ -144,6 +146,7 @@ pub(crate) const BACKEND: BackendTuning = BackendTuning {
     hedge_delay: Duration::from_millis(250),
     slowest_rate: 16e6,
     timeout_factor: 40,
+    doubt_factor: 8,
     slowness_decay: 0.9,
     avoid_for: Duration::from_secs(10),
     parallel_reads: 48,

@@ -4,6 +4,9 @@
 //! the next gateway gets it too, and the first answer wins. That is safe because every operation is
 //! idempotent. A gateway that failed or was overtaken is tried last for a while.
 //!
+//! Data is given up if its object is missing. So that answer counts only once the other gateways have
+//! agreed, have failed, or are late.
+//!
 //! The hedge delay adapts to the store's recent latency. Otherwise a busy store would get every
 //! request once for each gateway, and would stay busy.
 
@@ -52,6 +55,10 @@ struct Gateway {
 }
 
 impl Gateway {
+    fn is_healthy(&self) -> bool {
+        *self.avoid_until.lock() <= Instant::now()
+    }
+
     fn avoid(&self) {
         *self.avoid_until.lock() = Instant::now() + BACKEND.avoid_for;
     }
@@ -96,24 +103,40 @@ impl Failover {
             BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
         let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
-        let mut asked = 0;
+        let (mut asked, mut last_sent) = (0, Instant::now());
+        let (mut missing, mut denials) = (None, Vec::new());
         loop {
-            if let Some(gateway) = gateway_order.get(asked) {
+            // Two denials are not worth a wait for a gateway that has just failed.
+            let next = gateway_order.get(asked).filter(|it| denials.len() < 2 || it.is_healthy());
+            if let Some(gateway) = next {
                 let sent = Instant::now();
                 attempts.push(request(gateway).map(move |answer| (asked, sent, answer)));
-                asked += 1;
+                (asked, last_sent) = (asked + 1, sent);
             }
-            let all_asked = asked == gateway_order.len();
-            let factor =
-                if all_asked { BACKEND.timeout_factor.into() } else { *self.slowness.lock() };
-            let wait = hedge_delay.mul_f64(factor);
+            let all_asked = next.is_none() || asked == gateway_order.len();
+            let patience = hedge_delay.mul_f64(*self.slowness.lock());
+            let wait = match (&missing, all_asked) {
+                (_, false) => patience,
+                (None, true) => hedge_delay.mul_f64(BACKEND.timeout_factor.into()),
+                (Some(_), true) => {
+                    let is_awaited =
+                        |at: usize| !denials.contains(&at) && gateway_order[at].is_healthy();
+                    let is_in_doubt = denials.len() < 2 && (0..asked).any(is_awaited);
+                    let least = hedge_delay * if is_in_doubt { BACKEND.doubt_factor } else { 1 };
+                    patience.max(least).saturating_sub(last_sent.elapsed())
+                }
+            };
             match timeout(wait, attempts.next()).await {
                 Ok(Some((place, _, Err(error)))) if error.is_transient() => {
                     tracing::debug!(%error, "a gateway of the store failed");
                     gateway_order[place].avoid();
                     if all_asked && attempts.is_empty() {
-                        return Err(error);
+                        return Err(missing.unwrap_or(error));
                     }
+                }
+                Ok(Some((place, _, Err(error @ Error::Missing { .. })))) => {
+                    missing = Some(error);
+                    denials.push(place);
                 }
                 Ok(Some((place, sent, answer))) => {
                     self.answered(sent.elapsed().div_duration_f64(hedge_delay));
@@ -121,7 +144,12 @@ impl Failover {
                     return answer;
                 }
                 _ if all_asked => {
-                    return Err(Error::unavailable(format!("no answer in {wait:.0?}")));
+                    let Some(missing) = missing else {
+                        return Err(Error::unavailable(format!("no answer in {wait:.0?}")));
+                    };
+                    let late = (0..asked).filter(|place| !denials.contains(place));
+                    late.for_each(|place| gateway_order[place].avoid());
+                    return Err(missing);
                 }
                 _ => {}
             }
@@ -246,6 +274,26 @@ mod tests {
         let missing = Error::Missing { object: "a".to_owned() };
         assert_eq!(store.get("a", Part::Last(1)).await, Err(missing));
         assert_eq!(start.elapsed(), slow);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_is_missing_only_if_no_gateway_that_answers_has_it() {
+        let whole = Arc::<MemoryStore>::default();
+        whole.put("a", "1".into()).await.unwrap();
+        let fakes = [
+            Fake(Arc::default(), SOUND),
+            Fake(whole.clone(), DEAD),
+            Fake(whole.clone(), FROZEN),
+            Fake(whole, Some(BACKEND.hedge_delay * 3)),
+        ];
+        let store =
+            Failover::new(fakes.map(Arc::new).map(|it| (it.clone() as _, it as _)).to_vec());
+        for _ in 0..10 {
+            assert_eq!(store.get("a", Part::Last(1)).await.unwrap(), "1");
+            let (start, missing) = (Instant::now(), Error::Missing { object: "b".to_owned() });
+            assert_eq!(store.get("b", Part::Last(1)).await, Err(missing));
+            assert!(start.elapsed() < 20 * BACKEND.hedge_delay, "{:?}", start.elapsed());
+        }
     }
 
     #[tokio::test(start_paused = true)]
