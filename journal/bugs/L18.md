@@ -9,7 +9,15 @@
 On Kafka, topics of events have `retention.ms=-1`. Each event carries the cluster's time, and worker 0 trims the topics by it every minute. That time counts only as far as the worker's monotonic and wall clocks agree with it.
 The retention is the topic's `delete.retention.ms`, which Kafka ignores for such topics. A topic that still has the settings of an earlier build is altered in the first pass. One whose operator has chosen a `retention.ms` is left alone.
 
-**Test.** `a_wrong_clock_drops_no_event` in `crates/log/tests/log/bad_machine.rs`, and `only_the_clusters_time_drops_events` in `crates/log/tests/log/kafka_expiry.rs`.
+No trim deletes a partition's newest segment. So a topic that has been empty for 30 s is lent to Kafka's own retention, and a publisher takes it back before the next event.
+
+**Test.** `a_wrong_clock_drops_no_event` in `crates/log/tests/log/bad_machine.rs`, and `only_the_clusters_time_drops_events` and `a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event` in `crates/log/tests/log/kafka_expiry.rs`.
 
 **Cost.** Events do not age while the embedded log is stopped, and those that an earlier build stored start their retention again. On Kafka they are dropped only while workers run, which need the right to delete records.
-Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wrong clock from refusing events. Kafka never deletes a partition's newest segment after a trim, so a topic that gets no more events keeps the bytes of its last hour on disk, although it no longer serves them.
+Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wrong clock from refusing events. Workers also need the right to configure these topics, and the first event after 30 idle seconds waits for one more request.
+
+**Still open.** A partition that gets no more events keeps the bytes of its last hour on disk, unserved, for as long as another partition of its topic has events. Kafka's retention is set for a whole topic, where it would expose the fresh events again,
+and a message that only closes the segment would reach other consumers. To erase those bytes, set the topic's `retention.ms` to its retention for ten minutes, and then to -1 again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` shows it, and is expected to fail.
+An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
+
+**Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan.

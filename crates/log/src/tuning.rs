@@ -92,6 +92,9 @@ pub(crate) struct KafkaTuning {
     pub(crate) unreachable_for: Duration,
     /// A topic's producer has threads and connections, so it is closed after this long without use.
     pub(crate) idle_publisher: Duration,
+    /// A topic that has been empty for this long is left to Kafka's retention. A producer that has
+    /// been idle for this long checks for that.
+    pub(crate) quiet_topic: Duration,
     /// How often a producer whose events are late is told to look for their leaders.
     pub(crate) publisher_search_interval: Duration,
     /// After this long without a record, a topic's reader is given an empty batch.
@@ -139,6 +142,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         follower_for: Duration::from_secs(30),
         unreachable_for: Duration::from_secs(3),
         idle_publisher: Duration::from_secs(300),
+        quiet_topic: Duration::from_secs(30),
         publisher_search_interval: Duration::from_millis(100),
         topic_idle_poll: Duration::from_secs(1),
         topic_batch_bytes: 256 << 10,

@@ -6,7 +6,7 @@ use epochwright_log::{Topics, connect};
 use rdkafka::admin::{AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
 use tokio::time::{sleep, timeout};
 
-use crate::kafka_cluster::KafkaCluster;
+use crate::kafka_cluster::{ALL, KafkaCluster};
 use crate::topics::{message, publish};
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -71,4 +71,63 @@ async fn only_the_clusters_time_drops_events() {
     // A new publisher checks that the topic has kept its other settings.
     let other = connect(&cluster.address("new")).await.unwrap();
     publish(&*other.topics(), "earlier", &[message(0, 1)]).await;
+}
+
+/// The bytes of a partition's segments, on all nodes.
+fn stored_bytes(cluster: &KafkaCluster, partition: &str) -> u64 {
+    let folders = ALL.map(|node| cluster.folder(node).join("data").join(partition));
+    let files = folders.iter().flat_map(|folder| std::fs::read_dir(folder).unwrap()).flatten();
+    let segments = files.filter(|file| file.file_name().to_string_lossy().contains(".log"));
+    segments.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+}
+
+/// Runs passes, each an hour after the last, until the first partition of `a` has no bytes.
+async fn is_erased(cluster: &KafkaCluster, topics: &dyn Topics, limit: Duration) -> bool {
+    let mut now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let erasure = async {
+        for pass in 0.. {
+            kept_after_expiry(topics, "a", now).await;
+            if stored_bytes(cluster, "new-events-a-0") == 0 {
+                return;
+            }
+            now += Duration::from_secs(if pass < 10 { 3600 } else { 0 });
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(limit, erasure).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event() {
+    let cluster = KafkaCluster::start().await;
+    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    topics.set_time(now - 2 * DAY);
+    publish(topics, "a", &[message(0, 1)]).await;
+    assert!(is_erased(&cluster, topics, Duration::from_secs(60)).await);
+
+    // To this event the brokers' clocks are far ahead. No pass runs any more.
+    let other = &*connect(&cluster.address("new")).await.unwrap().topics();
+    other.set_time(now - 2 * DAY);
+    publish(other, "a", &[message(0, 2)]).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(other.bounds("a").await.unwrap()[0], 1..2);
+}
+
+/// A known issue: see journal/bugs/L18.md.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+#[should_panic = "the bytes are still there"]
+async fn a_quiet_partition_of_a_busy_topic_keeps_no_bytes() {
+    let cluster = KafkaCluster::start().await;
+    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    for (partition, time) in [(0, now - 2 * DAY), (1, now)] {
+        topics.set_time(time);
+        publish(topics, "a", &[message(partition, 1)]).await;
+    }
+    let is_erased = is_erased(&cluster, topics, Duration::from_secs(12)).await;
+    drop(cluster);
+    assert!(is_erased, "the bytes are still there");
 }

@@ -6,7 +6,12 @@
 //!
 //! The retention is kept in the topic's `delete.retention.ms`, which Kafka ignores unless it compacts
 //! the topic. A topic without that setting, or with a `retention.ms`, is left to its operator.
+//!
+//! No trim deletes a partition's newest segment, but `retention.ms` does. So a topic that has no event
+//! left to lose is *lent* to Kafka's retention, and is taken back before its next event. A publisher
+//! that has just missed the loan leaves that to the next pass.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rdkafka::admin::{AlterConfig, ConfigResource, ConfigSource, ResourceSpecifier};
@@ -19,6 +24,8 @@ use crate::{DEFAULT_RETENTION, LogError, Offset, Topics};
 
 const RETENTION: &str = "delete.retention.ms";
 const KAFKAS_RETENTION: &str = "retention.ms";
+/// Kafka ignores this too. If it repeats `retention.ms`, that is a loan, and not an operator's choice.
+const LOAN: &str = "min.compaction.lag.ms";
 const TIMESTAMP_TYPE: &str = "message.timestamp.type";
 
 pub(in crate::kafka) fn topic_settings(retention: Duration) -> [(&'static str, String); 5] {
@@ -35,17 +42,26 @@ pub(in crate::kafka) fn topic_settings(retention: Duration) -> [(&'static str, S
 impl KafkaTopics {
     pub(super) async fn expire_topic(&self, topic: &str, now: Duration) -> Result<(), LogError> {
         let name = self.kafka_name(topic);
-        let config = describe(&*self.admin.client()?, ResourceSpecifier::Topic(&name)).await?;
+        let config = self.config(&name).await?;
         if !own_settings(&config).any(|(name, _)| name == RETENTION) {
             return self.adopt(&name, &config).await;
         }
         let retention = millis(&config, RETENTION);
-        let is_ours = text(&config, KAFKAS_RETENTION) == Some("-1");
+        let is_ours = text(&config, KAFKAS_RETENTION) == Some("-1") || is_lent(&config);
         let Some(oldest) = retention.filter(|_| is_ours).and_then(|it| now.checked_sub(it)) else {
             return Ok(());
         };
         // The ends are read first, since an event that comes after the search is young.
-        for (partition, bounds) in self.bounds(topic).await?.into_iter().enumerate() {
+        let all_bounds = self.bounds(topic).await?;
+        let is_quiet = self.is_quiet(topic, &all_bounds, now);
+        if is_quiet && !is_lent(&config) {
+            let millis = (now - oldest).as_millis().to_string();
+            self.alter(&name, &config, &[(KAFKAS_RETENTION, millis.clone()), (LOAN, millis)])
+                .await?;
+        } else if is_lent(&config) && all_bounds.iter().any(|bounds| !bounds.is_empty()) {
+            self.take_back(&name).await?;
+        }
+        for (partition, bounds) in all_bounds.into_iter().enumerate() {
             if bounds.is_empty() {
                 continue;
             }
@@ -64,6 +80,32 @@ impl KafkaTopics {
         Ok(())
     }
 
+    /// Whether the topic has had no event for so long that every publisher would look for a loan.
+    fn is_quiet(&self, topic: &str, bounds: &[Range<Offset>], now: Duration) -> bool {
+        let mut empty = self.empty.lock();
+        let before = empty.remove(topic).filter(|(before, _)| before == bounds);
+        let since = before.map_or(now, |(_, since)| since);
+        if bounds.iter().all(Range::is_empty) {
+            empty.insert(topic.into(), (bounds.to_vec(), since));
+        }
+        now > since + TUNING.kafka.quiet_topic
+    }
+
+    /// Ends the topic's loan, if it has one.
+    pub(super) async fn take_back(&self, name: &str) -> Result<(), LogError> {
+        let mut config = self.config(name).await?;
+        while is_lent(&config) {
+            self.alter(name, &config, &[(KAFKAS_RETENTION, "-1".into()), (LOAN, "0".into())])
+                .await?;
+            config = self.config(name).await?;
+        }
+        Ok(())
+    }
+
+    async fn config(&self, name: &str) -> Result<ConfigResource, LogError> {
+        self.admin.note(describe(&*self.admin.client()?, ResourceSpecifier::Topic(name)).await)
+    }
+
     /// Takes over a topic that still has the retention with which an earlier build created it.
     async fn adopt(&self, name: &str, config: &ConfigResource) -> Result<(), LogError> {
         if millis(config, KAFKAS_RETENTION) != Some(DEFAULT_RETENTION)
@@ -71,7 +113,15 @@ impl KafkaTopics {
         {
             return Ok(());
         }
-        let ours = topic_settings(DEFAULT_RETENTION);
+        self.alter(name, config, &topic_settings(DEFAULT_RETENTION)).await
+    }
+
+    async fn alter(
+        &self,
+        name: &str,
+        config: &ConfigResource,
+        ours: &[(&'static str, String)],
+    ) -> Result<(), LogError> {
         // The request replaces all of the topic's settings.
         let mut all = AlterConfig::new(ResourceSpecifier::Topic(name));
         all.entries.extend(own_settings(config));
@@ -80,6 +130,11 @@ impl KafkaTopics {
         let refusal = |(_, code)| LogError::unavailable(format!("cannot alter {name}: {code}"));
         altered.await.map_err(LogError::unavailable)?.remove(0).map(drop).map_err(refusal)
     }
+}
+
+fn is_lent(config: &ConfigResource) -> bool {
+    let loan = own_settings(config).find(|(name, _)| *name == LOAN);
+    loan.is_some_and(|(_, millis)| text(config, KAFKAS_RETENTION) == Some(millis))
 }
 
 /// The settings that the topic does not inherit from its brokers.

@@ -36,6 +36,8 @@ pub(super) struct KafkaTopics {
     idle: Mutex<BTreeMap<String, (Publisher, Instant)>>,
     /// The cluster's time, and when it was told.
     time: Mutex<Option<(Duration, Instant)>>,
+    /// By empty topic, its bounds and the cluster's time when they were first seen.
+    empty: Mutex<BTreeMap<String, (Vec<Range<Offset>>, Duration)>>,
 }
 
 impl KafkaTopics {
@@ -47,6 +49,7 @@ impl KafkaTopics {
             prefix: format!("{prefix}-events-"),
             idle: Mutex::default(),
             time: Mutex::default(),
+            empty: Mutex::default(),
         }
     }
 
@@ -73,10 +76,14 @@ impl Topics for KafkaTopics {
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
         let idle = self.idle.lock().remove(topic);
+        let is_busy = idle.as_ref().is_some_and(|it| it.1.elapsed() < TUNING.kafka.quiet_topic);
         let publisher = match idle {
             Some((publisher, _)) => publisher,
             None => Publisher::start(&self.brokers, &self.admin, self.kafka_name(topic)).await?,
         };
+        if !is_busy {
+            self.take_back(&self.kafka_name(topic)).await?;
+        }
         let time = self.time.lock().map(|(time, told)| time + told.elapsed());
         let ends = publisher.publish(messages, time).await?;
         let mut idle = self.idle.lock();
