@@ -23,3 +23,29 @@
 **Test.** `damage_to_any_file_is_refused_by_name_and_can_be_repaired`, in `crates/snapshot/tests/snapshots/backup.rs`, now covers the only way to take a backup.
 
 **Cost.** A backup reads all of its shared files from the destination. It reads no more than before from the cluster's store.
+
+## The embedded log kept a thread and files for every topic ever used
+
+**How it showed.** It was a lead from the journal. A test confirmed it: a topic's thread and open segments stayed until the log stopped, and every start opened all topics again.
+
+**Cause.** Nothing ever closed a topic, nor a worker's connection for publishing to it.
+
+**Fix.** The pass that drops old events also closes each topic that no client has used since the pass before. A closed topic is opened again by its next request, or when events are due to be dropped. A worker that publishes closes its connections that have been idle for five minutes.
+
+**Test.** `a_topic_that_is_not_in_use_has_no_thread_and_no_open_file`, in `crates/log/tests/log/bad_machine.rs`.
+
+**Cost.** The first event after 10 to 20 idle minutes waits while the log checks the topic's files, as after a restart. A topic still keeps its empty folder, and about 100 bytes of memory.
+
+## One damaged old reply stopped every worker in turn
+
+**How it showed.** Real. With one stored reply damaged, a client repeated its ID. The worker stopped. A client that keeps asking, as it should, would stop each heir in the same way.
+
+**Cause.** Any damage that a lookup met ended the worker's task for the store, and so the worker.
+
+**Fix.** A batch of lookups that meets damage is halved until the affected IDs stand alone. Those get `retry`, and are not cleared to run. The worker logs and counts the object, and drops it from its cache, so the reply is found once the object is put back.
+
+**Test.** `a_damaged_old_reply_fails_only_its_own_id`, in `testing/apps/rogue/tests/containment/agreement.rs`.
+
+**Cost.** More reads for a batch that meets damage.
+
+**Attacked.** An independent check tried a damaged old reply on a running cluster, which led to the fix above. It only read the notices of a prune and the closing of topics, looking for a backup or an open that slips between their steps, and found none.

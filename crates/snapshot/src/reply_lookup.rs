@@ -15,6 +15,7 @@ use epochwright_engine::{ReplyLookup, expiry};
 
 use crate::fetch::Extent;
 use crate::manifest::StackId;
+use crate::name::ObjectName;
 use crate::policy::runs;
 use crate::segment::{Blocks, Segment, block_bytes};
 use crate::{Error, Writer};
@@ -42,6 +43,14 @@ impl Cache {
         self.young.get(&extent).cloned()
     }
 
+    /// A damaged object must be read anew, since it may be put back.
+    fn forget(&mut self, object: &str) {
+        let object = ObjectName::parse(object);
+        for generation in [&mut self.young, &mut self.old] {
+            generation.retain(|extent, _| Some(extent.object) != object);
+        }
+    }
+
     fn insert(&mut self, extent: Extent, bytes: Bytes, generation_bytes: u64) {
         if self.young_bytes > generation_bytes {
             (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
@@ -62,7 +71,13 @@ impl Writer {
             match self.search(&runs, &mut lookups).await {
                 // The segments were merged meanwhile, and clean-up has deleted the inputs.
                 Err(Error::Missing { object }) if !self.names(&object) => {}
-                outcome => return outcome.map(|()| lookups),
+                Ok(()) => return Ok(lookups),
+                Err(error) => {
+                    if let Error::Corrupt { object, .. } = &error {
+                        self.cache.lock().forget(object);
+                    }
+                    return Err(error);
+                }
             }
         }
     }

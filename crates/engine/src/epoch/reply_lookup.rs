@@ -26,6 +26,8 @@ pub struct ReplyLookup {
     pub reply: Option<Vec<u8>>,
     /// There was no memory for the lookup, so a missing reply means nothing.
     pub is_deferred: bool,
+    /// The search met a damaged or missing object, so a missing reply means nothing either.
+    pub is_damaged: bool,
     pub room: Reservation,
 }
 
@@ -74,13 +76,7 @@ impl ReplyLookups {
         if self.waiters < TUNING.replies.max_lookups {
             let waiters = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
                 let (id, room) = (id.clone(), self.room.clone());
-                self.unasked.push(ReplyLookup {
-                    partition,
-                    id,
-                    reply: None,
-                    is_deferred: false,
-                    room,
-                });
+                self.unasked.push(ReplyLookup { partition, id, room, ..ReplyLookup::default() });
                 BTreeSet::new()
             });
             self.waiters += usize::from(waiters.insert(waiter));
@@ -93,18 +89,19 @@ impl ReplyLookups {
 
     /// Sends the results of the lookups that finished since the last epoch. `time` is this epoch's.
     pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
-        for ReplyLookup { id, reply, is_deferred, .. } in self.answered.drain(..) {
+        for ReplyLookup { id, reply, is_deferred, is_damaged, .. } in self.answered.drain(..) {
             for waiter in self.waiting.remove(&id).expect("each lookup is answered once") {
                 self.waiters -= 1;
                 match (&reply, waiter.fingerprint) {
                     // The store may have dropped the reply while it was being asked.
                     _ if expiry::has_expired(&id, time) => answers.send(waiter, &Answer::IdExpired),
                     (Some(reply), _) => answers.repeat(waiter, &id, reply),
+                    (None, _) if is_damaged => answers.send(waiter, &Answer::Unfinished),
                     (None, None) if !is_deferred => answers.send(waiter, &Answer::NotFound),
                     (None, _) => answers.send(waiter, &Answer::SendAgain),
                 }
             }
-            if reply.is_none() && !is_deferred {
+            if reply.is_none() && !is_deferred && !is_damaged {
                 // Only client lookups, and calls that were never sent again, leave cleared IDs
                 // behind.
                 if self.cleared.len() >= TUNING.replies.max_lookups {

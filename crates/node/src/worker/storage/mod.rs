@@ -206,7 +206,7 @@ impl Storage {
                 let fetching = saver.fetch(&writer, wanted).map(Ok);
                 tokio::try_join!(
                     saver.run(&writer, queued),
-                    saver.look_up_replies(&writer, asked),
+                    saver.look_up_replies(&writer, asked).map(Ok),
                     fetching
                 )
             };

@@ -1,13 +1,15 @@
 //! Stores one view's snapshots and compacts them. It also looks up cold replies and large values in
 //! them.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use epochwright_cluster::worker::{Event, Snapshot};
 use epochwright_cluster::{View, ViewNumber};
 use epochwright_engine::{Absent, Epoch, Found, ReplyLookup};
 use epochwright_snapshot::{Compaction, Error, Writer};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
@@ -27,20 +29,41 @@ pub(super) struct Saver {
 }
 
 impl Saver {
+    /// Damage fails only the IDs whose search meets it. Stopping would not help, since any other
+    /// worker would meet it too.
     pub(super) async fn look_up_replies(
         &self,
         writer: &Writer,
         mut asked: mpsc::UnboundedReceiver<ReplyLookup>,
-    ) -> Result<(), Error> {
+    ) {
         let batches =
             stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(TUNING.store.lookup_batch);
+        let logged = Mutex::new(BTreeSet::new());
         let seek = async |batch: Vec<ReplyLookup>| {
-            let answers =
-                self.retry.until_available(|| writer.look_up_replies(batch.clone())).await?;
-            self.inbox.tell(Event::RepliesLookedUp { view: self.view.number, answers }).await;
-            Ok(())
+            let mut parts = vec![batch];
+            while let Some(mut part) = parts.pop() {
+                let found = self.retry.until_available(|| writer.look_up_replies(part.clone()));
+                let answers = match found.await {
+                    Ok(answers) => answers,
+                    Err(_) if part.len() > 1 => {
+                        parts.extend([part.split_off(part.len() / 2), part]);
+                        continue;
+                    }
+                    Err(damage) => {
+                        if logged.lock().insert(damage.to_string()) {
+                            tracing::error!(
+                                "an old ID gets `retry`, for want of its reply: {damage}"
+                            );
+                        }
+                        self.metrics.found_damage();
+                        part[0].is_damaged = true;
+                        part
+                    }
+                };
+                self.inbox.tell(Event::RepliesLookedUp { view: self.view.number, answers }).await;
+            }
         };
-        batches.map(Ok).try_for_each_concurrent(TUNING.store.parallel_lookup_batches, &seek).await
+        batches.for_each_concurrent(TUNING.store.parallel_lookup_batches, &seek).await;
     }
 
     /// Fetches large values. Each request names a value, and whether to fetch its neighbours too.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -23,18 +24,22 @@ fn start_others(rig: &Rig) -> Vec<Started> {
     nodes.map(|node| Started::by(&mut rig.command(&node.name))).collect()
 }
 
-/// Starts both workers, the second with the store `other`.
-fn start_apart(rig: &Rig) -> [Started; 2] {
+/// The command of the second worker, with the store `other`.
+fn with_other_store(rig: &Rig) -> Command {
     let mut words = rig.process("worker-1").command.clone();
     let store = words.iter().position(|word| word == "--store").unwrap() + 1;
     words[store] = rig.path("other").to_str().unwrap().into();
-    [&mut rig.command("worker-0"), Command::new(&words[0]).args(&words[1..])].map(Started::by)
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]);
+    command
 }
 
-fn await_line(rig: &Rig, words: &str) {
-    let workers = rig.cluster.manifest().with_role(epochwright_local::Role::Worker);
-    let names = Vec::from_iter(workers.map(|worker| &worker.name));
-    eventually(words, || names.iter().any(|name| rig.log(name).contains(words)).then_some(()));
+fn start_apart(rig: &Rig) -> [Started; 2] {
+    [&mut rig.command("worker-0"), &mut with_other_store(rig)].map(Started::by)
+}
+
+fn has_logged(rig: &Rig, words: &str) -> bool {
+    ["worker-0", "worker-1"].iter().any(|name| rig.log(name).contains(words))
 }
 
 fn is_refused(rig: &Rig, id: &str) -> bool {
@@ -172,14 +177,62 @@ fn a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back() {
 }
 
 #[test]
+fn a_damaged_old_reply_fails_only_its_own_id() {
+    let rig = Rig::start(1);
+    let [first, second] = ["damaged-reply", "sound-reply"].map(|id| {
+        let reply = rig.client.call(id, "", "add");
+        rig.await_checkpoint();
+        reply
+    });
+    rig.cluster.kill("worker-0").unwrap();
+
+    let flip = |from: &[u8], to: &[u8]| {
+        for path in fs::read_dir(rig.path("store")).unwrap().map(|it| it.unwrap().path()) {
+            let Ok(file) = fs::File::options().write(true).open(&path) else { continue };
+            let bytes = fs::read(&path).unwrap_or_default();
+            for (at, _) in bytes.windows(from.len()).enumerate().filter(|it| it.1 == from) {
+                file.write_all_at(to, at as u64).unwrap();
+            }
+        }
+    };
+    flip(b"damaged-reply", b"DAMAGED-reply");
+    let mut worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("third", "", "add")["result"], 3);
+    eventually("the damage to be met", || {
+        let is_refused = is_refused(&rig, "damaged-reply");
+        assert!(worker.0.try_wait().unwrap().is_none(), "the worker has stopped");
+        (is_refused && rig.log("worker-0").contains("for want of its reply")).then_some(())
+    });
+    assert!(is_refused(&rig, "damaged-reply"));
+    assert_eq!(rig.client.call("fourth", "", "add")["result"], 4);
+
+    flip(b"DAMAGED-reply", b"damaged-reply");
+    assert_eq!(rig.client.call("damaged-reply", "", "add"), first);
+    assert_eq!(rig.client.call("sound-reply", "", "add"), second);
+}
+
+/// On a busy machine one worker may be late, or be evicted as slow. The other then rightly runs
+/// alone, which shows nothing, so that cluster is replaced.
+#[test]
 fn a_new_cluster_whose_workers_have_different_stores_commits_nothing() {
-    let rig = Rig::start(2);
-    kill_all(&rig);
-    ["log-0", "store"].iter().for_each(|name| fs::remove_dir_all(rig.path(name)).unwrap());
-    let _nodes = (start_others(&rig), start_apart(&rig));
-    assert!(is_refused(&rig, "first"));
-    await_line(&rig, "Give every worker the same store");
-    assert!(is_refused(&rig, "first"));
+    let has_committed = eventually("a cluster that keeps both workers", || {
+        let rig = Rig::start(2);
+        kill_all(&rig);
+        ["log-0", "store"].iter().for_each(|name| fs::remove_dir_all(rig.path(name)).unwrap());
+        let _nodes = (start_others(&rig), start_apart(&rig));
+        let has_lost_one = || {
+            let status = eventually("a status", || rig.client.status());
+            status["view"].as_u64() > Some(1) || status["workers"].as_array().unwrap().len() == 1
+        };
+        let mut has_committed = !is_refused(&rig, "first");
+        eventually("a complaint", || {
+            let has_complained = has_logged(&rig, "Give every worker the same store");
+            (has_complained || has_committed || has_lost_one()).then_some(())
+        });
+        has_committed |= !is_refused(&rig, "first");
+        (!has_lost_one()).then_some(has_committed)
+    });
+    assert!(!has_committed);
 }
 
 #[test]
@@ -189,12 +242,20 @@ fn a_worker_with_a_copy_of_the_store_takes_nothing_along() {
     rig.await_checkpoint();
     kill_all(&rig);
     copy(&rig.path("store"), &rig.path("other"));
-    let (_others, [_first, second]) = (start_others(&rig), start_apart(&rig));
+    let (_others, [first, second]) = (start_others(&rig), start_apart(&rig));
     // If one worker has run alone before the other came, the other lacks its checkpoint.
     eventually("a complaint", || {
-        let logs = rig.log("worker-0") + &rig.log("worker-1");
-        ["the same store", "is missing"].iter().any(|it| logs.contains(it)).then_some(())
+        ["the same store", "is missing"].iter().any(|it| has_logged(&rig, it)).then_some(())
     });
     drop(second);
-    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+    // The second may have been the one that ran alone. Either way, one store must have everything.
+    let (mut last, mut is_replaced) = (first, false);
+    let reply = eventually("a reply from one store", || {
+        if last.0.try_wait().unwrap().is_some() {
+            assert!(!is_replaced, "neither store has the checkpoint: {}", rig.log("worker-1"));
+            (last, is_replaced) = (Started::by(&mut with_other_store(&rig)), true);
+        }
+        rig.client.attempt(&[line("second", "", "add", json!({}))])
+    });
+    assert_eq!(reply[0]["result"], 2);
 }
