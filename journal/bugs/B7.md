@@ -9,3 +9,5 @@
 **Test.** `a_damaged_value_does_not_harm_its_neighbours`, in `crates/snapshot/tests/snapshots/values.rs`.
 
 **Cost.** One more request for each value beside a damaged one.
+
+**Attacked.** An independent check tried the same mistake in old replies, where one damaged block failed a whole batch of lookups: see [U3](U3.md). It only read the fix for large values.

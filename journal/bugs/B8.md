@@ -9,3 +9,5 @@
 **Test.** `damage_to_a_large_value_ends_when_it_is_overwritten_or_deleted`, in `crates/snapshot/tests/snapshots/backup.rs`.
 
 **Cost.** Blocks that are merged or loaded are checksummed twice.
+
+**Attacked.** An independent check tried no new case. It read the test, which covers an overwrite and a deletion through a backup, a restore and a purge.

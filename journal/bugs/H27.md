@@ -9,3 +9,5 @@
 **Test.** `what_a_failed_roll_has_left_is_not_taken_for_the_oldest_segment` and `a_roll_that_finds_the_disk_full_holds_up_no_append`, in `crates/log/tests/log/bad_machine.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried to find, by reading only, a crash or failed sync between the steps of a start or a roll that loses a record. It found none.

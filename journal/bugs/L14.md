@@ -9,3 +9,5 @@
 **Test.** `a_restart_writes_again_what_it_cannot_know_to_be_synced`, in `crates/log/tests/log/bad_machine.rs`.
 
 **Cost.** One more sync for each stream at a start.
+
+**Attacked.** An independent check tried to find, by reading only, a crash or failed sync between the steps of a start or a roll that loses a record. It found none.

@@ -9,3 +9,5 @@
 **Test.** `a_record_that_follows_a_failed_roll_is_kept`, in `crates/log/tests/log/bad_machine.rs`.
 
 **Cost.** After such a failure, the stream refuses appends until the disk takes its small `extent` file.
+
+**Attacked.** An independent check tried to find, by reading only, a crash or failed sync between the steps of a start or a roll that loses a record. It found none.

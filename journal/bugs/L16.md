@@ -9,3 +9,5 @@
 **Test.** `a_put_of_a_merge_that_was_given_up_may_land_late`, in `crates/snapshot/tests/snapshots/damage.rs`, delays each request of a compaction in turn.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried no new case. It read the test, which delays each request of a compaction in turn.

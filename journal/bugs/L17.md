@@ -9,3 +9,5 @@
 **Test.** `no_single_listing_that_leaves_something_out_harms_a_backup`, in `crates/snapshot/tests/snapshots/backup.rs`, and `a_listing_counts_only_if_it_says_that_it_is_complete`, in `crates/snapshot/tests/stores.rs`.
 
 **Cost.** A backup lists its destination five times instead of three, and a prune up to six times instead of two.
+
+**Attacked.** An independent check tried to find, by reading only, a single bad listing or an overlapping backup that makes a prune delete a used file. It found none.

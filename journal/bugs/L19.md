@@ -9,3 +9,5 @@
 **Test.** `no_command_is_undone_by_a_power_cut`, in `examples/larkspur/tests/cluster/power_cuts.rs`, runs each command on a loop device, and compares the files with those on a copy of the device.
 
 **Cost.** One more sync for each object that a folder store deletes, and for each cursor that a webhook saves.
+
+**Attacked.** An independent check tried to find, by reading only, a command that still writes, renames or removes a lasting file without the crate `disk`. It found none but `new`, which writes source files.

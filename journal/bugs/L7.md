@@ -11,4 +11,9 @@ It stops, and says why, if its view is still the newest. Each worker also notes 
 
 **Cost.** One listing when a worker starts. A new process now needs the store for its first view, even if it has nothing to load. To go back to an old log and store on purpose, the workers' folders must be emptied too. A new embedded log has format 2, which earlier builds refuse. Logs of format 1 are still read, and stay in that format.
 
-**What cannot be noticed.** If a copy lacks only the calls since the last stored snapshot, every node has been restarted, and every worker's folder has lost them too, nothing is left that knows of those calls. Two logs of format 1 still take each other's files.
+**Limits.** If a copy lacks only the calls since the last stored snapshot, every node has been restarted, and every worker's folder has lost them too, nothing is left that knows of those calls.
+
+**Still open.** Two embedded logs that earlier builds created still take each other's files, and may then serve each other's events. Nothing in those files names their log, and rewriting them would keep the earlier build from coming back.
+Restoring a backup into a new cluster gives a log of format 2. `testing/known-bugs/logs-of-format-1-take-each-others-files.py` shows it.
+
+**Attacked.** An independent check tried the files of another log of format 1, which are still believed. It read the worker's note for a way to refuse a healthy start, and found none: the note is bound to the cluster's secret and to the epoch of its restore, which differs in each restore.

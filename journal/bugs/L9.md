@@ -10,3 +10,5 @@ A worker that cannot see what worker 0 has reported says so, and drains the clus
 **Test.** `a_new_cluster_whose_workers_have_different_stores_commits_nothing` and `a_worker_with_a_copy_of_the_store_takes_nothing_along`, in `testing/apps/rogue/tests/containment/agreement.rs`.
 
 **Cost.** A view's first checkpoint takes at least one more read. A new cluster answers its first call one checkpoint later.
+
+**Attacked.** An independent check tried both tests on one busy core, and they passed. But they assumed that no worker is late or is evicted as slow, after which the other rightly runs alone. They now allow for that, and still fail on a commit by both workers or on a checkpoint that is split between the stores.

@@ -9,3 +9,5 @@
 **Test.** `a_put_names_the_hash_of_its_body`, in `crates/snapshot/tests/stores.rs`.
 
 **Cost.** The worker and the S3 gateway each hash every byte that is stored.
+
+**Attacked.** An independent check tried no new case. It read the client's settings, which cover every PUT to every endpoint.

@@ -9,3 +9,5 @@
 **Test.** `a_deposed_leader_cannot_pass_an_old_checkpoint_off_as_fresh`, in `crates/node/src/remote/mod.rs`.
 
 **Cost.** None: an append takes the place of a query.
+
+**Attacked.** An independent check tried to find, by reading only, an answered call whose cut could follow the appended record. It found none.

@@ -13,5 +13,6 @@ class Bug:
 
 
 BUGS = [
+    Bug("L7", "logs-of-format-1-take-each-others-files.py"),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
 ]
