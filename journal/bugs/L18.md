@@ -20,4 +20,4 @@ Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wro
 and a message that only closes the segment would reach other consumers. To erase those bytes, set the topic's `retention.ms` to its retention for ten minutes, and then to -1 again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` shows it, and is expected to fail.
 An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
 
-**Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan.
+**Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.

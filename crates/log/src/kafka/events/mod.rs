@@ -25,6 +25,9 @@ use super::{TopicPartition, ask_until_answered};
 use crate::tuning::TUNING;
 use crate::{LogError, Message, Offset, TopicRecords, Topics};
 
+/// Those of each partition.
+type Bounds = Vec<Range<Offset>>;
+
 pub(super) struct KafkaTopics {
     brokers: Brokers,
     /// What goes before a topic's name.
@@ -37,7 +40,7 @@ pub(super) struct KafkaTopics {
     /// The cluster's time, and when it was told.
     time: Mutex<Option<(Duration, Instant)>>,
     /// By empty topic, its bounds and the cluster's time when they were first seen.
-    empty: Mutex<BTreeMap<String, (Vec<Range<Offset>>, Duration)>>,
+    empty: Mutex<BTreeMap<String, (Bounds, Duration)>>,
 }
 
 impl KafkaTopics {
