@@ -10,4 +10,6 @@
 
 **Cost.** A member that only its peers can hear is evicted if its own load takes 10 s longer than all the others'.
 
-**Attacked.** An independent check tried 50 new seeds of `Unheard(Log)`, and read the rule. It found nothing.
+**Attacked.** An independent check tried new seeds of `Unheard(Log)`, and one failed. The worker that was cut off read a shard, and its hub relayed the cuts to it. Cuts went on, so it was never evicted, and the calls in its shard were never answered.
+Now a member that neither the log nor a coordinator has answered for 5 s begins no epoch, and is evicted 10 s later. So while no coordinator runs, a worker that lacks any part of the log stops all commits, and not just those of its shards.
+`a_reader_without_the_log_and_the_coordinators_is_evicted_although_its_hub_relays_the_cuts` failed without that.

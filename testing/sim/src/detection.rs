@@ -231,3 +231,17 @@ fn two_workers_with_different_stalls_are_both_gone_in_time() {
         });
     }
 }
+
+#[test]
+fn a_reader_without_the_log_and_the_coordinators_is_evicted_although_its_hub_relays_the_cuts() {
+    under_load(3, 1, async |world| {
+        let shards = world.config.shards.into();
+        let reader = members(world)[usize::from(shard_reader(0, shards, WORKERS))];
+        // Once the calls have ended, nothing else makes a cut wait for this worker.
+        world.sleep_random(3000..3001).await;
+        let cut_off = |node| NetworkFault::BrokenLink(Node::Worker(reader), node);
+        world.network.borrow_mut().troubles = [Node::Log, Node::Coordinator(0)].map(cut_off).into();
+        within(world, 20_000, "the eviction", || !members(world).contains(&reader)).await;
+        world.network.borrow_mut().troubles.clear();
+    });
+}

@@ -47,6 +47,8 @@ pub struct Tick {
     pub store_test: bool,
     /// The peers, by incarnation, that have just stopped answering. Pass them to the worker.
     pub fallen_silent: Vec<u64>,
+    /// Set when it changes whether neither the log nor a coordinator answers. Pass it to the worker.
+    pub is_cut_off: Option<bool>,
     /// Until the next tick.
     pub sleep: Duration,
 }
@@ -89,6 +91,10 @@ pub struct Liveness {
     probed_while_starved: bool,
     is_cpu_probe_wanted: bool,
     coordinators: RoundTrips,
+    /// The last tick after which a coordinator answered.
+    heard_at: Duration,
+    last_tick: Duration,
+    is_cut_off: bool,
     /// When the engine's thread was last seen in each state.
     engine: BTreeMap<EngineState, Duration>,
     store_tests: StoreTests,
@@ -170,7 +176,14 @@ impl Liveness {
         self.is_cpu_probe_wanted |= condition.activity == Activity::Spare;
         let cpu_probe = self.begin_cpu_probe(now);
         let store_test = self.store_tests.begin(now, condition);
-        Tick { ping, heartbeat, cpu_probe, store_test, fallen_silent, sleep: self.clock.sleep }
+        let answered =
+            self.reached.get(&Service::Log).map_or(self.heard_at, |at| self.heard_at.max(*at));
+        let is_cut_off = now - answered >= TUNING.detection.cut_off;
+        let is_cut_off = (std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off)
+            .then_some(is_cut_off);
+        self.last_tick = now;
+        let sleep = self.clock.sleep;
+        Tick { ping, heartbeat, cpu_probe, store_test, fallen_silent, is_cut_off, sleep }
     }
 
     /// A worker runs a CPU probe when it starts, when it appears starved and when a coordinator
@@ -210,6 +223,7 @@ impl Liveness {
 
     pub fn coordinator_answered(&mut self, round_trip: Duration, wants_cpu_probe: bool) {
         self.coordinators.push(round_trip);
+        self.heard_at = self.last_tick;
         self.is_cpu_probe_wanted |= wants_cpu_probe;
     }
 

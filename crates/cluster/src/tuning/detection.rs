@@ -117,6 +117,8 @@ pub struct Detection {
     pub engine_pulse: Duration,
     /// A member that has not been heard for this long cannot be judged by its last heartbeat.
     pub(crate) unheard: Duration,
+    /// A member that neither the log nor a coordinator has answered for this long stops its epochs.
+    pub(crate) cut_off: Duration,
     /// A new record in the control log shows for this long that the log works.
     pub(crate) log_test_timeout: Duration,
     /// How often the store is tested with a write, while that is needed.
@@ -167,6 +169,7 @@ pub(super) const DETECTION: Detection = Detection {
     standstill: ms(1000),
     engine_pulse: ms(250),
     unheard: ms(2000),
+    cut_off: ms(5000),
     log_test_timeout: ms(4000),
     store_test_interval: ms(1000),
     store_test_timeout: ms(2000),

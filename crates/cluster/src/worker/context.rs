@@ -42,6 +42,8 @@ pub(super) struct Context {
     /// It outlives views, so that a recovery begins with epochs of the right size.
     pub(super) size: EpochSizer,
     pub(super) progress: ProgressCounter,
+    /// It can neither read its shards nor tell a coordinator so.
+    pub(super) is_cut_off: bool,
     pub(super) pressure: Pressure,
     pub(super) mailbox: Mailbox<PeerSummary>,
     pub(super) effects: VecDeque<Effect>,
@@ -67,6 +69,7 @@ impl Context {
             history: History::default(),
             store: StoreWatch::default(),
             relay: ControlRelay::default(),
+            is_cut_off: false,
             reads: ReadQueue::default(),
             planned_view: None,
             draining_until: Duration::ZERO,

@@ -86,6 +86,8 @@ pub enum Event {
     Connected(Member),
     /// The peer with this incarnation has stopped answering pings, perhaps only for a moment.
     PeerSilent(u64),
+    /// Whether neither the log nor any coordinator has answered for a while.
+    CutOff(bool),
 
     /// The store belongs to this cluster, or the reason why it does not.
     Claimed(Result<Secret, String>),

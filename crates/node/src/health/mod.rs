@@ -48,6 +48,7 @@ struct Shared {
     /// The engine has reported its condition since the last tick.
     has_reported: AtomicBool,
     was_member: AtomicBool,
+    is_cut_off: AtomicBool,
     store_test_is_due: Notify,
     /// The kernel's statistics of the engine's thread.
     schedstat: OnceLock<PathBuf>,
@@ -73,6 +74,7 @@ impl HealthReporter {
             condition: Mutex::default(),
             has_reported: AtomicBool::new(false),
             was_member: AtomicBool::new(false),
+            is_cut_off: AtomicBool::new(false),
             store_test_is_due: Notify::new(),
             schedstat: OnceLock::new(),
             pingers: Mutex::default(),
@@ -127,6 +129,11 @@ impl HealthReporter {
 
     pub(crate) fn condition(&self) -> Condition {
         *self.shared.condition.lock()
+    }
+
+    /// Whether neither the log nor any coordinator has answered for a while.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.shared.is_cut_off.load(Relaxed)
     }
 
     /// The engine's thread must call this often, even when idle, or it counts as stuck.
@@ -217,6 +224,7 @@ impl Shared {
                 self.liveness.lock().engine_seen(now, EngineState::Responsive);
             }
             let tick = self.liveness.lock().tick(now, condition);
+            tick.is_cut_off.inspect(|it| self.is_cut_off.store(*it, Relaxed));
             if tick.store_test {
                 self.store_test_is_due.notify_one();
             }

@@ -27,6 +27,9 @@ pub(super) async fn beat(Host { world, process }: Host) {
         for peer in tick.fallen_silent {
             process.inbox.unbounded_send(Event::PeerSilent(peer)).ok();
         }
+        if let Some(is_cut_off) = tick.is_cut_off {
+            process.inbox.unbounded_send(Event::CutOff(is_cut_off)).ok();
+        }
         if tick.heartbeat {
             let heartbeat = listen(&world, &process);
             process.beat.set(heartbeat.beat);
