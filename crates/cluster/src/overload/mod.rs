@@ -206,8 +206,14 @@ impl Scheduler {
         usage.heavy_flows = usage.heavy_flows.max(self.heavy.len());
         let mut bytes = 0;
         // A new view reads on from the oldest record that has not run. If that one could give way for ever,
-        // every view would first have to run all the later ones again.
-        let is_starved = late > 0 && now - queue[0].read_at > sizer.tuning.hopeless_wait / 4;
+        // every view would first have to run all the later ones again. The calls of heavy flows need no
+        // such help: their growing age shows the overload, and gets them shed.
+        let is_starved = late > 0
+            && now - queue[0].read_at > sizer.tuning.hopeless_wait / 4
+            && queue[0]
+                .groups
+                .iter()
+                .any(|it| !it.calls.is_empty() && !self.heavy.contains(&it.flow));
         self.has_served_oldest = is_starved && !self.has_served_oldest;
         let first = usize::from(self.has_served_oldest);
         for index in (0..first).chain(late..queue.len()).chain((first..late).rev()) {
