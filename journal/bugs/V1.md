@@ -16,5 +16,12 @@ a stranger who has over four unread is cut off at the next request. A stranger's
 pauses for 30 s must connect again, which our clients do by themselves. Each connection wakes once a second, and each response costs one
 more allocation.
 
-**Still open.** A stranger can still take all 20,000 connections, each with up to 400 KB of unfinished headers for a minute, as the page on
-security says.
+**A second fix.** Connections that have shown no token share 32 MiB for long headers, and on a full port they are closed after 2 s. The tests are in `http/strangers.rs`.
+While that budget is used up, a first request with over 8 KiB of headers has to wait.
+
+**Limits.** A flood of new connections can still delay others, since a gateway cannot tell a stranger from a client before the first request. It sees a client read only when the client's system
+makes room, so a reader of a backlog that takes 4 KiB a second or less may be cut off, and must go on from its cursor.
+
+**Attacked.** An independent check tried 2,000 connections with 350 KB of unfinished headers each, which took 1.1 GiB, and now take 230 MiB. It also found that the deadline cut off healthy readers: Linux reports
+progress only after over a megabyte, so one that read 32 KiB a second lost its stream. Sockets now queue only 16 KiB of unsent bytes (`a_slow_reader_that_keeps_reading_is_not_cut_off`), and one that reads 8 KiB a second
+gets all of it. That costs more writes for a large response to a slow client.

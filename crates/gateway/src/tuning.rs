@@ -74,6 +74,10 @@ pub(crate) struct HttpTuning {
     pub(crate) max_unread_responses: usize,
     /// Each connection may have this many besides, which is more than HTTP/1.1 needs.
     pub(crate) uncounted_responses: usize,
+    /// What a connection that has shown no token may always send towards a request. Ordinary headers fit.
+    pub(crate) uncounted_stranger_bytes: usize,
+    /// Bounds the memory of what all such connections of a port have sent beyond that.
+    pub(crate) stranger_bytes: usize,
     /// How long a refusal waits for the rest of the refused body, so that the client sees the
     /// response and not a reset.
     pub(crate) discard_wait: Duration,
@@ -202,6 +206,8 @@ pub(crate) struct LinksTuning {
 pub(crate) struct EventsTuning {
     /// On Kafka each reader has a consumer, with its own threads and connections.
     pub(crate) max_readers: usize,
+    /// Reading a cursor's marks takes one too, for a moment. Further requests wait their turn.
+    pub(crate) max_mark_readers: usize,
     /// How often a quiet stream gets a space. Only a write shows that its client has gone, and the
     /// connection must be written to within the idle timeout.
     pub(crate) slow_heartbeat: Duration,
@@ -230,6 +236,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     traces: TracesTuning { per_second: 200, queued_spans: 8192 },
     events: EventsTuning {
         max_readers: 512,
+        max_mark_readers: 32,
         slow_heartbeat: Duration::from_secs(20),
         fast_heartbeat: Duration::from_millis(500),
         check_interval: Duration::from_secs(1),
@@ -250,6 +257,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         delivery_check_interval: Duration::from_secs(1),
         max_unread_responses: 16_384,
         uncounted_responses: 4,
+        uncounted_stranger_bytes: 8 << 10,
+        stranger_bytes: 32 << 20,
         discard_wait: Duration::from_millis(250),
         body_reserve_factor: 32,
         usual_calls: 16,

@@ -23,6 +23,15 @@ use super::response::{self, Response};
 use crate::backpressure::{Budget, Charge};
 use crate::tuning::TUNING;
 
+/// Linux queues megabytes for a socket, and takes more only once a third of them has left. A client that
+/// reads steadily would then seem to have stopped for minutes.
+pub(super) fn report_small_steps(socket: &std::net::TcpStream) {
+    #[cfg(not(target_os = "linux"))]
+    let _ = socket2::SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(TUNING.http.part_bytes as u32);
+}
+
 /// The responses of one connection that have not been written in full.
 #[derive(Clone)]
 pub(super) struct Deliveries(Arc<Mutex<State>>);

@@ -10,10 +10,11 @@ mod delivery;
 mod metrics_port;
 mod response;
 mod routes;
+mod strangers;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +37,7 @@ pub use metrics_port::serve_metrics;
 
 use self::delivery::Deliveries;
 use self::response::Response;
+use self::strangers::Visitor;
 use crate::backpressure::{Backpressure, Budget};
 use crate::console::Console;
 use crate::events::Events;
@@ -82,11 +84,22 @@ pub(crate) fn max_connections() -> usize {
     TUNING.http.max_connections.min(files - TUNING.http.reserved_files.min(files / 2))
 }
 
+/// What the connections of one port share.
+#[derive(Default)]
+struct Port {
+    unread_responses: Budget,
+    /// The bytes that are held for connections which have shown no token.
+    stranger_bytes: Budget,
+    /// Whether it has as many connections as it takes.
+    is_full: AtomicBool,
+}
+
 /// Accepts connections and assigns them to the threads in turn.
 pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Handler>)]) {
     let (mut connections, most) = (JoinSet::new(), max_connections());
-    let (mut turn, responses) = (0, Arc::new(Budget::default()));
+    let (mut turn, port) = (0, Arc::new(Port::default()));
     loop {
+        port.is_full.store(connections.len() >= most, Ordering::Relaxed);
         tokio::select! {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < most => {
@@ -94,7 +107,7 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
                     Ok(socket) => {
                         turn = (turn + 1) % threads.len();
                         let (thread, frontend) = &threads[turn];
-                        let serving = serve_connection(socket, frontend.clone(), responses.clone());
+                        let serving = serve_connection(socket, frontend.clone(), port.clone());
                         connections.spawn_on(serving, thread);
                     }
                     Err(error) => {
@@ -108,18 +121,21 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
 }
 
 /// Serves one connection. It is closed once a response is overdue, or once no request has begun and no
-/// stream has moved for a long time, which covers headers that never finish. `responses` counts the
-/// port's unread responses.
+/// stream has moved for a long time, which covers headers that never finish. On a full port, one
+/// that has shown no token has only a short time.
 async fn serve_connection(
     socket: std::net::TcpStream,
     frontend: Arc<impl Handler>,
-    responses: Arc<Budget>,
+    port: Arc<Port>,
 ) {
+    delivery::report_small_steps(&socket);
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
-    let (deliveries, unwelcome) = (Deliveries::new(&responses), Notify::new());
-    let is_crowded = || responses.used() >= TUNING.http.max_unread_responses;
+    let (deliveries, unwelcome) = (Deliveries::new(&port.unread_responses), Notify::new());
+    let visitor = Visitor::new(port.clone());
+    let is_crowded = || port.unread_responses.used() >= TUNING.http.max_unread_responses;
     let service = service_fn(|request: Request<Incoming>| {
+        visitor.begin_request(|| frontend.access().is_stranger(request.headers()));
         // Requests can come much faster than the checks, and a stranger needs no time to read.
         let is_unwelcome = deliveries.begin_request()
             && is_crowded()
@@ -147,15 +163,19 @@ async fn serve_connection(
     // A client may shut down its sending side as soon as it has sent its request.
     builder.http1().half_close(true);
     builder.http2().max_concurrent_streams(TUNING.http.streams_per_connection);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
-    let mut idle = Duration::ZERO;
+    let socket = TokioIo::new(visitor.meter(socket));
+    let mut connection = pin!(builder.serve_connection(socket, service));
+    let (mut age, mut idle) = (Duration::ZERO, Duration::ZERO);
     while idle < TUNING.http.idle_timeout {
         tokio::select! {
             _ = &mut connection => return,
             () = unwelcome.notified() => return,
             () = sleep(TUNING.http.delivery_check_interval) => {}
         }
-        if deliveries.check(|| is_crowded() || frontend.is_short_of_memory()) {
+        age += TUNING.http.delivery_check_interval;
+        if deliveries.check(|| is_crowded() || frontend.is_short_of_memory())
+            || visitor.must_make_way(age)
+        {
             return;
         }
         idle += TUNING.http.delivery_check_interval;

@@ -8,7 +8,7 @@ use epochwright_gateway::{Access, serve};
 use epochwright_link::{Insecure, SecurityArgs, Tokens};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{advance, timeout};
 
 use crate::client::{Client, eventually};
@@ -119,6 +119,30 @@ async fn a_stream_of_events_that_nobody_reads_gives_up_its_place() {
     assert!(deaf.outstay(stream, 0).await.is_some(), "the gateway never hung up");
     tokio::time::resume();
     eventually(async || client.metric("event_readers").await == 0).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_slow_reader_that_keeps_reading_is_not_cut_off() {
+    let (cluster, gateway) = Cluster::start().await;
+    let event =
+        bytes::Bytes::from(format!(r#"{{"position":[1,0],"value":"{}"}}"#, "a".repeat(50_000)));
+    cluster.change(|state| state.events = vec![event; 400]);
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    let mut socket = socket.connect(gateway).await.unwrap();
+    socket.write_all(b"GET /v1/events/tickets HTTP/1.1\r\n\r\n").await.unwrap();
+    socket.read_exact(&mut [0; 1000]).await.unwrap();
+    let _held = hold_clock();
+    tokio::time::pause();
+    for _ in 0..80 {
+        socket.read_exact(&mut [0; 16 << 10]).await.unwrap();
+        // The runtime looks at its sockets only when a task yields.
+        tokio::task::yield_now().await;
+        advance(Duration::from_secs(1)).await;
+    }
+    tokio::time::resume();
+    socket.read_exact(&mut vec![0; 16 << 20]).await.expect("the gateway hung up");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,192 @@
+//! Limits connections that have not yet made a request with a token, or any request if none is needed.
+//!
+//! hyper keeps up to 400 KB of unfinished headers for each connection. Strangers share a small budget
+//! for that, and are not read while it is used up. On a full port they also give up their places.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::Port;
+use crate::backpressure::Charge;
+use crate::tuning::TUNING;
+
+/// hyper holds no more than this, however long a body that is being discarded.
+const BUFFER_BYTES: usize = 512 << 10;
+
+/// The other end of one connection.
+#[derive(Clone)]
+pub(super) struct Visitor {
+    port: Arc<Port>,
+    /// `None` once it has shown a token.
+    stranger: Arc<Mutex<Option<Stranger>>>,
+}
+
+struct Stranger {
+    /// The bytes read since its last request began.
+    read: usize,
+    /// The most that this has been, since a buffer does not shrink.
+    peak: usize,
+    charge: Charge,
+}
+
+impl Visitor {
+    pub(super) fn new(port: Arc<Port>) -> Self {
+        let stranger = Stranger { read: 0, peak: 0, charge: port.stranger_bytes.charge(0) };
+        Self { port, stranger: Arc::new(Mutex::new(Some(stranger))) }
+    }
+
+    pub(super) fn begin_request(&self, has_no_token: impl Fn() -> bool) {
+        let mut stranger = self.stranger.lock();
+        match &mut *stranger {
+            Some(stranger) if has_no_token() => stranger.read = 0,
+            _ => *stranger = None,
+        }
+    }
+
+    pub(super) fn must_make_way(&self, age: Duration) -> bool {
+        age > TUNING.http.timeout_when_short
+            && self.stranger.lock().is_some()
+            && self.port.is_full.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn meter<S>(&self, socket: S) -> Metered<S> {
+        Metered { socket, visitor: self.clone() }
+    }
+}
+
+pub(super) struct Metered<S> {
+    socket: S,
+    visitor: Visitor,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { socket, visitor } = self.get_mut();
+        let (socket, mut stranger) = (Pin::new(socket), visitor.stranger.lock());
+        let Some(stranger) = &mut *stranger else { return socket.poll_read(context, buffer) };
+        let uncounted = TUNING.http.uncounted_stranger_bytes;
+        if stranger.read >= uncounted
+            && visitor.port.stranger_bytes.used() >= TUNING.http.stranger_bytes
+        {
+            // The connection is polled again at its next check.
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        let outcome = socket.poll_read(context, buffer);
+        stranger.read += buffer.filled().len() - before;
+        stranger.peak = stranger.peak.max(stranger.read.min(BUFFER_BYTES));
+        stranger.charge.set(stranger.peak.saturating_sub(uncounted));
+        outcome
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::Request;
+    use hyper::body::Incoming;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::http::response::{Response, healthy};
+    use crate::http::{Access, Handler, serve_connection};
+
+    impl Handler for Access {
+        fn access(&self) -> &Access {
+            self
+        }
+
+        async fn respond(&self, _: Request<Incoming>) -> Response {
+            healthy()
+        }
+    }
+
+    async fn connect(port: &Arc<Port>) -> TcpStream {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = listener.accept().await.unwrap().0.into_std().unwrap();
+        tokio::spawn(serve_connection(socket, Arc::new(Access::default()), port.clone()));
+        client
+    }
+
+    async fn ask(socket: &mut TcpStream, header_bytes: usize) {
+        let request = format!("GET / HTTP/1.1\r\na: {}\r\n\r\n", "a".repeat(header_bytes));
+        socket.write_all(request.as_bytes()).await.unwrap();
+    }
+
+    async fn is_answered(socket: &mut TcpStream) -> bool {
+        socket.read(&mut [0; 1000]).await.is_ok_and(|bytes| bytes > 0)
+    }
+
+    #[tokio::test]
+    async fn a_full_port_closes_only_the_connections_of_strangers() {
+        let port = Arc::new(Port::default());
+        let (mut known, mut stranger) = (connect(&port).await, connect(&port).await);
+        ask(&mut known, 1).await;
+        assert!(is_answered(&mut known).await);
+        stranger.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+        port.is_full.store(true, Ordering::Relaxed);
+        let answered = timeout(TUNING.http.idle_timeout / 2, is_answered(&mut stranger)).await;
+        assert_eq!(answered, Ok(false));
+        ask(&mut known, 1).await;
+        assert!(is_answered(&mut known).await);
+    }
+
+    #[tokio::test]
+    async fn long_headers_of_strangers_wait_for_room() {
+        let port = Arc::new(Port::default());
+        let others = port.stranger_bytes.charge(TUNING.http.stranger_bytes);
+        let (mut known, mut stranger) = (connect(&port).await, connect(&port).await);
+        ask(&mut stranger, 40_000).await;
+        for header_bytes in [1000, 40_000] {
+            ask(&mut known, header_bytes).await;
+            assert!(is_answered(&mut known).await);
+        }
+        assert!(timeout(Duration::from_millis(300), is_answered(&mut stranger)).await.is_err());
+        drop(others);
+        assert!(is_answered(&mut stranger).await);
+        assert_eq!(port.stranger_bytes.used(), 0);
+    }
+}
