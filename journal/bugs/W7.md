@@ -16,5 +16,13 @@ tests, and the log's tests of `incarnation`.
 start from the oldest kept event. The embedded log has a new request, and a new file for each topic. Each reader asks the log one more
 question a second.
 
-**Still open.** A topic that is replaced by an older copy of itself keeps its incarnation. A cursor beyond that copy's end gets 410 only
-until the topic has grown past it.
+**A second fix.** A topic that is replaced by an older copy of itself keeps its incarnation. So each offset in a cursor now comes with a hash of the record before it, which the
+gateway compares with the log's record when a request begins, and when an open stream connects to the log again. The tests are `a_cursor_expires_when_its_topic_is_put_back_from_an_older_copy`
+and `a_stream_that_reconnects_to_its_log_goes_on_only_in_the_same_topic`. A cursor is nine characters longer for each partition. A request with a cursor reads one record of each partition first,
+and `/v1/topics` reads the last ones, which took 50 to 110 ms on Kafka.
+
+**Limits.** A record that has been dropped or is damaged cannot be compared, so then only the offsets and the incarnation are checked. For a dropped one that matters only if the topic starts exactly at the cursor.
+
+**Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
+`purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.
+A webhook whose cursor was made before these fixes posts all kept events again, logs why, and counts a gap. It skips none. That was only read.

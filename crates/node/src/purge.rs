@@ -196,10 +196,8 @@ async fn drop_events(cluster: &Cluster, option: &str) -> anyhow::Result<()> {
     };
     let (topic, cursor) = option.split_once('=').with_context(wrong)?;
     let topics = cluster.log.topics();
-    let incarnation = until_available(|| topics.incarnation(topic)).await?.with_context(wrong)?;
-    let firsts =
-        cursor_offsets(cursor, (topic, incarnation), &*cluster.log, &cluster.control.borrow());
-    let mut firsts = firsts.with_context(wrong)?;
+    let firsts = until_available(|| cursor_offsets(cursor, topic, &*cluster.log, &cluster.control));
+    let mut firsts = firsts.await?.with_context(wrong)?;
     let bounds = until_available(|| topics.bounds(topic)).await?;
     firsts.resize(bounds.len(), 0);
     ensure!(

@@ -1,6 +1,10 @@
 //! A reader's place in a topic. It holds all that is needed to go on, so any gateway takes it.
+//!
+//! A topic that is put back from an older copy gives the same offsets to other events. So each offset
+//! comes with a mark of the record before it, which the log must still have there.
 
 use std::io::Write;
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use epochwright_log::Offset;
@@ -17,23 +21,45 @@ pub(super) struct Cursor {
     incarnation: u32,
     /// For each partition, the first offset that has not been read. Missing ones are zero.
     pub(super) next: Vec<Offset>,
+    /// For each partition, the mark of the record before that offset, if it has been seen.
+    pub(super) marks: Vec<Option<Mark>>,
+}
+
+/// A short hash of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Mark(NonZeroU32);
+
+impl Mark {
+    pub(super) fn of(record: &[u8]) -> Self {
+        Self(NonZeroU32::new(xxh3_64(record) as u32).unwrap_or(NonZeroU32::MIN))
+    }
+}
+
+/// Reads `OFFSET` or `OFFSET.MARK`.
+fn parse_place(text: &str) -> Option<(Offset, Option<Mark>)> {
+    let Some((offset, mark)) = text.split_once('.') else {
+        return Some((text.parse().ok()?, None));
+    };
+    let mark = u32::from_str_radix(mark, 16).ok().filter(|_| mark.len() == MARK_DIGITS)?;
+    Some((offset.parse().ok()?, Some(Mark(NonZeroU32::new(mark)?))))
 }
 
 const TOPIC_DIGITS: usize = 4;
 const INCARNATION_DIGITS: usize = 8;
+const MARK_DIGITS: usize = 8;
 
 impl Cursor {
     pub(super) fn new(topic: &str, log: u64, next: Vec<Offset>) -> Self {
         let tag = format!("{:04x}{:08x}", xxh3_64(topic.as_bytes()) as u16, log as u32);
-        Self { tag, incarnation: 0, next }
+        Self { tag, incarnation: 0, marks: vec![None; next.len()], next }
     }
 
     pub(super) fn parse(text: &str, topic: &str, log: u64) -> Result<Self, Refusal> {
         let mut parts = text.split('-');
         let name = parts.next().unwrap_or_default();
-        let next = parts.map(|part| part.parse().ok()).collect::<Option<_>>();
         let bad = || Refusal::bad_request("`after` must be the cursor of an event of this topic");
-        let cursor = Self::new(topic, log, next.ok_or_else(bad)?);
+        let (next, marks) = parts.map(parse_place).collect::<Option<_>>().ok_or_else(bad)?;
+        let cursor = Self { marks, ..Self::new(topic, log, next) };
         let (tag, incarnation) = name.split_at_checked(cursor.tag.len()).ok_or_else(bad)?;
         if !tag.starts_with(&cursor.tag[..TOPIC_DIGITS]) {
             return Err(bad());
@@ -63,9 +89,35 @@ impl Cursor {
         out.extend_from_slice(self.tag.as_bytes());
         write!(out, "{:0INCARNATION_DIGITS$x}", self.incarnation)
             .expect("a vector takes any write");
-        for offset in &self.next {
+        for (partition, offset) in self.next.iter().enumerate() {
             out.push(b'-');
             out.extend_from_slice(itoa::Buffer::new().format(*offset).as_bytes());
+            if let Some(Mark(mark)) = self.mark(partition) {
+                write!(out, ".{mark:0MARK_DIGITS$x}").expect("a vector takes any write");
+            }
+        }
+    }
+
+    fn mark(&self, partition: usize) -> Option<Mark> {
+        self.marks.get(partition).copied().flatten()
+    }
+
+    /// For each partition, the offset of its marked record, if that is still kept.
+    pub(super) fn marked(&self, bounds: &[Range<Offset>]) -> Vec<Option<Offset>> {
+        let marked = |(partition, kept): (usize, &Range<Offset>)| {
+            self.mark(partition)?;
+            self.at(partition).checked_sub(1).filter(|offset| kept.contains(offset))
+        };
+        bounds.iter().enumerate().map(marked).collect()
+    }
+
+    /// Fails if the log has another record in the place of the marked one.
+    pub(super) fn check_mark(&self, partition: usize, found: Option<Mark>) -> Result<(), Refusal> {
+        match self.mark(partition).zip(found) {
+            Some((marked, found)) if marked != found => {
+                Err(expired("the topic was replaced by an older copy since this cursor was made"))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -19,14 +19,15 @@ use std::time::Duration;
 
 use epochwright_cluster::{ControlLog, Cut};
 use epochwright_engine::{Action, BatchWriter, GatewayId, Request, check_topic};
-use epochwright_log::{Log, Offset, Stream, Topics};
+use epochwright_log::{Log, LogError, Offset, Stream, Topics};
+use futures::StreamExt;
 use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
-use self::cursor::Cursor;
+use self::cursor::{Cursor, Mark};
 pub(crate) use self::reader::Lines;
 use self::reader::Reader;
 use crate::outcome::Refusal;
@@ -94,6 +95,10 @@ impl Events {
         let (log, query) = self.parse(topic, query)?;
         let (mut cursor, bounds) = self.locate(&**log, topic, query.after, false).await?;
         let (events, mut end) = (cursor.distance_to(&ends(&bounds)), Vec::new());
+        if events > 0 {
+            let lasts = Vec::from_iter(bounds.iter().map(|kept| kept.clone().next_back()));
+            cursor.marks = read_marks(&*log.topics(), topic, &bounds, lasts).await?;
+        }
         cursor.next = ends(&bounds);
         cursor.write(&mut end);
         let end = String::from_utf8_lossy(&end);
@@ -163,6 +168,7 @@ impl Events {
         // Any surplus is zeros, which every line of the response would repeat.
         cursor.next.truncate(bounds.len());
         cursor.check(&bounds)?;
+        check_marks(&*topics, topic, &cursor, &bounds).await?;
         Ok((cursor, bounds))
     }
 
@@ -201,6 +207,51 @@ async fn with_incarnation(
     Some((bounds, incarnation))
 }
 
+/// Fails unless the topic still has the records that the cursor's reader had last.
+async fn check_marks(
+    topics: &dyn Topics,
+    topic: &str,
+    cursor: &Cursor,
+    bounds: &[Range<Offset>],
+) -> Result<(), Refusal> {
+    let found = read_marks(topics, topic, bounds, cursor.marked(bounds)).await?;
+    (0..).zip(found).try_for_each(|(partition, found)| cursor.check_mark(partition, found))
+}
+
+/// For each partition, the mark of the record at its `wanted` offset, if it has one.
+async fn read_marks(
+    topics: &dyn Topics,
+    topic: &str,
+    bounds: &[Range<Offset>],
+    mut wanted: Vec<Option<Offset>>,
+) -> Result<Vec<Option<Mark>>, Refusal> {
+    static PLACES: Semaphore = Semaphore::const_new(TUNING.events.max_mark_readers);
+    let mut marks = vec![None; wanted.len()];
+    if wanted.iter().all(Option::is_none) {
+        return Ok(marks);
+    }
+    let from = Vec::from_iter(wanted.iter().zip(bounds).map(|(at, kept)| at.unwrap_or(kept.end)));
+    let read = async {
+        let _place = PLACES.acquire().await;
+        let mut batches = topics.read(topic, &from);
+        while wanted.iter().any(Option::is_some) {
+            let records = match batches.next().await {
+                Some(Ok(records)) => records,
+                // A damaged record must not stop a reader that is already past it.
+                Some(Err(LogError::Corrupt(_))) => break,
+                _ => return Err(UNAVAILABLE),
+            };
+            for (partition, record) in records {
+                if wanted[partition].take().is_some() {
+                    marks[partition] = Some(Mark::of(&record.bytes));
+                }
+            }
+        }
+        Ok(marks)
+    };
+    timeout(TUNING.replies.deadline, read).await.unwrap_or(Err(UNAVAILABLE))
+}
+
 fn ends(bounds: &[Range<Offset>]) -> Vec<Offset> {
     bounds.iter().map(|kept| kept.end).collect()
 }
@@ -218,14 +269,24 @@ fn identity(log: &dyn Log, control: &ControlLog) -> Option<u64> {
     Some(cluster ^ log.topics().identity() ^ control.restored_epoch()?)
 }
 
-/// For each partition of a topic, the first offset that a reader with this cursor has not read.
-/// `incarnation` is the topic's.
-pub fn cursor_offsets(
+/// For each partition of a topic, the first offset that a reader with this cursor has not read. It is
+/// `None` unless the cursor is of the topic as it is now.
+pub async fn cursor_offsets(
     cursor: &str,
-    (topic, incarnation): (&str, u64),
+    topic: &str,
     log: &dyn Log,
-    control: &ControlLog,
-) -> Option<Vec<Offset>> {
-    let mut cursor = Cursor::parse(cursor, topic, identity(log, control)?).ok()?;
-    cursor.bind(Some(incarnation)).ok().map(|()| cursor.next)
+    control: &watch::Receiver<ControlLog>,
+) -> Result<Option<Vec<Offset>>, LogError> {
+    let (topics, identity) = (log.topics(), identity(log, &control.borrow()));
+    let cursor = identity.and_then(|identity| Cursor::parse(cursor, topic, identity).ok());
+    let Some(mut cursor) = cursor else { return Ok(None) };
+    let (incarnation, bounds) = (topics.incarnation(topic).await?, topics.bounds(topic).await?);
+    if bounds.is_empty() || cursor.bind(incarnation).is_err() || cursor.is_beyond(&bounds) {
+        return Ok(None);
+    }
+    match check_marks(&*topics, topic, &cursor, &bounds).await {
+        Ok(()) => Ok(Some(cursor.next)),
+        Err(refusal) if refusal.status == StatusCode::GONE => Ok(None),
+        Err(refusal) => Err(LogError::Unavailable(refusal.message.into())),
+    }
 }

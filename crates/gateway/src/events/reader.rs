@@ -18,7 +18,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Mark};
 use crate::tuning::TUNING;
 
 /// Whole lines of NDJSON, or a space.
@@ -54,7 +54,7 @@ impl Reader {
     /// scarce, every stream gets the fast heartbeat, so that those which have hung up free theirs.
     pub(super) fn lines(mut self, bounds: Vec<Range<Offset>>, heartbeat: Duration) -> Lines {
         let places = self.permit.semaphore().clone();
-        let (source, follows) = (self.open(&bounds, 0), self.until.is_none());
+        let (source, follows) = (self.open(&bounds, &[], 0), self.until.is_none());
         let lines = stream::try_unfold((self, source), async |(mut reader, mut source)| {
             let lines = reader.next(&mut source).await?;
             Ok(lines.map(|lines| (lines, (reader, source))))
@@ -96,8 +96,10 @@ impl Reader {
                     continue;
                 }
             };
-            let lines = self.write(records);
-            if !lines.is_empty() || self.until.is_none() {
+            let is_marked = |(at, record): &(usize, Record)| record.offset < self.cursor.next[*at];
+            let only_repeats = !records.is_empty() && records.iter().all(is_marked);
+            let lines = self.write(records)?;
+            if !lines.is_empty() || (self.until.is_none() && !only_repeats) {
                 source.failures = 0;
             }
             if Instant::now() >= source.check_at && self.is_stuck(source).await? {
@@ -111,11 +113,17 @@ impl Reader {
         self.bind(incarnation).map(|()| None)
     }
 
-    fn write(&mut self, records: TopicRecords) -> Bytes {
+    fn write(&mut self, records: TopicRecords) -> io::Result<Bytes> {
         let bytes: usize = records.iter().map(|(_, record)| record.bytes.len() + 64).sum();
         let (mut lines, mut events) = (Vec::with_capacity(bytes), 0);
         for (partition, Record { offset, bytes }) in records {
-            self.cursor.next[partition] = offset + 1;
+            let mark = Some(Mark::of(&bytes));
+            if offset < self.cursor.next[partition] {
+                let checked = self.cursor.check_mark(partition, mark);
+                checked.map_err(|gone| io::Error::other(gone.message))?;
+                continue;
+            }
+            (self.cursor.next[partition], self.cursor.marks[partition]) = (offset + 1, mark);
             // Anything else was put in a Kafka topic by some other program.
             if bytes.starts_with(br#"{"position":"#) {
                 lines.extend_from_slice(br#"{"cursor":""#);
@@ -127,7 +135,7 @@ impl Reader {
             }
         }
         self.sent.inc_by(events);
-        lines.into()
+        Ok(lines.into())
     }
 
     /// Waits until a cut reports events of the topic, or for a while.
@@ -187,14 +195,27 @@ impl Reader {
     async fn reopen(&mut self, failures: u32) -> io::Result<Source> {
         let bounds = self.bounds().await?;
         self.cursor.check(&bounds).map_err(|gone| io::Error::other(gone.message))?;
-        Ok(self.open(&bounds, failures))
+        if self.cursor.is_beyond(&bounds) {
+            return Err(io::Error::other("the topic ends before events that it has given"));
+        }
+        let marked = self.cursor.marked(&bounds);
+        Ok(self.open(&bounds, &marked, failures))
     }
 
-    fn open(&mut self, bounds: &[Range<Offset>], failures: u32) -> Source {
-        let next = &mut self.cursor.next;
+    /// The `marked` records are read again, to see that the topic is still the same.
+    fn open(
+        &mut self,
+        bounds: &[Range<Offset>],
+        marked: &[Option<Offset>],
+        failures: u32,
+    ) -> Source {
+        let Cursor { next, marks, .. } = &mut self.cursor;
         next.resize(next.len().max(bounds.len()), 0);
+        marks.resize(next.len(), None);
+        let start = |at: usize| marked.get(at).copied().flatten().unwrap_or(next[at]);
+        let from = Vec::from_iter((0..bounds.len()).map(start));
         let is_done = self.until.as_ref().is_some_and(|until| self.cursor.distance_to(until) == 0);
-        let read = || self.topics.read(&self.topic, &self.cursor.next[..bounds.len()]);
+        let read = || self.topics.read(&self.topic, &from);
         Source {
             records: (!bounds.is_empty() && !is_done).then(read),
             check_at: Instant::now() + TUNING.events.check_interval,

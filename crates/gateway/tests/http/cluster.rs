@@ -80,6 +80,8 @@ pub(crate) struct State {
     pub(crate) first_event: Offset,
     /// How often it has been made again.
     pub(crate) incarnation: u64,
+    /// Whether the next record of it that is read breaks its reader instead.
+    pub(crate) fails_a_read: bool,
     /// That of the next view.
     pub(crate) secret: u128,
     /// The end that a deposed broker gives for it.
@@ -367,6 +369,10 @@ impl Topics for Cluster {
     fn read(&self, _: &str, from: &[Offset]) -> BoxStream<'static, Result<TopicRecords, LogError>> {
         let next = async |(cluster, offset): (Self, Offset)| {
             cluster.until(|state| state.events.len() as Offset > offset).await;
+            if cluster.state().fails_a_read {
+                cluster.change(|state| state.fails_a_read = false);
+                return Err(LogError::Unavailable("the log has restarted".into()));
+            }
             let first = cluster.state().first_event;
             if offset < first {
                 return Err(LogError::Trimmed { wanted: offset, first });

@@ -175,3 +175,41 @@ async fn a_cursor_expires_when_its_topic_is_made_again() {
     .await;
     assert!(rest.await.unwrap().is_err(), "the open stream must break off");
 }
+
+#[tokio::test]
+async fn a_cursor_expires_when_its_topic_is_put_back_from_an_older_copy() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    let lines = client.get(ALL).await.lines();
+    let cursor = |at: usize| lines[at]["cursor"].as_str().unwrap();
+    let end = client.get("/v1/topics/tickets").await.json()["end"].as_str().unwrap().to_owned();
+
+    cluster.change(|state| state.events.truncate(2));
+    publish(&cluster, 10..14);
+    for cursor in [cursor(2), cursor(3), &end] {
+        for path in [format!("{ALL}&after={cursor}"), format!("/v1/topics/tickets?after={cursor}")]
+        {
+            assert_eq!(client.get(&path).await.status, 410, "{path}");
+        }
+    }
+    assert_eq!(values(client, &format!("{ALL}&after={}", cursor(1))).await, [10, 11, 12, 13]);
+}
+
+#[tokio::test]
+async fn a_stream_that_reconnects_to_its_log_goes_on_only_in_the_same_topic() {
+    let (cluster, gateway) = Cluster::start().await;
+    publish(&cluster, [0]);
+    let mut body =
+        Client::new(gateway).begin("GET", "/v1/events/tickets", &[], "").await.into_body();
+    let mut next = async || body.frame().await.unwrap().map(|frame| frame.into_data().unwrap());
+    assert!(next().await.unwrap().ends_with(b"\"value\":0}\n"));
+
+    cluster.change(|state| state.fails_a_read = true);
+    publish(&cluster, [1]);
+    assert!(next().await.unwrap().ends_with(b"\"value\":1}\n"));
+
+    cluster.change(|state| (_, state.fails_a_read) = (state.events.pop(), true));
+    publish(&cluster, [10, 11]);
+    assert!(next().await.is_err(), "the stream must break off");
+}

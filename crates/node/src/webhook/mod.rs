@@ -110,7 +110,12 @@ async fn follow(
         match events.next().await {
             Ok(event) => drop(read.send(event.expect("the stream follows its topic")).await),
             Err(Error::Rejected(problem)) if problem.code == "cursor_expired" => {
-                tracing::error!(topic, "events expired unsent; going on from the oldest kept one");
+                let cause = problem.message;
+                tracing::error!(
+                    topic,
+                    cause,
+                    "events expired unsent; going on from the oldest kept one"
+                );
                 metrics.gaps.inc();
                 events = client.events(topic);
             }

@@ -214,6 +214,9 @@ fn a_purge_drops_events_only_up_to_a_cursor() {
             .success()
     };
     assert!(!purge(format!("lapses={}", cursor(1))) && !purge(format!("tickets={}0", cursor(1))));
+    // As after the topic was put back from a copy, this has another event's mark at its offset.
+    let [(place, _), (_, mark)] = [1, 2].map(|n| cursor(n).split_once('.').unwrap());
+    assert!(!purge(format!("tickets={place}.{mark}")));
     assert_eq!(events(&client, ""), before);
 
     assert!(purge(format!("tickets={}", cursor(1))));
