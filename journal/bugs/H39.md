@@ -13,3 +13,5 @@ free within 0.1 s, a batch leaves without one. A call whose ID is in a batch alr
 `crates/client/tests/gateways.rs`, and `clients/typescript/test/scripted.test.ts`.
 
 **Cost.** While replies are late, a client may have more than 64 connections: up to ten more for each second of lateness and each queue.
+
+**Attacked.** An independent check tried 3,000 concurrent callers through one client, while two gateways, a worker and the log were killed and a third gateway was frozen. All 43,603 deposits were confirmed, within 3.1 s each, and the balances matched.

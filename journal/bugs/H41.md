@@ -10,3 +10,5 @@ same.
 **Test.** `test_whatever_decoding_a_result_raises_fails_only_that_call` in `python/tests/test_client_processes.py`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried to find another way to end the delivering thread, by reading the code only, and found none.

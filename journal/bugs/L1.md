@@ -14,3 +14,5 @@ process, as the Python client already did. A forked Python process leaves an inh
 gateway's own IDs have no test, since nothing forks a gateway.
 
 **Cost.** Two system calls for each call of the Rust or Python client, and one for each call that reaches a gateway without an ID.
+
+**Attacked.** An independent check tried to find another source of repeated IDs, by reading the Rust client and the gateway. It found none. The gateway's IDs still have no test of their own.

@@ -16,3 +16,5 @@ Larkspur's.
 
 **Cost.** One new option. To restart a node with another limit, change its command, since an option overrides the environment. Settings that
 only affect speed, such as `EPOCHWRIGHT_CHECKPOINT_GAP`, are still only inherited.
+
+**Attacked.** An independent check tried to find a path that runs a call without the second check of its token, and read the check of `Host`. It found no gap. It did not look at the other two leads.

@@ -13,3 +13,5 @@ and mode (see V3).
 **Test.** `crates/link/tests/tokens.rs`, and `a_token_that_is_revoked_while_its_body_arrives_runs_nothing` in the gateway's tests.
 
 **Cost.** While the file is unreadable or half copied, every named token gets 401. The call token and the admin token still work.
+
+**Attacked.** An independent check tried the original case again, and read the reloading and both later checks of a token. It found no gap.

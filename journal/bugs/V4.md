@@ -10,3 +10,5 @@ same turn, the gateway exited.
 **Test.** `an_argument_whose_decoding_panics_is_a_bad_request` in `crates/gateway/tests/http/batches.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried to find other application code that a request runs, by reading the validation only. Single calls, reads and batches all pass through the one guarded check.

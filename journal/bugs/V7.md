@@ -11,3 +11,5 @@ connection had a deadline.
 **Test.** `a_stream_of_events_that_nobody_reads_gives_up_its_place` in `crates/gateway/tests/http/unread.rs`.
 
 **Cost.** As for V1.
+
+**Attacked.** An independent check tried readers of 1 to 64 KiB a second. The deadline cut off some healthy ones, which is mended (see V1).

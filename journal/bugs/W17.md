@@ -13,3 +13,5 @@ such a result was stored before, the gateway gives it as a JSON string.
 `crates/gateway/src/outcome.rs`.
 
 **Cost.** Each result is scanned once more in the gateway, and in Python also in the worker.
+
+**Attacked.** An independent check tried raw results with a forged member, a forged line, a line break in a string, `NaN`, a lone surrogate and 300 levels, alone and inside a list. Each aborted, or came back as valid JSON.

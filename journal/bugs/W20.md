@@ -9,3 +9,5 @@
 **Test.** `a_stream_that_ends_is_refused_where_a_broken_one_would_look_the_same` in `crates/gateway/tests/http/events.rs`.
 
 **Cost.** A proxy in front of a gateway must speak HTTP/1.1 or later for such streams.
+
+**Attacked.** An independent check tried to find another way for a stream to end quietly, by reading the code only, and found none.

@@ -13,3 +13,5 @@ in `crates/engine/src/model/fingerprint.rs`.
 
 **Cost.** `1e300` counts as 301 bytes towards a call's 1 MiB, and reaches an untyped Python parameter as an `int`, as `1e30` always did.
 Stored fingerprints do not change.
+
+**Attacked.** An independent check tried round numbers from 1e65 to 1e4301, and the largest float, as `int`, `float` and untyped Python parameters. Each kept its value or was rejected.

@@ -12,3 +12,5 @@ anything else by its JSON.
 
 **Cost.** The client walks the arguments once more. A call that an earlier client sent with a set in another order still counts as a
 different call.
+
+**Attacked.** An independent check tried sets of enums, of tuples in a dict, of values that hold sets and of mixed types, and a set given for a list, from four processes with different hash seeds. The call ran once.

@@ -14,5 +14,6 @@ class Bug:
 
 BUGS = [
     Bug("L7", "logs-of-format-1-take-each-others-files.py"),
+    Bug("H40", "readers-on-kafka-share-no-budget.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
 ]
