@@ -3,6 +3,7 @@
 The rules are the engine's, in `schema.rs`.
 """
 
+import contextlib
 import dataclasses
 import inspect
 import typing
@@ -90,5 +91,7 @@ def shapes(
 def refuse_lost_parts(stored: bytes, value: Any, shape: str = "") -> None:
     """Raises unless `value`, which a type of this shape decoded from `stored`, has all of it."""
     # The first encoding is the quick one, and differs from the second only for some datetimes.
-    if msgspec.msgpack.encode(value) != stored:
-        _native.check_kept(stored, _stored.encode(value), shape)
+    with contextlib.suppress(*_stored.ERRORS):
+        if msgspec.msgpack.encode(value) == stored:
+            return
+    _native.check_kept(stored, _stored.encode(value), shape)

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
+from . import _stored
 from ._hashing import class_of
 
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
@@ -46,6 +47,8 @@ class _Nodes:
         if key not in self._indexes:
             self._indexes[key] = len(self.all)
             self.all.append({})
+            if hasattr(kind, "cls"):
+                self.all[-1]["title"] = class_of(kind).__name__
             self._describe(kind, self.all[-1])
         return self._indexes[key]
 
@@ -80,6 +83,7 @@ class _Nodes:
         if isinstance(kind, kinds.StructType):
             if kind.tag_field is not None:
                 record["tag"] = kind.tag_field, kind.tag
+                record["title"] = class_of(kind).__name__
             if class_of(kind).__struct_config__.omit_defaults:
                 record["omits_defaults"] = True
         return record
@@ -97,6 +101,6 @@ def _default(record: kinds.Type, member: kinds.Field) -> dict[str, list[int]]:
     elif default is msgspec.NODEFAULT or default is msgspec.UNSET:
         default = _UNSET
     try:
-        return {"default": list(msgspec.msgpack.encode(default))}
-    except (TypeError, OverflowError):
+        return {"default": list(_stored.encode(default))}
+    except _stored.ERRORS:
         return {}

@@ -91,6 +91,27 @@ CASES = [
         "class T(Value): row: str; number: float; note: str = ''",
         ["class T(Value): row: str; place: int = 0"],
     ),
+    (
+        "class C(Value, tag=0): n: int\nclass D(Value, tag=1): n: int",
+        "D(5)",
+        "C | D",
+        "class C(Value, tag=2): n: int\nclass D(Value, tag=1): n: int",
+        ["class C(Value, tag=1): n: int\nclass D(Value, tag=2): n: int"],
+    ),
+    (
+        "class E(Value): n: int\nclass F(Value): n: int\nT = tuple[E, F]",
+        "(E(1), F(2))",
+        "T",
+        "class E(Value): n: int\nclass Renamed(Value): n: int\nT = tuple[E, Renamed]",
+        ["class E(Value): n: int\nclass F(Value): n: int\nT = tuple[F, E]"],
+    ),
+    (
+        "from datetime import datetime as T",
+        "T.fromisoformat('9999-12-31T23:59:59-08:00')",
+        "T",
+        "from datetime import datetime as T; __version__ = '2'",
+        ["T = int"],
+    ),
     ("T = int", "2**53 + 1", "T", "from decimal import Decimal as T", ["T = float"]),
 ]
 

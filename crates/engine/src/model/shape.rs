@@ -20,12 +20,18 @@ pub struct Shape(Vec<Node>);
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Node {
+    /// What the code calls the type. Types may be renamed, but a tuple's must not change places.
+    title: Option<String>,
     /// An enum's members, with their values. An alias comes after the name that it stands for.
     names: Vec<(String, serde_json::Value)>,
     /// Its integers are sets of those members.
     is_flag: bool,
     /// The variants of an untagged enum, of which the first that fits reads a value.
     untagged: Vec<String>,
+    /// Their types.
+    variants: Vec<usize>,
+    /// The values that it takes, if an untagged enum depends on that. Without any it takes all.
+    forms: Vec<Form>,
     /// For an integer of 128 bits, which is stored as 16 bytes.
     is_signed: Option<bool>,
     /// For the values of a sorted map: the types of its keys' parts, if some are stored alike.
@@ -38,14 +44,29 @@ struct Node {
     records: Vec<Record>,
 }
 
+/// Some values of one of JSON's types.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Form {
+    kind: String,
+    /// The limits of an integer, or of a list's length.
+    min: Option<f64>,
+    max: Option<f64>,
+    only: Vec<serde_json::Value>,
+    /// What else a value must be, such as a date. Nothing here can test that.
+    condition: Option<String>,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Record {
+    title: Option<String>,
     /// The key and the value that tell it from a union's other records.
     tag: Option<(String, serde_json::Value)>,
     /// It is stored as a list, which begins with the tag's value.
     is_positional: bool,
     omits_defaults: bool,
+    refuses_other_members: bool,
     members: Vec<Member>,
 }
 
@@ -155,8 +176,64 @@ impl Shape {
         Value::Ext(127, b"end".into())
     }
 
+    /// The variants of an untagged enum that may have read `stored`, each with the conditions for that.
+    fn readers<'a>(&'a self, node: &'a Node, stored: &Value) -> Vec<(&'a str, Vec<&'a str>)> {
+        let mut readers = Vec::new();
+        for (name, variant) in node.untagged.iter().zip(&node.variants) {
+            let mut conditions = Vec::new();
+            if self.fits(stored, Some(*variant), &mut conditions) {
+                let is_certain = conditions.is_empty();
+                readers.push((&name[..], conditions));
+                if is_certain {
+                    break;
+                }
+            }
+        }
+        readers
+    }
+
+    fn fits<'a>(&'a self, value: &Value, at: Option<usize>, unsure: &mut Vec<&'a str>) -> bool {
+        let Some(node) = self.node(at).filter(|it| !it.forms.is_empty()) else { return true };
+        let forms = node.forms.iter().filter(|form| form.takes(value));
+        let Some(form) = forms.min_by_key(|form| form.condition.is_some()) else { return false };
+        unsure.extend(form.condition.as_deref());
+        let record = node.record(value);
+        match value {
+            Value::Array(items) => {
+                (0..).zip(items).all(|(at, item)| self.fits(item, node.item(record, at), unsure))
+            }
+            Value::Map(entries) => {
+                let is_other =
+                    |key: &Value| record.is_some_and(|it| it.refuses_other_members && !it.has(key));
+                (record.is_some() || node.records.is_empty())
+                    && entries.iter().all(|(key, value)| {
+                        !is_other(key) && self.fits(value, node.value(record, key), unsure)
+                    })
+            }
+            _ => true,
+        }
+    }
+
     fn node(&self, index: Option<usize>) -> Option<&Node> {
         self.0.get(index?)
+    }
+}
+
+impl Form {
+    fn takes(&self, value: &Value) -> bool {
+        let is_within =
+            |it: f64| self.min.is_none_or(|min| it >= min) && self.max.is_none_or(|max| it <= max);
+        let is_of_kind = match (&self.kind[..], value) {
+            ("integer", Value::Integer(number)) => number.as_f64().is_some_and(is_within),
+            ("array", Value::Array(items)) => is_within(items.len() as f64),
+            ("number", _) => value.is_number(),
+            ("null", Value::Nil)
+            | ("boolean", Value::Boolean(_))
+            | ("string", Value::String(_) | Value::Binary(_))
+            | ("object", Value::Map(_)) => true,
+            _ => false,
+        };
+        is_of_kind && (self.only.is_empty() || self.only.iter().any(|it| is_described(value, it)))
     }
 }
 
@@ -223,6 +300,17 @@ impl Node {
         }
     }
 
+    /// Fails if a stored tag has passed from one record of a union to another.
+    fn check_tag(&self, new: &Self, was: &Record, is: &Record) -> Result<(), String> {
+        let has = |node: &Self, title| node.records.iter().any(|it| it.title.as_ref() == title);
+        match was.title.as_ref().zip(is.title.as_ref()) {
+            Some((was, is)) if was != is && (has(new, Some(was)) || has(self, Some(is))) => {
+                Err(format!("a stored `{was}` would be read as `{is}`. Keep its tag"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn single_flags(&self) -> u64 {
         let values = self.names.iter().filter_map(|(_, value)| value.as_u64());
         values.filter(|bits| bits.count_ones() == 1).fold(0, |all, bit| all | bit)
@@ -271,6 +359,11 @@ impl Record {
         self.members.iter().find(|member| member.name == name)
     }
 
+    fn has(&self, key: &Value) -> bool {
+        let is_tag = |key| self.tag.as_ref().is_some_and(|(name, _)| name == key);
+        key.as_str().is_some_and(|key| is_tag(key) || self.named(key).is_some())
+    }
+
     fn at(&self, position: usize) -> Option<&Member> {
         self.members.get(position.checked_sub(self.tag.is_some().into())?)
     }
@@ -300,7 +393,12 @@ impl Shapes<'_> {
         let Some(old) = self.old.node(old) else { return Ok(()) };
         let new = self.new.node(new).unwrap_or(&unknown);
         old.check_reading(new, stored)?;
+        self.check_variant(stored, old, new)?;
         let (was, is) = (old.record(stored), new.record(stored));
+        was.zip(is).map_or(Ok(()), |(was, is)| old.check_tag(new, was, is))?;
+        if stored.is_array() {
+            self.check_places(old, new)?;
+        }
         was.map_or(Ok(()), |was| self.check_absent(stored, was, is))?;
         match stored {
             Value::Array(items) => items.iter().enumerate().try_for_each(|(at, item)| {
@@ -317,6 +415,36 @@ impl Shapes<'_> {
                 self.check(value, old.value(was, key), new.value(is, key))
             }),
             _ => old.check_member(new, stored),
+        }
+    }
+
+    /// A variant of an untagged enum that takes more values, or fewer, may change another's.
+    fn check_variant(&self, stored: &Value, old: &Node, new: &Node) -> Result<(), String> {
+        let (was, is) = (self.old.readers(old, stored), self.new.readers(new, stored));
+        // The old type did read it, so its last candidate needs no conditions. Nor does the new one's.
+        let Some(((last, _), earlier)) = was.split_last() else { return Ok(()) };
+        let is_kept = is.starts_with(earlier)
+            && is.get(earlier.len()).is_some_and(|(name, conditions)| {
+                let are_same = *conditions == was[earlier.len()].1;
+                name == last && (are_same || conditions.is_empty() || is.len() == was.len())
+            });
+        if is_kept || is.is_empty() {
+            return Ok(());
+        }
+        let other = is.iter().find(|(name, _)| name != last).unwrap_or(&is[0]).0;
+        Err(format!("the variant `{last}` of an untagged enum could be read as `{other}`"))
+    }
+
+    /// Fails if a type has left its place in a tuple for another.
+    fn check_places(&self, old: &Node, new: &Node) -> Result<(), String> {
+        let places = old.positions.iter().zip(&new.positions).map(|(was, is)| {
+            [self.old.node(Some(*was)), self.new.node(Some(*is))].map(|it| it?.title.as_ref())
+        });
+        let changed = places.filter(|[was, is]| was != is);
+        let mut gone = changed.clone().filter_map(|[was, _]| was);
+        match gone.find(|title| changed.clone().any(|[_, is]| is == Some(title))) {
+            Some(title) => Err(format!("`{title}` has changed its place in a tuple")),
+            None => Ok(()),
         }
     }
 

@@ -1,8 +1,8 @@
 //! The [`Shape`](epochwright_engine::Shape) of a Rust type, from its JSON Schema.
 //!
 //! Serde usually stores the names of members and of variants. A shape has the exceptions: the default of
-//! each member that a stored value may lack, enums that are stored untagged or as another type, and the
-//! sign of a wide integer. `#[value]` adds to the schema what it would not say of those.
+//! each member that a stored value may lack, enums that are stored untagged or as another type, the types
+//! in a tuple, and the sign of a wide integer. `#[value]` adds to the schema what it would not say of those.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,9 @@ pub fn shape(describe: impl FnOnce(&mut SchemaGenerator) -> Value) -> String {
     let mut nodes =
         Nodes { definitions, all: Vec::new(), indexes: BTreeMap::new(), has_any: false };
     nodes.index(&root);
+    if nodes.all.iter().all(|node| node["variants"].is_null()) {
+        nodes.all.iter_mut().filter_map(Value::as_object_mut).for_each(|it| _ = it.remove("forms"));
+    }
     if nodes.has_any { Value::from(nodes.all).to_string() } else { String::new() }
 }
 
@@ -35,6 +38,39 @@ fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
+fn definition_name(schema: &Value) -> Option<&str> {
+    schema["$ref"].as_str()?.rsplit('/').next()
+}
+
+/// The values that fit all these schemas, unless those are of any type.
+fn forms(parts: &[&Value]) -> Option<Vec<Value>> {
+    let find = |name: &str| parts.iter().find_map(|it| it.get(name));
+    let kinds = find("type")?;
+    let kinds = kinds.as_array().map_or(std::slice::from_ref(kinds), Vec::as_slice);
+    let forms = kinds.iter().map(|kind| {
+        let mut form = json!({"kind": kind});
+        if kind == "integer" {
+            let format = find("format").and_then(Value::as_str).unwrap_or("");
+            let bits = format.trim_start_matches(char::is_alphabetic).parse().unwrap_or(64);
+            let is_signed = !format.starts_with('u');
+            let count = 2f64.powi(bits - i32::from(is_signed));
+            form["min"] = json!(if is_signed { -count } else { 0.0 });
+            form["max"] = json!(count - 1.0);
+        } else if kind == "array" {
+            (form["min"], form["max"]) = (json!(find("minItems")), json!(find("maxItems")));
+        } else if kind == "string" {
+            let conditions = ["format", "pattern", "maxLength"].map(find);
+            if conditions.iter().any(Option::is_some) {
+                form["condition"] = json!(conditions).to_string().into();
+            }
+            let only = find("const").map(|it| json!([it])).or_else(|| find("enum").cloned());
+            form["only"] = only.unwrap_or_else(|| json!([]));
+        }
+        form
+    });
+    Some(forms.collect())
+}
+
 impl<'a> Nodes<'a> {
     fn index(&mut self, schema: &'a Value) -> usize {
         let (at, text) = (self.all.len(), schema.to_string());
@@ -44,7 +80,14 @@ impl<'a> Nodes<'a> {
         self.indexes.insert(text, at);
         self.all.push(Value::Null);
         let (mut node, mut records) = (json!({}), Vec::new());
-        for parts in self.alternatives(schema, &[]) {
+        if let Some(title) = definition_name(schema) {
+            node["title"] = title.into();
+        }
+        let alternatives = self.alternatives(schema, &[]);
+        if let Some(forms) = Option::<Vec<_>>::from_iter(alternatives.iter().map(|it| forms(it))) {
+            node["forms"] = forms.concat().into();
+        }
+        for parts in alternatives {
             for part in &parts {
                 let patterns = part["patternProperties"].as_object().into_iter().flatten();
                 let values = patterns.map(|(_, it)| it).chain([&part["additionalProperties"]]);
@@ -58,6 +101,7 @@ impl<'a> Nodes<'a> {
                 self.describe_reading(part, &mut node);
                 if let Some(items) = part["prefixItems"].as_array() {
                     node["positions"] = items.iter().map(|item| self.index(item)).collect();
+                    self.has_any |= items.iter().any(|item| definition_name(item).is_some());
                 }
             }
             records.extend(self.record(&parts));
@@ -69,12 +113,15 @@ impl<'a> Nodes<'a> {
         at
     }
 
-    fn describe_reading(&mut self, schema: &Value, node: &mut Value) {
-        let titles = list(&schema["anyOf"]).iter().filter_map(|it| it.get("title").cloned());
+    fn describe_reading(&mut self, schema: &'a Value, node: &mut Value) {
+        let variants = list(&schema["anyOf"]).iter().filter(|it| it.get("title").is_some());
+        let titles = variants.clone().map(|it| it["title"].clone());
+        let variants = Value::from_iter(variants.map(|it| self.index(it)));
         let is_signed = ["uint128", "int128"].iter().position(|it| schema["format"] == *it);
         let found = [
             ("names", schema.get("x-variants").cloned()),
             ("untagged", Some(titles.collect()).filter(|it| !list(it).is_empty())),
+            ("variants", Some(variants).filter(|it| !list(it).is_empty())),
             ("is_signed", is_signed.map(|it| (it == 1).into())),
         ];
         for (name, value) in found {
@@ -87,7 +134,7 @@ impl<'a> Nodes<'a> {
     /// Each way in which a value can fit `schema`, as the schemas that it then fits all at once.
     fn alternatives(&self, schema: &'a Value, inside: &[&str]) -> Vec<Vec<&'a Value>> {
         let mut choices = Vec::new();
-        let name = schema["$ref"].as_str().and_then(|path| path.rsplit('/').next());
+        let name = definition_name(schema);
         if let Some((name, target)) = name.and_then(|name| self.definitions.get_key_value(name))
             && !inside.contains(&&name[..])
         {
@@ -125,6 +172,9 @@ impl<'a> Nodes<'a> {
         }
         (!members.is_empty()).then(|| {
             record["members"] = members.into();
+            if parts.iter().any(|it| it["additionalProperties"] == false) {
+                record["refuses_other_members"] = true.into();
+            }
             record
         })
     }
