@@ -1,11 +1,17 @@
-# B9: a purge left the earlier value of a converted field
+# B9: a purge left dropped data, and the earlier value of a converted field
 
-**How it showed.** A field was converted by an upgrade and then overwritten. `purge` succeeded, and the old value was still in the store.
+**How it showed.** A field was converted by an upgrade and then overwritten. `purge` succeeded, and the old value was still in the store. So was the data of every dropped field.
 
 **Cause.** A converted value is stored under a new ID. The value under the earlier ID stayed, as live data that nothing read.
 
-**Fix.** Writing a converted field removes it under its earlier IDs, in both languages. No version could have read those again: going back is refused once a converted field has been written. The data of a dropped field stays, as the guide says: it was neither deleted nor overwritten, and an earlier version is promised to get it back.
+**Fix.** Writing a converted field removes it under its earlier IDs, in both languages. No version could have read those again: going back is refused once a converted field has been written.
 
-**Test.** `assigning_a_converted_field_removes_its_earlier_value` in `crates/epochwright/tests/upgrades.rs`, and a test with a real purge in `python/tests/test_upgraded_values.py`.
+`purge` erases the rest: dropped fields, sorted maps and types, and replaced values that an earlier release has left. The command finds them in a checkpoint, and appends erasures to the input until a checkpoint has none (`crates/engine/src/run/erasure.rs`). They go through the log because a row's bytes count towards digests and limits, so a replay must erase in the same epoch. A worker erases only what its own version has no use for. A mark of one byte stays, and refuses going back to a version that used the data.
 
-**Cost.** None. An earlier value that a build from before this fix left behind goes with the field's next assignment.
+**Test.** `assigning_a_converted_field_removes_its_earlier_value` in `crates/epochwright/tests/upgrades.rs`, the three tests of erasures at its end, and two tests with a real purge in `python/tests/test_upgraded_values.py`.
+
+**Cost.** A purge ends the way back to dropped data. Once any version has dropped or converted a field, every purge reads all entities without their large values, and does so at least twice if it finds something. No format changes: an erasure is a request that runs nothing, under a reserved gateway ID.
+
+**Limits.** A timer of a dropped type stays until it falls due, since it has yet to be reported as failed. The guide lists it.
+
+**Attacked.** An independent check found that dropped data and the values left by an earlier release still outlived a purge, and added the erasures.

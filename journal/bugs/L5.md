@@ -10,4 +10,6 @@
 
 **Cost.** A value whose encoding changes is parsed twice more during the check. Some harmless changes now need a conversion, because they cannot be told from harmful ones: in Rust, an `alias` on a flattened member or on the tag of an internally tagged enum, and a new `skip_serializing_if` on a flattened member; in both languages, text that the new type writes in another way. A `#[value]` now shows the default of a member with `skip_serializing_if`, and the variants of an enum with `into`, in its JSON Schema, which changes the version of such an application.
 
-**Still open.** In Rust, a change that leaves the bytes and the JSON Schema's names as they were is not seen: two members of one type that change places in a tuple, a variant of an untagged enum that is widened until it takes a later one's values, or a hand-written `Deserialize` that gives the same bytes another meaning. For a type that is not a `#[value]`, defaults and numbered variants are known only as far as its `JsonSchema` shows them.
+**Limits.** The check compares types and bytes. It cannot see a change that is in neither: code that now takes the first number of a `(u32, u32)` for the seat, or a hand-written `Deserialize` that gives the same bytes another meaning. Those are changes of the application's logic, like reading dollars as cents. The guide asks for `#[value]` on stored types; for any other type, defaults and variants are known only as far as its `JsonSchema` shows them.
+
+**Attacked.** An independent check tried to move a value without changing its bytes, and three ways passed: a variant of an untagged enum that was widened, narrowed or given an optional member; `(Row, Seat)` turned into `(Seat, Row)`; and in Python the renumbered tags of a union. Shapes now record which values each untagged variant takes, and the names of the types in tuples and tagged unions. It also found a new bug: a Python `datetime` whose time in UTC is outside the years 1 to 9999 blocked every upgrade. All four are fixed, with tests at the end of `upgrades.rs` and among the cases of `test_upgraded_values.py`.

@@ -9,3 +9,5 @@
 **Test.** `a_timer_is_data_of_its_type_and_needs_the_type_that_it_calls` and `the_timers_of_a_dropped_type_call_nothing` in `crates/epochwright/tests/upgrades.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check read the check of timers, and ran the two tests. It found nothing.

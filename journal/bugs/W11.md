@@ -9,3 +9,5 @@
 **Test.** `an_entry_is_not_read_as_if_it_had_been_through_another_conversion` in `crates/epochwright/tests/upgrades.rs`.
 
 **Cost.** None. Entries keep their format.
+
+**Attacked.** An independent check read how an entry's count of conversions is looked up in the history, and ran the test. It found nothing.

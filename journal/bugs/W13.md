@@ -9,3 +9,5 @@
 **Test.** `another_version_exports_only_the_data_that_the_workers_have` in `crates/epochwright/tests/upgrades.rs`, and `test_another_version_does_not_show_dropped_entities` in `python/tests/test_upgraded_values.py`.
 
 **Cost.** None.
+
+**Attacked.** An independent check read the export's check, and ran the tests. It found nothing.

@@ -9,3 +9,5 @@
 **Test.** `crates/epochwright/tests/ignored_errors.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check read where both aborts are raised, and ran the test. It found nothing.

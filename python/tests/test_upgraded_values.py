@@ -260,6 +260,28 @@ def test_assigning_a_converted_field_lets_a_purge_remove_its_earlier_value(tmp_p
         assert not is_stored()
 
 
+def test_a_purge_erases_dropped_data_and_ends_the_way_back(tmp_path: Path) -> None:
+    files, secret = Files(tmp_path), random.Random(0).randbytes(200).hex()
+    first = source("", repr(secret), "str", False)
+    first += source("", repr(secret), "str", True).replace("Thing", "Other")
+    second = source("", "7", "int", False).replace("Thing(Entity", "Thing(Entity, dropped=['it']")
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        for key in map(str, range(20)):
+            client.entity("thing", key).write()
+            client.entity("other", key).write()
+        assert not files.upgrade(second + "__dropped__ = ['other']")
+        client.entity("thing", "0").write()
+        assert run("purge", "--dir", files.data).returncode == 0
+        for file in (files.data / "store").rglob("*"):
+            with contextlib.suppress(OSError):
+                assert secret.encode() not in file.read_bytes()
+        assert [client.entity("thing", key).show() for key in "01"] == ["7", "None"]
+        assert files.upgrade(first)
+        taking_back = source("", "7", "str", True, ", stored_as='it'").replace("Thing", "Other")
+        taking_back = taking_back.replace("Other(Entity", "Other(Entity, stored_as='other'")
+        assert "a purge has erased" in files.upgrade(second + taking_back, "--check")
+
+
 #: A type, a second one, a function that makes values of the first, and one that says whether the
 #: second holds all of such a value.
 Change = tuple[Any, Any, Callable[[], Any], Callable[[Any], bool]]

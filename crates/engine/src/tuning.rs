@@ -116,6 +116,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     state: State {
         prefetch_batch: 64,
+        erased_at_once: 2000,
+        erasure_record_bytes: 128 << 10,
         bytes_per_value: 320,
         page_bytes: 128 << 10,
         sparse_page_factor: 4,
@@ -366,6 +368,10 @@ pub(crate) struct State {
     /// more, but each lies on its own memory pages, and the TLB has only one or two thousand
     /// entries.
     pub(crate) prefetch_batch: usize,
+    /// About how many values and entries one record of a purge erases, which takes a few milliseconds.
+    pub(crate) erased_at_once: usize,
+    /// A record of erasures also ends at this length, since keys may be long.
+    pub(crate) erasure_record_bytes: usize,
     /// The memory that a large value takes even while it is absent: its cell, its entity's slot and
     /// lists, and its entry in the snapshots' value index.
     pub(crate) bytes_per_value: usize,

@@ -1,6 +1,7 @@
 //! The `purge` command, which removes dead data from the disks of the log and the store.
 //!
-//! It has the workers take a checkpoint, and then does two things side by side:
+//! It has the workers erase the [`Leftovers`] of upgrades and take a checkpoint, and then does two things
+//! side by side:
 //!
 //! - It asks the workers to rewrite every segment that may hold what was dead at that checkpoint, and
 //!   reads their manifests until they have. Then it watches the replaced objects leave the store.
@@ -20,14 +21,16 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, Purpose};
-use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Request};
+use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Leftovers, Request};
 use epochwright_gateway::cursor_offsets;
 use epochwright_log::Stream;
 use epochwright_snapshot::{Error, ReplacedObjects, Snapshots};
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
 
-use crate::remote::{Cluster, ClusterArgs, HeldLease, position_line, until_available};
+use crate::remote::{
+    Cluster, ClusterArgs, HeldLease, Pinned, position_line, until_available, with_retries,
+};
 use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
@@ -45,7 +48,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         for option in &args.events {
             drop_events(cluster, option).await?;
         }
-        let (checkpoint, lease) = cluster.fresh_checkpoint().await?;
+        let (mut checkpoint, mut lease) = cluster.fresh_checkpoint().await?;
+        // The rest of the purge may mend a damaged object that has stopped this.
+        let mut erased = Ok(());
+        if Leftovers::of(cluster.control.borrow().schema()).is_some() {
+            lease.release().await;
+            erased = erase_leftovers(cluster, &snapshots).await;
+            (checkpoint, lease) = cluster.fresh_checkpoint().await?;
+        }
         eprintln!(
             "Purging what was deleted, overwritten or expired by epoch {}.",
             checkpoint.epoch
@@ -56,10 +66,44 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         let purged = cluster.reporting_stalls(try_join(store, log)).await;
         lease.release().await;
         purged?;
+        erased.context("cannot erase the data that upgrades have left; run `purge` again")?;
         eprintln!("The purge took {:.1?}.", began.elapsed());
         println!("{}", position_line(&checkpoint));
         Ok(())
     })
+}
+
+/// Asks the workers to erase what a checkpoint has, until a checkpoint has nothing.
+async fn erase_leftovers(cluster: &Cluster, snapshots: &Snapshots) -> anyhow::Result<()> {
+    loop {
+        let pinned = cluster.pin_checkpoint().await?;
+        let found = ask_to_erase(cluster, snapshots, &pinned).await;
+        pinned.lease.release().await;
+        if !found? {
+            return Ok(());
+        }
+        eprintln!("Erasing the data that upgrades have dropped or replaced.");
+    }
+}
+
+/// Returns whether there was anything.
+async fn ask_to_erase(
+    cluster: &Cluster,
+    snapshots: &Snapshots,
+    Pinned { checkpoint, control, .. }: &Pinned,
+) -> anyhow::Result<bool> {
+    let Some(leftovers) = Leftovers::of(control.schema()) else { return Ok(false) };
+    let ids = Vec::from_iter((0..).take(checkpoint.view.placement.owners.len()));
+    let mut has_found = false;
+    for some in ids.chunks(TUNING.remote.scanned_partitions) {
+        let partitions = with_retries(|| snapshots.load_without_values(checkpoint, some)).await?;
+        for record in leftovers.erasures(&partitions).into_iter().map(Bytes::from) {
+            until_available(|| cluster.log.append(Stream::Shard(0), record.clone())).await?;
+            sleep(TUNING.remote.erasure_pause).await;
+            has_found = true;
+        }
+    }
+    Ok(has_found)
 }
 
 async fn purge_store(

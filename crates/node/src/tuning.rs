@@ -292,6 +292,10 @@ pub(crate) struct RemoteTuning {
     /// A purge that has made no progress for this long looks for damage. That reads the store a second
     /// time, so it is longer than a usual merge and the checkpoint that records it.
     pub(crate) purge_stall: Duration,
+    /// How many partitions a purge holds in memory while it looks for data that upgrades have left.
+    pub(crate) scanned_partitions: usize,
+    /// The pause after each record that erases some of that, which leaves the workers time for calls.
+    pub(crate) erasure_pause: Duration,
     /// An export works on as many groups of partitions at once as fit in this many stored bytes, and
     /// on one at least. Its memory is a few times that.
     pub(crate) export_bytes: u64,
@@ -500,6 +504,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         retry_pause: Duration::from_millis(250),
         progress_interval: Duration::from_secs(2),
         purge_stall: Duration::from_secs(10),
+        scanned_partitions: 4,
+        erasure_pause: Duration::from_millis(10),
         export_bytes: 128 << 20,
     },
     backup: BackupTuning { megabytes_per_second: 40, attempts: 3, parallel_moves: 16 },

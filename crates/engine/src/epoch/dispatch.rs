@@ -12,10 +12,11 @@ use crate::commit::Context;
 use crate::commit::{Copy, Loans};
 use crate::model::request::CheckedCall;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
+use crate::run::erasure::{ERASER, Erasure};
 use crate::step::outbox::{likely_messages, messages};
 use crate::{Action, Batch, Refusal, Refusals, Request, RequestHash};
 
-/// A request on its way to the owner of its ID.
+/// A request on its way to the owner of its ID, or an [`Erasure`] to the owner of its entity.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Arrival<'a> {
     pub(crate) slot: Slot,
@@ -40,6 +41,7 @@ pub(crate) struct Dispatched<'a> {
     pub(crate) arrivals: Vec<Arrival<'a>>,
     pub(crate) transactions: Vec<PackedTransaction<'a>>,
     pub(crate) copies: Vec<Copy<'a>>,
+    pub(crate) erasures: Vec<Erasure>,
 }
 
 /// Sends the requests of one shard.
@@ -52,6 +54,15 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
             let slot = slots.next().expect("at most 32 MiB of a shard in an epoch");
             let hash = RequestHash::of(&cx.state.secret, id);
             let refusal = refusals.get(&(shard, slot as usize / 256)).copied();
+            if batch.gateway() == ERASER {
+                // It is never refused, so a replay needs no record of that.
+                let entity = Erasure::parse(request).map(|it| it.entity(&cx.state.secret));
+                if let Some(entity) = entity {
+                    let arrival = Arrival { slot, gateway, hash, refusal: None, request };
+                    cx.outbox.send(cx.state.owner(entity.hash()), &Message::Arrival(arrival));
+                }
+                continue;
+            }
             if let (Action::Run(call), None) = (action, refusal) {
                 let is_traced = ticket & Request::TRACED != 0;
                 let history = DeferralHistory { is_traced, ..DeferralHistory::default() };
@@ -106,5 +117,7 @@ pub(crate) fn receive(message_batches: &[Bytes]) -> Dispatched<'_> {
     }
     arrivals.sort_by_key(|arrival: &Arrival| arrival.slot);
     transactions.sort_by_key(|packed: &PackedTransaction| packed.order);
-    Dispatched { arrivals, transactions, copies }
+    let erasures = arrivals.extract_if(.., |it| it.gateway == ERASER.0.to_le_bytes());
+    let erasures = erasures.filter_map(|it| Erasure::parse(it.request)).collect();
+    Dispatched { arrivals, transactions, copies, erasures }
 }

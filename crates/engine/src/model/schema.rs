@@ -6,8 +6,8 @@
 //! - A type or a field that is renamed keeps its *stored name*.
 //! - A field whose type is converted gets a further stored name, `balance:from_cents`. A read falls
 //!   back to the earlier ones, and converts what it finds.
-//! - What is dropped stays stored, and is not read. While `note` is declared dropped, a new field
-//!   of that name is stored as `note'`, and so starts empty.
+//! - What is dropped stays stored until a purge, and is not read. While `note` is declared dropped, a
+//!   new field of that name is stored as `note'`, and so starts empty.
 //!
 //! Each checkpoint is announced with a [`SchemaHistory`](crate::SchemaHistory). That lets a [`SchemaCheck`](crate::SchemaCheck) tell whose
 //! data it finds, and refuse a version that would lose it or take it for something else.

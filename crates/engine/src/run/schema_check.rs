@@ -13,6 +13,7 @@ use crate::model::row::small_fields;
 use crate::model::schema_history::{fields, shapes_of};
 use crate::model::timer::{TIMERS, Timer};
 use crate::run::Catalog;
+use crate::run::erasure::ERASED;
 use crate::state::{EntryKey, split_field_key};
 use crate::{
     Application, Claim, FieldId, FieldSchema, Named, Partition, SchemaHistory, Secret, Shape,
@@ -132,6 +133,13 @@ impl SchemaCheck {
         self.with_type(key, |stored| {
             let Some(field) = stored.fields.get(&id) else { return Ok(()) };
             let Some(reader) = field.reader.as_ref()? else { return Ok(()) };
+            if value == ERASED {
+                return Err(format!(
+                    "a purge has erased its dropped field `{}`. To go on without that data, declare \
+                     the field or its type `dropped`",
+                    field.name
+                ));
+            }
             self.application.check_field(reader, id, value)?;
             field.check_meaning(value)
         })
