@@ -14,4 +14,4 @@
 
 **Limits.** A timer of a dropped type stays until it falls due, since it has yet to be reported as failed. The guide lists it.
 
-**Attacked.** An independent check found that dropped data and the values left by an earlier release still outlived a purge, and added the erasures.
+**Attacked.** An independent check found that dropped data and the values left by an earlier release still outlived a purge, and added the erasures. It then purged 40,000 entities under load, killed the whole cluster five times meanwhile, and found every count right and none of the dropped bytes. The simulator sends no erasures.
