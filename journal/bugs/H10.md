@@ -15,7 +15,11 @@ over epochs. A write counts its entity's key. A long old value is kept for a rol
 **Test.** `removed_entries_count_towards_the_limit`, `many_large_deletions_are_spread_over_epochs` and
 `written_entries_count_their_entitys_key` in `crates/engine/tests/limits.rs`.
 
-**Cost.** One transaction can remove about 600,000 entries, and fewer under a long key. A larger map must be emptied over
-several calls. An entity with more timers than that cannot be deleted until enough of them have run or been cancelled. Copies of
-maps changed, and with them the protocol. An unfinished log of an earlier build with a larger deletion after its last checkpoint
+**Cost.** One transaction can remove a million entries, and fewer if an entry's key and its entity's key together have over about
+100 bytes. A larger map must be emptied over several calls. An entity with more timers than that cannot be deleted until enough
+of them have run or been cancelled: see [H22](H22.md). Copies of maps changed, and with them the protocol. An unfinished log of an earlier build with a larger deletion after its last checkpoint
 cannot be replayed by this one.
+
+**Attacked.** An independent check tried to delete an entity with the million timers that the guide allows. That aborted, since the
+fix had room for only 600,000. A short entry now counts a flat 64 bytes, and `an_entity_with_a_million_timers_can_be_deleted`
+fails without that. It also sent the 130 deletions as separate calls in one batch: all committed, and no worker passed 727 MiB.

@@ -97,6 +97,11 @@ const BODIES: &[(&str, Body)] = &[
     ("fill", |scope, _, count| {
         done((0..count).try_for_each(|n| scope.put_entry(MAP, &n.to_be_bytes(), Some(b"value"))))
     }),
+    ("remind", |scope, _, count| {
+        let (key, arguments) = ("root", &[b'1'; 40][..]);
+        let call = Invocation { function: FunctionId(0), key, arguments, result_used: false };
+        done((0..count).try_for_each(|_| scope.schedule(None, 1 << 40, call)))
+    }),
     ("count", |scope, _, _| Ok(scope.count_entries(MAP)?.to_string())),
     ("delete", |scope, _, _| {
         scope.delete();
@@ -360,6 +365,16 @@ fn removed_entries_count_towards_the_limit() {
         assert_eq!(cluster.call(&long_key(0), "count", 0), "0");
         cluster.replay(2);
     }
+}
+
+#[test]
+fn an_entity_with_a_million_timers_can_be_deleted() {
+    let (mut cluster, key) = (Cluster::new(2), "k".repeat(80));
+    for _ in 0..10 {
+        assert_eq!(cluster.call(&key, "remind", 100_000), "0");
+    }
+    assert_eq!(cluster.call(&key, "delete", 0), "0");
+    assert!(cluster.engines.engines.iter_mut().all(|engine| engine.next_timer().is_none()));
 }
 
 #[test]

@@ -26,11 +26,14 @@ pub const VALUE_BYTES: usize = 4 << 20;
 /// `transaction_too_large`: the keys, arguments and results of all its calls, the large fields
 /// and the entries that it reads or writes, [`MAP_OPERATION_BYTES`] for each use of a sorted map,
 /// and for each entity its small fields and [`ENTITY_BYTES`]. An entry that is written also counts
-/// its entity's key. So does each entry or timer that a clearing or a deletion removes, with
-/// [`MAP_OPERATION_BYTES`], its own key and the first 32 bytes of its value.
+/// its entity's key. Each entry or timer that a clearing or a deletion removes counts
+/// [`MAP_OPERATION_BYTES`], and more in a map whose entries exceed [`SHORT_ENTRY_BYTES`].
 pub const TRANSACTION_BYTES: usize = 64 << 20;
 pub const ENTITY_BYTES: usize = 128;
 pub const MAP_OPERATION_BYTES: usize = 64;
+/// A removed entry's size is its entity's key, its own key and the first 32 bytes of its value. Only
+/// what a map's entries have beyond this average counts, so that a million timers can be deleted.
+pub const SHORT_ENTRY_BYTES: usize = 128;
 /// One event's value, as JSON: `event_too_large`. A default Kafka consumer takes twice this.
 /// Each event also counts towards [`TRANSACTION_BYTES`], with its entity's key and [`ENTITY_BYTES`].
 pub const EVENT_BYTES: usize = 512 << 10;

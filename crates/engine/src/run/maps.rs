@@ -54,8 +54,14 @@ impl WorkingCopy {
     /// What removing all the entries of one map, or of every map, adds to the transaction's size.
     /// The owner notes each entry under its entity's key, for a checkpoint and for a rollback.
     pub(super) fn weigh_removal(&self, entity: &EntityKey, only: Option<FieldId>) -> usize {
-        let (maps, each) = (self.row.maps(), limits::MAP_OPERATION_BYTES + entity.name().len());
-        self.map_fields(only).map(|field| maps.len(field) * each + maps.weight(field)).sum()
+        let maps = self.row.maps();
+        let weigh = |field| {
+            let entries = maps.len(field);
+            let bytes = entries * entity.name().len() + maps.weight(field);
+            entries * limits::MAP_OPERATION_BYTES
+                + bytes.saturating_sub(entries * limits::SHORT_ENTRY_BYTES)
+        };
+        self.map_fields(only).map(weigh).sum()
     }
 
     pub(super) fn map_fields(&self, only: Option<FieldId>) -> impl Iterator<Item = FieldId> {

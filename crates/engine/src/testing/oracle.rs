@@ -4,7 +4,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES};
+use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES, SHORT_ENTRY_BYTES};
 use crate::model::key::EntityKey;
 use crate::model::timer::{TIMERS, Timer, TimerId};
 use crate::run::schedule::Scheduled;
@@ -241,8 +241,11 @@ impl Serial<'_> {
     }
 
     fn removed_bytes(&self, field: FieldId) -> usize {
-        let each = MAP_OPERATION_BYTES + self.key_bytes();
-        self.map(field).iter().map(|(key, value)| each + key.len() + value.len().min(32)).sum()
+        let map = self.map(field);
+        let sizes =
+            map.iter().map(|(key, value)| self.key_bytes() + key.len() + value.len().min(32));
+        let excess = sizes.sum::<usize>().saturating_sub(map.len() * SHORT_ENTRY_BYTES);
+        map.len() * MAP_OPERATION_BYTES + excess
     }
 
     fn key_bytes(&self) -> usize {
