@@ -16,3 +16,8 @@ one more epoch.
 **Still open.** A repeat still runs first if its root's partition has been loaded by another process since, or if its slot has
 been taken by a later call. Only checking every ID before any call runs would close that, and it would add a step to every epoch.
 That has not been built.
+`testing/known-bugs/repeat-runs-after-restart.py` shows it. The repeat still gets its first reply, and has no effect.
+
+**Attacked.** An independent check tried a repeat after a restart, which does run. It read that a replay ignores the filter. The
+filter had also hidden most repeats that run, and are then cancelled, from the tests. So about half of the seeds in
+`serializable.rs` now empty it before each epoch, and the transcript `forgotten_repeat` has the earlier case of `repeat`.

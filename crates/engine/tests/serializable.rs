@@ -133,6 +133,9 @@ fn record(seed: u64, workers: u16) -> History {
             .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
             .collect();
         let mut input = Input { stamp, shards: batches.collect(), decisions, ..Input::default() };
+        if seed % 11 < 6 {
+            cluster.forget_calls();
+        }
         let reports = cluster.run(&input);
         (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
         history.epochs.push((input, Outcome::of(&reports)));

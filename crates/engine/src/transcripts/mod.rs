@@ -9,6 +9,7 @@
 //! | `call ID ENTITY FUNCTION [ARGUMENT..]` | add a call to the next epoch's input |
 //! | `epoch` | run an epoch, and print what the workers send, except calls and dispositions |
 //! | `epoch checks` | the same, and count the visits that owners run |
+//! | `forget` | make the roots' owners forget which calls they have seen, as a restart does |
 //! | `replay` | run every epoch again, with entities placed by their first letter, and print their steps |
 
 mod market;
@@ -211,6 +212,10 @@ impl goldenscript::Runner for Runner {
                 script.counts_checks = !words.is_empty();
                 script.epoch()
             }
+            ("forget", []) => {
+                script.cluster.forget_calls();
+                String::new()
+            }
             ("replay", []) => {
                 let mut others = cluster(text, |name| name[0] % 3);
                 let steps = script.log.iter().map(|(input, digest)| {
@@ -242,6 +247,7 @@ transcripts! {
     sale
     repair
     repeat
+    forgotten_repeat
     chain
     conflict
     sublanes
