@@ -11,3 +11,5 @@ it.
 **Test.** `calls_behind_aborts_finish_in_few_epochs` in `crates/engine/tests/limits.rs`.
 
 **Cost.** See B2.
+
+**Attacked.** An independent check tried only reading the fix and running its test, and found nothing.

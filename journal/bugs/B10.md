@@ -9,3 +9,5 @@
 **Test.** `copies_carry_few_values_that_are_not_read` in `crates/engine/tests/limits.rs` also sends the transaction as a read.
 
 **Cost.** See H21.
+
+**Attacked.** An independent check tried only reading the fix and running its test, and found nothing.

@@ -10,4 +10,8 @@
 
 **Cost.** An application can have more topics.
 
-**Still open.** The timers of one function that themselves emit to over 256 topics in an hour still wait.
+**Still open.** The timers of one function that themselves emit to over 256 topics in an hour still wait. Letting them in would
+let one function take the log down, and aborting them would lose them.
+`testing/known-bugs/timers-of-one-function-need-many-topics.py` shows it.
+
+**Attacked.** An independent check tried 257 timers of one function, each with its own topic. The last had not run after 30 s.

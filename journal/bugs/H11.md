@@ -12,3 +12,6 @@ only if it is too large without it.
 
 **Cost.** An unfinished log of an earlier build that has such an abort after its last checkpoint cannot be replayed by this one.
 An upgrade is not affected, since it starts from a checkpoint.
+
+**Attacked.** An independent check tried the random applications with tiny limits again, after the change to H10's count, and read
+the fix. It found no reply that differs in a replay.

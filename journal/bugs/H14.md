@@ -11,3 +11,5 @@ call can get there.
 **Test.** `a_call_or_a_read_for_another_version_gets_retry_and_leaves_its_id_unused` in `crates/engine/tests/limits.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried only reading the fix and running its test, and found nothing.

@@ -15,5 +15,9 @@ entities back to their owners. An owner drops what it fetched for the lane as so
 
 **Cost.** Such a replay takes more rounds, and may fetch a value twice.
 
-**Still open.** What an epoch *writes* is bounded for each worker of the first run, and stays with its owners until a checkpoint
-has it. Far fewer workers may not have room for that, and then more must be started.
+**Still open.** What the unsaved epochs *write* is bounded for each worker of the first run, and stays with its owners until a
+checkpoint has it. Far fewer workers may not have room for that, and then more must be started. A fix needs owners that can put
+values in the store in the middle of an epoch. `testing/known-bugs/replay-of-large-writes-on-one-worker.py` shows it.
+
+**Attacked.** An independent check tried writes instead of reads. One worker of 512 MiB passed its limit while it replayed 1.4 GB
+that eight had written, 480 MB of it in one epoch.

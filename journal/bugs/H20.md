@@ -14,3 +14,6 @@ reply.
 as an isolated retry.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried the original case in Rust, `all` over 1.5 million keys through the test kit. It ends at the
+limit.

@@ -13,3 +13,5 @@ but for at most 8 MiB of them in one run.
 
 **Cost.** A transaction that reads several large fields of each entity, and over 8 MiB in all, finds them one field at a time, and
 so takes more epochs. The protocol changes. Plans of earlier builds are still read.
+
+**Attacked.** An independent check tried only reading the fix and running its test, and found nothing.

@@ -14,5 +14,11 @@ or removes something and adds nothing. A deletion no longer copies long values, 
 
 **Cost.** Some refusals take one or two epochs longer. The protocol changes.
 
-**Still open.** An entity with more timers than one transaction may remove, which is several hundred thousand, cannot be deleted.
-That takes more memory, so that its timers can run.
+**Still open.** An entity with over a million timers cannot be deleted in one transaction, and timers do not run while memory is
+short. If such an entity fills a worker, the worker needs a higher limit, until the timers have run. Removing them at once would
+take more memory than is left, since a checkpoint notes each one. A fix needs snapshots that can delete a range of keys.
+`testing/known-bugs/too-many-timers-to-delete.py` shows it.
+
+**Attacked.** An independent check tried small timers instead of large ones. With 2.7 million of them, the deletion aborts with
+`transaction_too_large`, as described above. It read the rest. Of one function's calls that free memory only on other workers,
+a worker looks at four in an epoch, and the others get `retry`.

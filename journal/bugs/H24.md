@@ -11,3 +11,5 @@ first abort.
 **Test.** `a_transaction_that_passes_the_limit_after_its_abort_keeps_that_abort` in `crates/engine/tests/limits.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried the original case through the test kit, with overflow checks. It keeps its first abort.

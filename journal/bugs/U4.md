@@ -13,3 +13,5 @@ arrive. The same restart now takes 2 s and 542 MiB. The deletion that first kill
 `a_map_that_is_being_loaded_is_not_held_twice` in the engine.
 
 **Cost.** A merge copies each key once more. That was not measured.
+
+**Attacked.** An independent check tried only reading the merge and the building of trees, and found nothing.

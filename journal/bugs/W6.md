@@ -14,3 +14,7 @@ because a gateway may have logged the attempt twice, and the second copy can sti
 `calls_that_waited_for_functions_that_have_changed_are_rejected` on a real cluster, which used to expect the aborts.
 
 **Cost.** Workers have one more answer for gateways, so the protocol changes.
+
+**Attacked.** An independent check tried to make a gateway of the workers' own version give `retry` for ever, with deeply nested
+arguments, colliding sets and a callee's bad arguments in Python. Each got a final answer. A gateway of an old version does keep
+answering `retry` for a function that is gone, until it is replaced. It cannot know whether it or the workers are behind.

@@ -16,4 +16,8 @@ BUGS = [
     Bug("L7", "logs-of-format-1-take-each-others-files.py"),
     Bug("H40", "readers-on-kafka-share-no-budget.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
+    Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
+    Bug("H22", "too-many-timers-to-delete.py"),
+    Bug("H23", "repeat-runs-after-restart.py"),
+    Bug("B5", "timers-of-one-function-need-many-topics.py"),
 ]

@@ -1,0 +1,55 @@
+"""The application of the scripts for H15, H22, H23 and B5."""
+from datetime import timedelta
+
+from epochwright import Entity, internal, read_only
+
+
+class Queue(Entity):
+    waiting: list[str] = []
+
+    def join(self, fan: str) -> None:
+        self.waiting.append(fan)
+
+    def serve(self, fan: str) -> None:
+        """Moves those ahead of the fan to the back, and removes the fan. It never ends if the fan is not there."""
+        waiting = list(self.waiting)
+        while waiting[0] != fan:
+            waiting.append(waiting.pop(0))
+        self.waiting = waiting[1:]
+
+
+class Clock(Entity):
+    ticks: int = 0
+
+    def plan(self, topics: list[str]) -> None:
+        for topic in topics:
+            self.after(timedelta(0)).tick(topic)
+
+    def plan_next_week(self, count: int) -> None:
+        for _ in range(count):
+            self.after(timedelta(days=7)).tick("later")
+
+    @internal
+    def tick(self, topic: str) -> None:
+        self.emit(topic, 1)
+        self.ticks += 1
+
+    @read_only
+    def get(self) -> int:
+        return self.ticks
+
+    def add(self) -> None:
+        self.ticks += 1
+
+    def close(self) -> None:
+        self.delete()
+
+
+class File(Entity):
+    a: bytes = b""
+    b: bytes = b""
+    c: bytes = b""
+    d: bytes = b""
+
+    def fill(self, size: int) -> None:
+        self.a, self.b, self.c, self.d = ((self.key + part).encode().ljust(size) for part in "abcd")
