@@ -14,4 +14,6 @@ arrive. The same restart now takes 2 s and 542 MiB. The deletion that first kill
 
 **Cost.** A merge copies each key once more. That was not measured.
 
-**Attacked.** An independent check tried only reading the merge and the building of trees, and found nothing.
+**Attacked.** An independent check tried the random edits of snapshots in `testing/fuzz`. A damaged entry at the start of a short
+block made the new merge panic, where it should report the damage. That is mended, and
+`a_damaged_entry_at_the_start_of_a_short_block_is_an_error` covers it.

@@ -87,7 +87,8 @@ impl Head<'_> {
             let Some(body) = self.bodies.next() else { return Ok(false) };
             let block =
                 compression::decode(body).map_err(|why| Error::corrupt(self.object, why))?;
-            (self.block, self.end) = (block, 0);
+            // The heap still compares this head if the block turns out to be damaged.
+            (self.block, self.key, self.end) = (block, 0..0, 0);
         }
         let ((key, value), rest) = take_entry(self.object, &self.block[self.end..])?;
         let place = |part: &[u8]| {
@@ -128,15 +129,16 @@ mod tests {
     use crate::segment::Segment;
     use crate::slice::Piece;
 
-    #[test]
-    fn a_block_is_decompressed_only_when_its_entries_are_needed() {
+    /// The body of a block that deletes the key 7.
+    const SEVEN: &[u8] = &[0, 1, 7, 0];
+
+    fn piece(bodies: &[&[u8]]) -> Piece {
         let object = ObjectName { view: 1, worker: 0, origin: Origin::Checkpoint { epoch: 1 } };
         let mut bytes = Vec::new();
-        // A deletion of the key 7, and then a body that cannot be decompressed.
-        for body in [&[0, 1, 7, 0][..], &[1, 0]] {
+        for body in bodies {
             let start = bytes.len();
             Framing::begin(&mut bytes);
-            bytes.extend(body);
+            bytes.extend(*body);
             Framing::new(object).close(&mut bytes[start..], start as u64);
         }
         let extent = Extent { object, offset: 0, bytes: bytes.len() as u64 };
@@ -153,7 +155,19 @@ mod tests {
             tombstones: 1,
             clean_through: 0,
         };
-        let pieces = vec![Piece { segment, extent, bytes: bytes.into() }];
+        Piece { segment, extent, bytes: bytes.into() }
+    }
+
+    #[test]
+    fn a_damaged_entry_at_the_start_of_a_short_block_is_an_error() {
+        let pieces = vec![piece(&[SEVEN]), piece(&[SEVEN, &[0, 9]])];
+        assert!(Slice { stack: 0, from: vec![], until: None, pieces }.merge(|_| Ok(())).is_err());
+    }
+
+    #[test]
+    fn a_block_is_decompressed_only_when_its_entries_are_needed() {
+        // The second body cannot be decompressed.
+        let pieces = vec![piece(&[SEVEN, &[1, 0]])];
         let (slice, mut keys) = (Slice { stack: 0, from: vec![], until: None, pieces }, Vec::new());
         let merged = slice.merge(|(key, _)| {
             keys.push(key.to_vec());
