@@ -76,6 +76,13 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
     })
 }
 
+/// With these seeds a repeat runs before it is cancelled, as it does after a restart.
+fn forget_calls(cluster: &mut Lockstep, seed: u64) {
+    if seed % 11 < 6 {
+        cluster.forget_calls();
+    }
+}
+
 fn record(seed: u64, workers: u16) -> History {
     let (random, max_calls) = match seed {
         TINY.. => {
@@ -133,9 +140,7 @@ fn record(seed: u64, workers: u16) -> History {
             .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
             .collect();
         let mut input = Input { stamp, shards: batches.collect(), decisions, ..Input::default() };
-        if seed % 11 < 6 {
-            cluster.forget_calls();
-        }
+        forget_calls(&mut cluster, seed);
         let reports = cluster.run(&input);
         (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
         history.epochs.push((input, Outcome::of(&reports)));
@@ -192,6 +197,7 @@ fn read_beside(history: &History, seed: u64, workers: u16) -> Vec<(OwnedCall, Ep
         let recorded = epochs.next();
         let idle = Input { stamp: Stamp { time: cluster.epoch, seed: 0 }, ..Input::default() };
         let input = recorded.map_or(idle, |(input, _)| Input { replay: None, ..input.clone() });
+        forget_calls(&mut cluster, seed);
         let mut reports = cluster.run(&input);
         for report in &mut reports {
             for (_, frame) in report.replies.extract_if(.., |(gateway, _)| *gateway == READER) {
