@@ -23,3 +23,8 @@ cannot be replayed by this one.
 **Attacked.** An independent check tried to delete an entity with the million timers that the guide allows. That aborted, since the
 fix had room for only 600,000. A short entry now counts a flat 64 bytes, and `an_entity_with_a_million_timers_can_be_deleted`
 fails without that. It also sent the 130 deletions as separate calls in one batch: all committed, and no worker passed 727 MiB.
+But 13 calls that each deleted a million entries brought the bug back: workers were killed nine times in 90 s. The deferred ones
+went on while the input was paused for a checkpoint, and each sublane had a budget of its own. Now a transaction that removes over
+about 4,000 entries waits while any worker has too much unsaved. In the serial lane it needs the undivided lane, where such
+removals share 64 MiB in an epoch. That can cost it an epoch, or a `retry`. The same 13 calls then took 12 s and at most 792 MiB.
+`large_removals_wait_while_too_much_is_unsaved` and `sublanes_together_remove_no_more_than_one_transaction_may` fail without that.

@@ -22,6 +22,7 @@ pub struct Input {
     pub decisions: Vec<(RequestHash, QuarantineDecision)>,
     pub cool_down: CoolDown,
     pub late_timer_budget: Duration,
+    pub is_full: bool,
 }
 
 /// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
@@ -79,6 +80,7 @@ impl Lockstep {
                 decisions: input.decisions.clone(),
                 cool_down: input.cool_down.clone(),
                 late_timer_budget: input.late_timer_budget,
+                is_full: input.is_full,
                 timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));

@@ -37,6 +37,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         hot_visits: 64,
         popular_readers: 2,
         max_stalls: 2,
+        large_removal_bytes: 256 << 10,
         max_stalls_in_sublane: 4,
         max_stalls_on_store: 8,
         extra_round_epoch: 4,
@@ -190,6 +191,9 @@ pub(crate) struct Commit {
     /// round there, and one more for each further stall. Otherwise a transaction whose keys change
     /// in every epoch would never have them all.
     pub(crate) max_stalls: u32,
+    /// A transaction whose removed entries count for more waits while too much is unsaved. A small
+    /// call can remove much, so pausing the input does not bound what the deferred ones add.
+    pub(crate) large_removal_bytes: usize,
     /// After this many stalls the serial lane is not divided, because a round cannot fetch an
     /// entity that another sublane writes.
     pub(crate) max_stalls_in_sublane: u32,

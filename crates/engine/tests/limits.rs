@@ -111,6 +111,15 @@ const BODIES: &[(&str, Body)] = &[
     ("delete_all", |scope, call, count| {
         done((0..count).try_for_each(|n| call(scope, (&long_key(n), "delete", 0), false).map(drop)))
     }),
+    ("delete_one", |scope, call, n| {
+        done(call(scope, (&long_key(n), "delete", 0), false).map(drop))
+    }),
+    ("clear_one", |scope, call, n| done(call(scope, (&long_key(n), "clear", 0), true).map(drop))),
+    // The deletion is over its share of the limit, so the call needs the serial lane.
+    ("delete_beside", |scope, call, n| {
+        (0..3).try_for_each(|m| call(scope, (&format!("{n}-{m}"), "write", 1), false).map(drop))?;
+        done(call(scope, (&long_key(n), "delete", 0), false).map(drop))
+    }),
     ("clear_all", |scope, call, count| {
         done((0..count).try_for_each(|n| call(scope, (&long_key(n), "clear", 0), true).map(drop)))
     }),
@@ -192,6 +201,7 @@ struct Cluster {
     log: Vec<(Input, u64)>,
     decisions: Vec<(RequestHash, QuarantineDecision)>,
     calls: u64,
+    is_full: bool,
 }
 
 fn engines(workers: u16) -> Lockstep {
@@ -225,13 +235,19 @@ fn answers(reports: &[EpochReport]) -> BTreeMap<u64, String> {
 
 impl Cluster {
     fn new(workers: u16) -> Self {
-        Self { engines: engines(workers), log: Vec::new(), decisions: Vec::new(), calls: 0 }
+        Self {
+            engines: engines(workers),
+            log: Vec::new(),
+            decisions: Vec::new(),
+            calls: 0,
+            is_full: false,
+        }
     }
 
     fn epoch(&mut self, batch: Option<Batch>) -> Vec<EpochReport> {
         let (shards, decisions) = (vec![Vec::from_iter(batch)], self.decisions.clone());
         let stamp = Stamp { time: self.engines.epoch, seed: 0 };
-        let input = Input { stamp, shards, decisions, ..Input::default() };
+        let input = Input { stamp, shards, decisions, is_full: self.is_full, ..Input::default() };
         let reports = self.engines.run(&input);
         self.log
             .push((Input { replay: Some(reports[0].plan.clone()), ..input }, reports[0].digest));
@@ -386,6 +402,43 @@ fn many_large_deletions_are_spread_over_epochs() {
         cluster.finish(&Vec::from_iter(keys.iter().map(|key| (&**key, "delete", 0))));
     assert_eq!(answers, ["0"; 8]);
     assert!(epochs >= 3, "{epochs} epochs");
+}
+
+#[test]
+fn sublanes_together_remove_no_more_than_one_transaction_may() {
+    let mut cluster = Cluster::new(8);
+    fill(&mut cluster, 8);
+    let calls =
+        (0..8).map(|n| (format!("id{n}"), &"abcdefgh"[n..=n], "delete_beside", n.to_string()));
+    let (mut calls, mut finished) = (Some(batch(calls)), 0);
+    for _ in 0..12 {
+        let reports = cluster.epoch(calls.take());
+        let serial: u64 = reports.iter().map(|report| report.stats.serial).sum();
+        assert!(serial <= 2, "{serial} deletions of 24 MB shared an epoch");
+        finished += answers(&reports).values().filter(|answer| *answer == "0").count();
+    }
+    assert_eq!(finished, 8);
+    cluster.replay(3);
+}
+
+#[test]
+fn large_removals_wait_while_too_much_is_unsaved() {
+    let mut cluster = Cluster::new(3);
+    fill(&mut cluster, 7);
+    cluster.call("small", "fill", 10);
+    cluster.is_full = true;
+    let key = long_key(6);
+    let elsewhere = ["delete_one", "clear_one", "delete_beside"].repeat(2).into_iter().enumerate();
+    let calls = elsewhere.map(|(n, function)| (&"abcdef"[n..=n], function, n));
+    let calls = calls.chain([(&*key, "delete", 6), ("small", "delete", 7)]);
+    let mut calls =
+        Some(batch(calls.map(|(key, it, n)| (format!("id{n}"), key, it, n.to_string()))));
+    let finished = BTreeMap::from_iter((0..8).flat_map(|_| answers(&cluster.epoch(calls.take()))));
+    assert_eq!(finished, BTreeMap::from([(7, "0".into())]));
+    cluster.is_full = false;
+    let finished = BTreeMap::from_iter((0..10).flat_map(|_| answers(&cluster.epoch(None))));
+    assert!(finished.values().eq(["0"; 7]), "{finished:?}");
+    cluster.replay(2);
 }
 
 #[test]

@@ -132,6 +132,10 @@ impl Optimistic {
             Err(cause) => DeferReason::Failed(cause),
             Ok(()) if may_be_repeat && !attempt.must_finish => DeferReason::Failed(Cause::Busy),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
+                Ok(run) if cx.policy.holds_back_removal(run.removed_bytes()) => {
+                    attempt.learn(run, None, &mut MissingInput::default(), cx);
+                    DeferReason::Failed(Cause::Busy)
+                }
                 Ok(run) if !attempt.transaction.history.must_free => return Some(run),
                 Ok(run) => {
                     let frees = run.frees_memory(|key| view(key, cx.state));

@@ -258,6 +258,9 @@ impl<'a, 'b> Pass<'a, 'b> {
                 visit.validated = Some((before, before));
                 VisitResult::Aborts(abort, tick)
             }
+            Verdict::Same if self.cx.policy.holds_back_removal(copy.removed_bytes) => {
+                VisitResult::Fails(Cause::Busy)
+            }
             Verdict::Same => self.mark_valid(visit, copy.row),
         }
     }

@@ -24,6 +24,7 @@ use crate::model::map::Spans;
 use crate::model::transaction::{Order, PackedTransaction};
 use crate::run::{CopyRequest, RunMode};
 use crate::state::State;
+use crate::step::failure::Cause;
 use crate::tuning::TUNING;
 
 #[derive(Default)]
@@ -31,6 +32,8 @@ pub(super) struct Serial {
     pub(super) copies: Copies,
     queue: Vec<Attempt>,
     done: Vec<Attempt>,
+    /// What the large removals so far count for.
+    removed_bytes: usize,
     /// The rounds so far.
     rounds: u32,
     /// The time of the isolated retries so far.
@@ -201,6 +204,20 @@ impl Serial {
             let mut missing = MissingInput::default();
             attempt.learn(run, Some(scratch), &mut missing, cx);
             return Some(missing);
+        }
+        let removed = run.removed_bytes();
+        if removed > TUNING.commit.large_removal_bytes && !attempt.must_finish {
+            // The entities of every sublane may have one owner, so only an undivided lane can keep count.
+            policy::ask_for_whole_lane(&mut attempt.transaction);
+            if cx.policy.holds_back_removal(removed)
+                || cx.directives.sublanes.is_divided()
+                || self.removed_bytes + removed > run.limit
+            {
+                attempt.learn(run, None, &mut MissingInput::default(), cx);
+                attempt.defer_or_shed(DeferReason::Failed(Cause::Busy), cx);
+                return None;
+            }
+            self.removed_bytes += removed;
         }
         run.writes().for_each(|(key, row)| self.copies.write(key, row.clone()));
         self.copies.other_bytes += run.output;

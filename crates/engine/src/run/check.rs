@@ -155,6 +155,7 @@ impl<'a> Check<'a> {
 
     fn count_removal(&mut self, only: Option<FieldId>) {
         let bytes = self.copy.weigh_removal(self.key, only);
+        self.copy.removed_bytes += bytes;
         (self.size, self.output) = (self.size + bytes, self.output + bytes);
     }
 

@@ -13,6 +13,8 @@ pub(crate) struct WorkingCopy {
     pub(crate) revision: u32,
     /// It has been deleted, or entries of it have been removed.
     pub(super) has_removed: bool,
+    /// What the entries that a clearing or a deletion has removed count for.
+    pub(crate) removed_bytes: usize,
     /// Counts the random numbers.
     pub(super) draws: u32,
     /// The large fields that were read or written, each with its greatest length.

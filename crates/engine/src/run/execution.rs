@@ -329,6 +329,7 @@ impl Execution<'_, '_> {
             }
         }
         let bytes = copy.weigh_removal(&entity, only);
+        copy.removed_bytes += bytes;
         if has_gap {
             self.guess_entries()?;
         }

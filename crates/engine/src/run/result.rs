@@ -101,6 +101,12 @@ impl Run {
         new < old || new == old && copies.any(|copy| copy.has_removed)
     }
 
+    /// What the entries that it clears or deletes count for. Zero if it aborted.
+    pub(crate) fn removed_bytes(&self) -> usize {
+        let touches = self.touches.iter().filter(|_| !self.aborted());
+        touches.filter_map(|(_, touch)| Some(touch.copy.as_ref()?.removed_bytes)).sum()
+    }
+
     /// The rows that it changed, as far as it got. None if it aborted.
     pub(crate) fn writes(&self) -> impl Iterator<Item = (&EntityKey, &Row)> {
         let touches = self.touches.iter().filter(|_| !self.aborted());

@@ -49,6 +49,8 @@ pub struct EpochInput {
     pub wait: Duration,
     /// Epochs follow each other so quickly that this one does not count as a wait for the store.
     pub is_early: bool,
+    /// Some worker holds too much that no checkpoint has yet, so large removals wait. A replay ignores it.
+    pub is_full: bool,
 }
 
 /// What every worker must know after a step.
