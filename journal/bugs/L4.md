@@ -12,4 +12,4 @@
 
 **Limits.** A hand-written type without `PartialEq` is compared only by what it shows to serde, since nothing else can see its other members. `#[value]` always derives `PartialEq`.
 
-**Attacked.** An independent check read the comparison for values that it would wrongly refuse or pass, and found none.
+**Attacked.** An independent check read the comparison for values that it would wrongly refuse or pass, and found none in Rust. In Python, a sorted map committed a `datetime` key whose time in UTC is outside the years 1 to 9999, and could not read it again. That now aborts with `bad_field`, which `test_bad_input_aborts_and_changes_nothing` tests.

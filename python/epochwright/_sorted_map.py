@@ -66,7 +66,8 @@ class SortedMap(Generic[K, V]):
         return self._look_up(key) is not None
 
     def __setitem__(self, key: K, value: V) -> None:
-        self._storage.native.put(self._storage.encode_key(key), self._storage.encode_value(value))
+        storage = self._storage
+        storage.native.put(storage.encode_new_key(key), storage.encode_value(value))
 
     def __delitem__(self, key: K) -> None:
         if key not in self:
@@ -220,6 +221,16 @@ class Storage:
         if not isinstance(key, tuple) or len(key) != len(self._parts):
             self._refuse(f"a key is a tuple of {len(self._parts)} parts")
         return self.encode_prefix(key)
+
+    def encode_new_key(self, key: Any) -> bytes:
+        """A time is read back in UTC, where it may be outside the years that a `datetime` has."""
+        encoded = self.encode_key(key)
+        if datetime in self._parts:
+            try:
+                self._decode_key(encoded)
+            except _CODEC_ERRORS as error:
+                self._refuse(error)
+        return encoded
 
     def encode_prefix(self, parts: tuple[Any, ...]) -> bytes:
         if len(parts) > len(self._parts):

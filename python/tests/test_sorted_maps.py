@@ -116,6 +116,10 @@ def test_concurrent_calls_from_other_workers_each_get_their_own_entry(kit: Kit) 
         ("self.people['a',] = None", "bad_field"),
         ("self.people['\\ud800', 1] = None", "bad_field"),
         ("self.jobs[datetime(2030, 1, 1), b'', True] = Job('')", "bad_field"),
+        (
+            "self.jobs[datetime.fromisoformat('0001-01-01T00:00+01:00'), b'', True] = Job('')",
+            "bad_field",
+        ),
         ("try: self.numbers[1] = ''\nexcept BaseException: pass", "bad_field"),
         ("self.numbers[5000]", "exception"),
         ("del self.numbers[5000]", "exception"),
