@@ -19,6 +19,7 @@ use crate::name::ObjectName;
 use crate::{Error, Part};
 
 const FORMATS: [u8; 2] = [manifest::FORMAT, 1];
+const RECEIPT: &str = "finished-";
 const MAGIC: [u8; 4] = *b"EWBK";
 
 /// The name of an index. It says enough to list and remove backups whose indexes are damaged.
@@ -45,6 +46,15 @@ impl BackupName {
 
     pub(super) fn partial(self) -> Self {
         Self { is_complete: false, ..self }
+    }
+
+    /// An empty file, which shows that the backup was finished even if its index is lost.
+    pub(super) fn receipt(self) -> String {
+        format!("{RECEIPT}{}", self.completed()).replace(".index", "")
+    }
+
+    pub(super) fn of_receipt(text: &str) -> Option<Self> {
+        Self::parse(&format!("{}.index", text.strip_prefix(RECEIPT)?))
     }
 
     /// Accepts only what `Display` writes.
@@ -122,14 +132,16 @@ impl Backup {
 }
 
 impl Backups {
-    /// `name` must be among the `sizes`.
     pub(super) async fn read_index(
         &self,
         name: BackupName,
         sizes: &Sizes,
     ) -> Result<Backup, BackupError> {
         let file = name.to_string();
-        let bytes = self.store.get(&file, Part::Last(sizes[&file].max(1))).await;
+        let bytes = match sizes.get(&file) {
+            Some(&bytes) => self.store.get(&file, Part::Last(bytes.max(1))).await,
+            None => Err(Error::Missing { object: file.clone() }),
+        };
         let decoded = bytes.and_then(|bytes| decode(&file, &bytes));
         let (point, manifest) = decoded.map_err(|error| BackupError::reading(name, error))?;
         Ok(Backup { name, point, manifest })

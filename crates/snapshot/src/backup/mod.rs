@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! backup-000006-e812-CLUSTER-NONCE.index          the index of a complete backup
+//! finished-backup-000006-e812-CLUSTER-NONCE       its receipt, without which a lost index would go unnoticed
 //! backup-000007-e9050-CLUSTER-NONCE.partial       that of a backup that is running, or has died
 //! v000003-w001-j00000031-0004.merged.CHECKSUM     an object, which any number of them may name
 //! ```
@@ -28,7 +29,7 @@ mod prune;
 mod restore;
 mod take;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -57,12 +58,10 @@ async fn sizes(store: &dyn ObjectStore) -> Result<Sizes, Error> {
 
 /// Oldest first. A backup that ended just before it could delete its partial index is named once.
 fn backup_names(sizes: &Sizes) -> Vec<BackupName> {
-    let names = sizes.keys().filter_map(|name| BackupName::parse(name));
-    let is_superseded =
-        |name: &BackupName| !name.is_complete && sizes.contains_key(&name.completed().to_string());
-    let mut names = Vec::from_iter(names.filter(|name| !is_superseded(name)));
-    names.sort_unstable();
-    names
+    let parse = |file: &String| BackupName::parse(file).or_else(|| BackupName::of_receipt(file));
+    let names = BTreeSet::from_iter(sizes.keys().filter_map(parse));
+    let is_superseded = |name: &BackupName| !name.is_complete && names.contains(&name.completed());
+    names.iter().copied().filter(|name| !is_superseded(name)).collect()
 }
 
 impl Backups {

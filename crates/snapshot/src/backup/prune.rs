@@ -32,7 +32,8 @@ impl Backups {
     pub async fn prune(&self, keep: NonZeroUsize) -> Result<Pruned, BackupError> {
         let before = self.sizes().await?;
         let names = backup_names(&before);
-        let complete = Vec::from_iter(names.iter().filter(|name| name.is_complete));
+        let has_index = |name: &&BackupName| before.contains_key(&name.completed().to_string());
+        let complete = Vec::from_iter(names.iter().filter(has_index));
         let Some(&newest) = complete.last() else { return Ok(Pruned::default()) };
         let oldest_kept = complete[complete.len().saturating_sub(keep.get())];
         // An index is there for a moment even if its backup fails, so it is not proof enough.
@@ -42,6 +43,7 @@ impl Backups {
         for name in &old {
             self.delete(&name.partial().to_string()).await?;
             if name.is_complete {
+                self.delete(&name.receipt()).await?;
                 self.delete(&name.to_string()).await?;
             }
         }
@@ -77,11 +79,12 @@ impl Backups {
             let backup = match self.read_index(name, &sizes).await {
                 Ok(backup) => backup,
                 // It may have been completed or removed since the listing.
-                Err(error) => {
+                Err(_) => {
                     let sizes = self.sizes_listed_twice().await?;
                     let is_same = |now: &BackupName| now.completed() == name.completed();
                     match backup_names(&sizes).into_iter().find(is_same) {
-                        Some(now) if now == name => return Err(error),
+                        // Only its receipt is left.
+                        Some(now) if !sizes.contains_key(&now.to_string()) => continue,
                         Some(now) => self.read_index(now, &sizes).await?,
                         None => continue,
                     }

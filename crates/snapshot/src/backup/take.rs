@@ -94,7 +94,9 @@ impl Backups {
         let outcome =
             if is_kept { backup.check_sizes(&sizes) } else { Err(BackupError::Overtaken(partial)) };
         self.delete(&if outcome.is_ok() { partial } else { backup.name }.to_string()).await?;
-        outcome.map(|()| new_bytes)
+        outcome?;
+        self.put(&backup.name.receipt(), Default::default()).await?;
+        Ok(new_bytes)
     }
 
     async fn next_name(&self, point: &RestorePoint, nonce: u32) -> Result<BackupName, BackupError> {

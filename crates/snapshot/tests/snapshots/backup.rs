@@ -157,18 +157,22 @@ fn damage_to_any_file_is_refused_by_name_and_can_be_repaired() {
         &|_| Some(Vec::new()),
         &|_| None,
     ];
+    // A receipt is empty, and only its name counts.
+    let is_data = |name: &str| !name.starts_with("finished-");
     let files = {
         let place = Place::default();
         place.take(&cluster).unwrap();
-        place.names().len()
+        place.names().iter().filter(|name| is_data(name)).count()
     };
     for (file, damage) in (0..files).flat_map(|file| damages.map(|damage| (file, damage))) {
         let place = Place::default();
         place.take(&cluster).unwrap();
-        let (name, store) = (place.names().into_iter().nth(file).unwrap(), &place.0.objects);
+        let (name, store) = (
+            place.names().into_iter().filter(|name| is_data(name)).nth(file).unwrap(),
+            &place.0.objects,
+        );
         match damage(block_on(store.get(&name, Part::Last(u64::MAX))).unwrap().to_vec()) {
             Some(bytes) => block_on(store.put(&name, bytes.into())).unwrap(),
-            None if name.ends_with(".index") => continue,
             None => block_on(store.delete(&name)).unwrap(),
         }
         let (backups, target) = (place.backups(), Place::default());
@@ -353,4 +357,19 @@ fn damage_to_a_large_value_ends_when_it_is_overwritten_or_deleted() {
         assert_eq!(block_on(cluster.snapshots.unpurged_bytes(newest, through)), Ok(0));
         assert_eq!(cluster.load_newest().unwrap(), cluster.state);
     }
+}
+
+#[test]
+fn a_lost_index_does_not_make_an_older_backup_the_newest() {
+    let (clusters, place) = ([1, 2, 3].map(|value| cluster_with(5, value)), Place::default());
+    place.take(&clusters[0]).unwrap();
+    let index = place.take(&clusters[1]).unwrap().0.name.to_string();
+    block_on(place.0.delete(&index)).unwrap();
+    assert!(place.restore(None).unwrap_err().to_string().contains(&index));
+
+    // It does not count among those that are kept, and its number is not used again.
+    assert_eq!(place.take(&clusters[2]).unwrap().0.name.number, 3);
+    assert_eq!(place.prune(2), Ok(0));
+    assert_eq!(place.restore(Some(1)).unwrap(), clusters[0].state);
+    assert_eq!(place.prune(1), Ok(2));
 }
