@@ -216,7 +216,7 @@ fn a_purge_drops_events_only_up_to_a_cursor() {
     assert!(!purge(format!("lapses={}", cursor(1))) && !purge(format!("tickets={}0", cursor(1))));
     // As after the topic was put back from a copy, this has another event's mark at its offset.
     let [(place, _), (_, mark)] = [1, 2].map(|n| cursor(n).split_once('.').unwrap());
-    assert!(!purge(format!("tickets={place}.{mark}")));
+    assert!(!purge(format!("tickets={place}.{mark}")) && !purge(format!("tickets={place}0")));
     assert_eq!(events(&client, ""), before);
 
     assert!(purge(format!("tickets={}", cursor(1))));
