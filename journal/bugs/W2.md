@@ -13,6 +13,11 @@ begins at 2.5 s and doubles up to 160 s, so that other calls commit between its 
 `testing/apps/rogue/tests/containment/bad_calls.rs`. The simulator kills workers four times during some calls, and those must get
 their right answers.
 
-**Cost.** A call that really ends its process without a trace, with SIGKILL or `_exit`, is no longer set aside. While its client
+**Cost.** A call that really ends its process without a trace, with SIGKILL or a native `_exit`, is no longer set aside. While its client
 goes on sending it, or if it is a timer, it kills a worker after each hold. A correct call that meets eight kills or more waits
 for over 30 s.
+
+**Attacked.** An independent check tried Python calls that abort, cause a segmentation fault, or take memory without end. Each was
+set aside after two crashes. One that called `os._exit` was not, and had killed seven workers after 40 s. Inside a function,
+`os._exit` now ends the process with `abort`, which the worker sees, so that call is set aside again. The test is
+`test_a_function_that_exits_without_a_trace_is_set_aside`.

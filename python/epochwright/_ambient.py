@@ -114,6 +114,13 @@ class _IgnoredInFunctions(_Guard):
         return None if is_running() else self._original(*args, **kwargs)
 
 
+class _CrashInFunctions(_Guard):
+    """For an exit that leaves no trace. It would pass for a kill, which sets no call aside."""
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return os.abort() if is_running() else self._original(*args, **kwargs)
+
+
 def _refuse(problem: str) -> None:
     """Aborts the transaction, even if the exception is caught, unless exempt code is running."""
     frame = inspect.currentframe()
@@ -144,6 +151,7 @@ def _install() -> None:
     _guard_randomness()
     _guard_io()
     sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "", 0)
+    os._exit = _CrashInFunctions(os._exit, "", 0)
     # Under this name `pickle` finds it.
     globals()["RecursionError"] = _native.watch_recursion()
 

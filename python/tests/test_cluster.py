@@ -218,6 +218,18 @@ def test_a_function_that_stops_its_worker_is_set_aside(tmp_path: Path) -> None:
             assert probe.divide(by=2) == 0.5
 
 
+@pytest.mark.slow
+def test_a_function_that_exits_without_a_trace_is_set_aside(tmp_path: Path) -> None:
+    source = "from os import _exit\nimport epochwright\nclass Door(epochwright.Entity):\n"
+    (app := tmp_path / "door.py").write_text(source + " def leave(self) -> None: _exit(1)")
+    with (
+        up(app, tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+        pytest.raises(Aborted, match="set_aside"),
+    ):
+        client.entity("door", "a").leave()
+
+
 def test_the_version_follows_code_and_ignores_prose(tmp_path: Path) -> None:
     def version(app: str, helper: str) -> str:
         (tmp_path / "small.py").write_text("import helper\n" + app)
