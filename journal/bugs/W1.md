@@ -15,3 +15,8 @@ which all send their clocks again. That step comes after every worker has taken 
 at which its last worker began it, and has a planted bug for that.
 
 **Cost.** One more step in an epoch that follows a pause of over a second. The frames between workers have a new field.
+
+**Attacked.** An independent check read the extra step, and ran the simulator's seeds with wrong clocks, including mixed seed
+9102980, which had once failed on the time, though later changes may have altered its run. All passed.
+The simulator's check had skipped both bounds for
+empty epochs of a view that lacks machines, and now skips only the lower one.

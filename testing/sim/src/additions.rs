@@ -24,9 +24,6 @@ pub(crate) const TRUE_CLOCK: u64 = 1 << 50;
 /// How much older than its calls an epoch's time may be, where all clocks are exact.
 const MAX_AGE: Duration = Duration::from_secs(1);
 
-/// A little less than the time for which workers that have just started wait for absent machines.
-const ABSENCE: Duration = Duration::from_secs(9);
-
 /// An ID, with its encoded call and answer.
 pub(crate) type Outcome = (String, Vec<u8>, Vec<u8>);
 
@@ -36,7 +33,7 @@ pub(crate) struct Clocks {
     pub(crate) wrong: BTreeSet<String>,
     /// Those machines have made up half of a view, so the cluster's time may be behind.
     was_outnumbered: bool,
-    /// They have made up half of the cluster, or of a view that lasted, so its time may be anything.
+    /// They have made up half of the cluster, or of its first view, so its time may be anything.
     may_have_misled: bool,
     /// When the last worker began each epoch that has no cut yet.
     pub(crate) began: BTreeMap<(ViewNumber, Epoch), Duration>,
@@ -90,7 +87,7 @@ impl World {
         let now = self.scheduler.now();
         let voters = hosts.len().max(log.control.machines().into());
         let lacks_machines = hosts.len() < voters;
-        let may_believe_the_rest = log.cuts.len() == 1 || log.control.absence() > ABSENCE;
+        let may_believe_the_rest = log.cuts.len() == 1;
         clocks.was_outnumbered |= 2 * wrong >= hosts.len();
         clocks.may_have_misled |=
             2 * wrong >= if may_believe_the_rest { hosts.len() } else { voters };
@@ -104,10 +101,6 @@ impl World {
             }
             return;
         }
-        // Workers that have just started take no input until they know the time.
-        if lacks_machines && cut.inputs.is_empty() {
-            return;
-        }
         if wrong > 0 {
             self.count("epochs with a wrong clock outvoted");
         }
@@ -117,6 +110,9 @@ impl World {
             log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, accepted_at)| *accepted_at);
         // Its last worker may have given it a call that had only just come.
         let earliest = earliest.max(began.saturating_sub(MAX_AGE));
+        // Workers that have just started take no input until they know the time, which is behind till then.
+        let may_be_in_doubt = lacks_machines && cut.inputs.is_empty();
+        let earliest = if may_be_in_doubt { Duration::ZERO } else { earliest };
         let [from, to] = [earliest, now].map(|at| TRUE_CLOCK + at.as_micros() as u64);
         if !(from..=to).contains(&cut.stamp.time) {
             self.fail(format!(

@@ -51,11 +51,8 @@ pub(crate) struct Worker {
     /// How long input waits for absent machines after all workers have started again. Commits must
     /// resume within 30 s.
     pub(crate) absent_clocks_timeout: Duration,
-    /// The present clocks are then believed, if they show an outage of at most this. A clock that is
-    /// wrong by so little does harm for no longer either.
-    pub(crate) max_likely_outage: Duration,
-    /// A longer outage is believed only after this long.
-    pub(crate) long_outage_timeout: Duration,
+    /// S3 gives the time of an object in whole seconds.
+    pub(crate) store_clock_step: Duration,
     /// How many previews may wait for their records, and by how many records a preview may be late.
     /// Both lists are searched linearly.
     pub(crate) max_previews: usize,
@@ -142,8 +139,7 @@ pub(super) const WORKER: Worker = Worker {
     clock_drift_divisor: 10_000,
     machine_memory: Duration::from_secs(600),
     absent_clocks_timeout: Duration::from_secs(10),
-    max_likely_outage: Duration::from_secs(900),
-    long_outage_timeout: Duration::from_secs(3600),
+    store_clock_step: Duration::from_secs(1),
     max_previews: 64,
     load_window: Duration::from_secs(1),
     read_queue_bytes: 8 << 20,

@@ -93,6 +93,8 @@ pub enum Event {
     Claimed(Result<Secret, String>),
     /// The newest epoch in the store, or 0, or the reason why the store is not this cluster's.
     Inspected(Result<Epoch, String>),
+    /// The store's clock, in microseconds since 1970, or nothing if it could not be read.
+    StoreClock(Option<u64>),
     Audited {
         view: ViewNumber,
         checkpoint: Epoch,

@@ -232,6 +232,10 @@ impl Driver {
                 self.store_tasks.close();
             }
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
+            Effect::ReadStoreClock => {
+                let time = crate::additions::TRUE_CLOCK + world.scheduler.now().as_micros() as u64;
+                host.tell(Event::StoreClock(Some(time)));
+            }
             Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),
             Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),

@@ -19,7 +19,7 @@
 //! A worker that has just started knows only the time of the last cut, and not how long ago that was. It
 //! is *sure* of the time once its own clock has agreed with the cuts, or a sure worker has told it. If
 //! machines are absent and no worker is sure, a long outage looks the same as a clock that is ahead. Input
-//! then waits a while for the other machines.
+//! then waits a while for the other machines. After that the store's clock decides between the two.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,8 +54,22 @@ pub(crate) struct Clock {
     /// Since when it has been unsure while machines are absent.
     unsure_since: Option<Duration>,
     is_in_doubt: bool,
+    store: StoreClock,
     /// Since when the clocks of a view that lacks machines have agreed with the cluster's time.
     agrees_since: Option<Duration>,
+}
+
+/// The time that the store gives to an object that is written for the purpose.
+#[derive(Clone, Copy, Default)]
+enum StoreClock {
+    #[default]
+    Unasked,
+    Asked(Duration),
+    /// It showed `time` at some moment between these readings of the monotonic clock.
+    Known {
+        time: u64,
+        between: [Duration; 2],
+    },
 }
 
 impl Clock {
@@ -116,19 +130,45 @@ impl Clock {
         self.is_in_doubt = false;
         if let Some(absence) = absence.filter(|_| !self.is_sure && self.anchor.is_some()) {
             let waited = now.elapsed - *self.unsure_since.get_or_insert(now.elapsed);
-            let outage = Duration::from_micros(now.unix_micros.saturating_sub(self.carried(now)));
-            self.is_in_doubt = waited.max(absence) < TUNING.worker.absent_clocks_timeout;
-            let is_likely = outage <= TUNING.worker.max_likely_outage
-                || waited >= TUNING.worker.long_outage_timeout;
-            if is_likely && !outage.is_zero() && !self.is_in_doubt {
+            let has_waited = waited.max(absence) >= TUNING.worker.absent_clocks_timeout;
+            self.is_in_doubt = true;
+            if has_waited && let Some(time) = self.time_after_outage(now) {
+                let from_clock = (time as i64 - now.unix_micros as i64) / 1_000_000;
                 tracing::warn!(
-                    ?outage,
-                    "other machines are absent, so this one's clock is believed"
+                    seconds_from_this_clock = from_clock,
+                    "other machines are absent, so this one's clock and the store's set the time"
                 );
-                self.believe(now.unix_micros, now);
+                self.believe(time, now);
             }
         }
         Reading { worker, wall: now.unix_micros, carried: self.carried(now), is_sure: self.is_sure }
+    }
+
+    /// The earlier of this machine's clock and the store's. One that is behind the last cut is wrong,
+    /// and does not count.
+    fn time_after_outage(&self, now: Now) -> Option<u64> {
+        let StoreClock::Known { time, between } = self.store else { return None };
+        let [latest, earliest] = between.map(|at| time.saturating_add(micros(now.elapsed - at)));
+        let slack = micros(TUNING.worker.store_clock_step + TUNING.worker.clock_tolerance);
+        let (wall, carried, latest) = (now.unix_micros, self.carried(now), latest + slack);
+        Some(if latest < carried || (carried..=latest).contains(&wall) { wall } else { earliest })
+    }
+
+    /// Whether to ask for the store's clock now.
+    pub(crate) fn asks_store(&mut self, now: Now) -> bool {
+        let asks = self.is_in_doubt && matches!(self.store, StoreClock::Unasked);
+        if asks {
+            self.store = StoreClock::Asked(now.elapsed);
+        }
+        asks
+    }
+
+    /// Without a time, the store is asked again in the next epoch.
+    pub(crate) fn store_answered(&mut self, time: Option<u64>, now: Now) {
+        if let StoreClock::Asked(at) = self.store {
+            let known = |time| StoreClock::Known { time, between: [at, now.elapsed] };
+            self.store = time.map_or(StoreClock::Unasked, known);
+        }
     }
 
     /// Whether input should wait for the clocks of absent machines, as of the last reading.
@@ -221,11 +261,14 @@ mod tests {
         clocks: [Clock; 3],
         second: u64,
         last_cut: (Epoch, u64),
+        /// By how much the store's clock is wrong, or nothing if it does not answer.
+        store: Option<i64>,
     }
 
     impl Cluster {
         fn new() -> Self {
-            let mut cluster = Self { clocks: Default::default(), second: 0, last_cut: (0, 0) };
+            let mut cluster =
+                Self { clocks: Default::default(), second: 0, last_cut: (0, 0), store: Some(0) };
             cluster.run(3, |_| vec![0, 0, 0]);
             cluster
         }
@@ -251,7 +294,11 @@ mod tests {
                     Vec::from_iter(workers.map(|((me, it), now)| it.read(me, absence, *now)));
                 is_in_doubt = self.clocks[0].is_in_doubt();
                 self.last_cut.0 += 1;
+                let stored = self.store.map(|error| self.now(error).unix_micros);
                 for (clock, now) in self.clocks.iter_mut().zip(nows) {
+                    if clock.asks_store(now) {
+                        clock.store_answered(stored, now);
+                    }
                     let time = clock.agree((&view.members, 3), &readings, true, now).unwrap();
                     self.last_cut.1 = self.last_cut.1.max(time);
                     clock.take_cut(self.last_cut, [view.machines(), 3], now);
@@ -309,13 +356,36 @@ mod tests {
     }
 
     #[test]
-    fn a_machine_that_starts_alone_waits_for_the_others_and_then_believes_a_likely_outage() {
-        for (error, alone) in [(0, 0), (YEAR, -60), (-YEAR, -60)] {
-            let mut cluster = Cluster::new();
-            cluster.restart(60, error);
-            assert_eq!(cluster.run(5, |_| vec![error]), None);
-            assert_eq!(cluster.run(60, |_| vec![error]), Some(alone));
-            assert_eq!(cluster.run(1, |_| vec![error, 0, 0]), Some(0));
+    fn a_machine_that_starts_alone_waits_for_the_others_and_then_has_the_right_time() {
+        for outage in [60, 12 * 3600, 400 * 86_400] {
+            for error in [0, 5, 600, YEAR, -2 * YEAR] {
+                let mut cluster = Cluster::new();
+                cluster.restart(outage, error);
+                assert_eq!(cluster.run(5, |_| vec![error]), None);
+                assert_eq!(cluster.run(60, |_| vec![error]), Some(0), "{outage} {error}");
+                assert_eq!(cluster.run(7200, |_| vec![error]), Some(0), "{outage} {error}");
+                assert_eq!(cluster.run(1, |_| vec![error, 0, 0]), Some(0));
+            }
+        }
+    }
+
+    #[test]
+    fn the_store_cannot_move_the_time_ahead_or_to_before_the_outage() {
+        for wrong in [YEAR, 5, -YEAR] {
+            let mut cluster = Cluster { store: Some(wrong), ..Cluster::new() };
+            cluster.restart(12 * 3600, 0);
+            assert_eq!(cluster.run(15, |_| vec![0]), Some(0));
+        }
+    }
+
+    #[test]
+    fn no_call_runs_until_a_second_clock_has_shown_the_length_of_an_outage() {
+        for (store, clocks) in [(Some(0), vec![0]), (None, vec![0, 0])] {
+            let mut cluster = Cluster { store: None, ..Cluster::new() };
+            cluster.restart(12 * 3600, 0);
+            assert_eq!(cluster.run(100, |_| vec![0]), None);
+            cluster.store = store;
+            assert_eq!(cluster.run(2, |_| clocks.clone()), Some(0));
         }
     }
 

@@ -38,7 +38,10 @@ use crate::paced_store::PacedStore;
 use crate::tuning::TUNING;
 use crate::upgrade::check_of;
 
+const TEST_OBJECT: &str = "write-test";
+
 pub(super) struct Storage {
+    store: Arc<dyn ObjectStore>,
     application: Arc<dyn Application>,
     snapshots: VerifiedSnapshots,
     links: Links,
@@ -86,6 +89,7 @@ impl Storage {
         let retry = Retry(settings.retry_pause);
         let (saver, lookups, fetches, loads, preload, clean) = Default::default();
         Self {
+            store,
             application,
             snapshots,
             links,
@@ -131,13 +135,12 @@ impl Storage {
         &self,
         store: Arc<dyn ObjectStore>,
     ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
-        const OBJECT: &str = "write-test";
         let inbox = self.inbox.clone();
         move || {
             let (store, bytes) = (Arc::clone(&store), CLUSTER_TUNING.detection.test_bytes);
             let testing = AbortOnDropHandle::new(inbox.runtime().spawn(async move {
-                store.put(OBJECT, vec![0; bytes].into()).await.is_ok()
-                    && store.get(OBJECT, Part::Last(bytes as u64)).await.is_ok()
+                store.put(TEST_OBJECT, vec![0; bytes].into()).await.is_ok()
+                    && store.get(TEST_OBJECT, Part::Last(bytes as u64)).await.is_ok()
             }));
             testing.map(|passed| passed.unwrap_or(false)).boxed()
         }
@@ -168,6 +171,21 @@ impl Storage {
         self.inbox.detach(|inbox| async move {
             let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
             inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
+        });
+    }
+
+    pub(super) fn read_clock(&self) {
+        let store = Arc::clone(&self.store);
+        self.inbox.detach(|inbox| async move {
+            let reading = async {
+                // The same bytes as in the test of writes, which may be reading it.
+                store.put(TEST_OBJECT, vec![0; CLUSTER_TUNING.detection.test_bytes].into()).await?;
+                store.written_at(TEST_OBJECT).await
+            };
+            let time = reading.await.inspect_err(|error| {
+                tracing::warn!(%error, "calls wait for the store's clock, or for more machines");
+            });
+            inbox.tell(Event::StoreClock(time.ok())).await;
         });
     }
 
