@@ -10,3 +10,5 @@ backlog, was shed, and came back last in the next epoch.
 **Test.** `a_timer_runs_while_its_entity_is_overloaded`.
 
 **Cost.** None.
+
+**Attacked.** An independent check read the change, and ran its test. It found nothing.

@@ -13,3 +13,6 @@ limit on an epoch's timers, give way to that time.
 
 **Cost.** While timers are late, an epoch takes up to four times as long as its calls do, and at most 2 s longer. An overloaded
 cluster then refuses more calls. The frames between workers have a new field.
+
+**Attacked.** An independent check read the change, including that blocked timers earn no time and that an epoch grows by at most
+2 s, and ran its tests. It found nothing.

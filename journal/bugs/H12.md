@@ -18,3 +18,12 @@ mutable field when its function ends or when a call comes back to its entity, an
 **Cost.** A suspect that finds many entities one after another needs an epoch for each slow run, and other calls wait for that run
 in each. A call that gets its worker killed needs one more recovery before it runs alone. A Python function that puts a value of
 the wrong type into a mutable field aborts when it ends, and no longer at its next call.
+
+**Still open.** An isolated retry still needs one run for each entity that the call reads only after the one before. With thousands
+of those it takes minutes, and its client gets `retry` meanwhile. The suspicion expires after 4,096 epochs. A call that has not
+reached its crash by then runs as usual, crashes a worker, and begins again, so it is never set aside. Other calls commit
+throughout. `testing/known-bugs/wide-crashing-call-is-not-set-aside.py` shows the first 40 s of that.
+
+**Attacked.** An independent check tried Python calls that crash after 300, 5,000 and 20,000 reads in a row. Other calls never
+paused for over a second. The first was set aside after 2 s, and the others had no final reply after 40 s. What follows the expiry
+was read in the code, and not run.

@@ -13,3 +13,6 @@ are. It also sheds a transaction before a visit to such a function runs.
 `the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over`.
 
 **Cost.** Each bad function must now crash a worker once before its calls are shed.
+
+**Attacked.** An independent check read the change, including that a replay sheds no visit by itself, and ran its tests and the
+simulator's seeds with poison. It found nothing.

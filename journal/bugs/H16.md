@@ -12,3 +12,6 @@ reads. A timer gets strikes and is quarantined like a call, and stays due meanwh
 
 **Cost.** While any request has a strike, each timer takes one more epoch. A timer that was being screened when a worker failed
 for another reason is 2.5 s late.
+
+**Attacked.** An independent check read the change, and ran its scenario and the simulator's seeds with poison. A timer that is shed
+after its screening is not screened again in that view. The next view screens it anew, so that can cost a recovery, but no answer.

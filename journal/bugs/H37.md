@@ -10,3 +10,6 @@ one worker then stopped commits for 39 to 88 s.
 **Test.** The scenario `long_epochs`.
 
 **Cost.** Slow calls are refused sooner while the store is down.
+
+**Attacked.** An independent check read the change and ran its scenario. It also tried long epochs on sixteen workers, with the result
+that [H38](H38.md) gives.

@@ -17,3 +17,7 @@ where they used to go on for 20 s.
 
 **Still open.** A cluster may always run for 3.3 s without cover, or large ones would stall between ordinary checkpoints. If more
 than about seven fully busy workers are replaced by one, that replay can still take over 30 s.
+A lower limit would stop a large, healthy cluster between its checkpoints. `testing/known-bugs/one-worker-replays-for-many.py` shows it.
+
+**Attacked.** An independent check tried sixteen workers with calls of 1.5 s, a store that was down and a gap in a redo log. The one
+worker that returned had not resumed commits after 32 s. Without the outage and the gap it resumed after 17 s.

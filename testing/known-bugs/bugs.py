@@ -20,4 +20,7 @@ BUGS = [
     Bug("H22", "too-many-timers-to-delete.py"),
     Bug("H23", "repeat-runs-after-restart.py"),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
+    Bug("H12", "wide-crashing-call-is-not-set-aside.py"),
+    Bug("H33", "damaged-value-stops-a-replay.py", is_intermittent=True),
+    Bug("H38", "one-worker-replays-for-many.py"),
 ]

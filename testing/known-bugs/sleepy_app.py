@@ -1,0 +1,25 @@
+import os
+import time
+
+from epochwright import Entity
+
+
+class Job(Entity):
+    runs: int = 0
+    note: str = ""
+
+    def work(self, seconds: float = 0.0) -> None:
+        """The sleep stands for computing, so that the result does not depend on the machine's speed."""
+        time.sleep(seconds)
+        self.runs += 1
+
+    def write(self, size: int) -> None:
+        self.note = "a" * size
+
+    def get(self) -> int:
+        return self.runs
+
+    def survey_and_crash(self, count: int) -> None:
+        for number in range(count):
+            Job(f"{number}").get()
+        os.abort()
