@@ -91,7 +91,6 @@ async fn a_folder_tells_the_time() {
     tells_the_time(&*connect(&folder.path().display().to_string())).await;
 }
 
-#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "stores have real clocks")]
 async fn tells_the_time(store: &dyn ObjectStore) {
     let now = || std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
     let before = now() - 2_000_000;
