@@ -14,7 +14,7 @@ each reader.
 
 **Cost.** A reader that is behind makes more fetches. One still read 44 MiB in 0.4 s. A reader that has paused waits for a new consumer.
 
-**Still open.** The readers share no budget but their limit of 512, and Kafka delivers a whole batch of each partition however little is asked for. One that is far behind takes up to 13 MiB,
-so a few hundred that start together can take more than the Helm chart's 2 GiB. Give the gateway more memory, or spread such readers over gateways. A budget would have to make readers take turns.
+**Still open.** The readers share no budget but their limit of 512, and Kafka delivers a whole batch of each partition however little is asked for. One that is far behind took up to 16 MiB,
+so 120 or more that start together can take more than the Helm chart's 2 GiB. Give the gateway more memory, or spread such readers over gateways. A budget would have to make readers take turns.
 
 **Attacked.** An independent check tried 500 readers at once on a topic of small events, on a busy machine. Of them 368 got 503, and the gateway grew by 1.7 GiB. It did not mend this.
