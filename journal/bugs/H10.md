@@ -28,3 +28,6 @@ went on while the input was paused for a checkpoint, and each sublane had a budg
 about 4,000 entries waits while any worker has too much unsaved. In the serial lane it needs the undivided lane, where such
 removals share 64 MiB in an epoch. That can cost it an epoch, or a `retry`. The same 13 calls then took 12 s and at most 792 MiB.
 `large_removals_wait_while_too_much_is_unsaved` and `sublanes_together_remove_no_more_than_one_transaction_may` fail without that.
+Large writes had the same hole: 40 calls in one batch that each wrote 60 MB got a worker of 1 GiB killed ten times in 45 s. So a
+transaction that produces over 1 MiB waits in the same way, and all 40 then commit within 849 MiB. Its test is
+`large_writes_wait_while_too_much_is_unsaved`.

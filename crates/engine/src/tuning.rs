@@ -38,6 +38,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         popular_readers: 2,
         max_stalls: 2,
         large_removal_bytes: 256 << 10,
+        large_output_bytes: 1 << 20,
         max_stalls_in_sublane: 4,
         max_stalls_on_store: 8,
         extra_round_epoch: 4,
@@ -194,6 +195,8 @@ pub(crate) struct Commit {
     /// A transaction whose removed entries count for more waits while too much is unsaved. A small
     /// call can remove much, so pausing the input does not bound what the deferred ones add.
     pub(crate) large_removal_bytes: usize,
+    /// The same for all that it produces.
+    pub(crate) large_output_bytes: usize,
     /// After this many stalls the serial lane is not divided, because a round cannot fetch an
     /// entity that another sublane writes.
     pub(crate) max_stalls_in_sublane: u32,

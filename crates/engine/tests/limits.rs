@@ -442,6 +442,17 @@ fn large_removals_wait_while_too_much_is_unsaved() {
 }
 
 #[test]
+fn large_writes_wait_while_too_much_is_unsaved() {
+    let mut cluster = Cluster::new(2);
+    cluster.is_full = true;
+    let mut call = Some(batch([("id".into(), "root", "write", "2000000".into())]));
+    assert!((0..5).all(|_| answers(&cluster.epoch(call.take())).is_empty()));
+    cluster.is_full = false;
+    assert!(answers(&cluster.epoch(None)).values().eq(["0"]));
+    cluster.replay(1);
+}
+
+#[test]
 fn written_entries_count_their_entitys_key() {
     assert_eq!(Cluster::new(1).call(&long_key(0), "fill", 9000), "transaction_too_large");
 }

@@ -132,7 +132,7 @@ impl Optimistic {
             Err(cause) => DeferReason::Failed(cause),
             Ok(()) if may_be_repeat && !attempt.must_finish => DeferReason::Failed(Cause::Busy),
             Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
-                Ok(run) if cx.policy.holds_back_removal(run.removed_bytes()) => {
+                Ok(run) if cx.policy.holds_back(run.removed_bytes(), run.output) => {
                     attempt.learn(run, None, &mut MissingInput::default(), cx);
                     DeferReason::Failed(Cause::Busy)
                 }

@@ -258,7 +258,7 @@ impl<'a, 'b> Pass<'a, 'b> {
                 visit.validated = Some((before, before));
                 VisitResult::Aborts(abort, tick)
             }
-            Verdict::Same if self.cx.policy.holds_back_removal(copy.removed_bytes) => {
+            Verdict::Same if self.cx.policy.holds_back(copy.removed_bytes, output) => {
                 VisitResult::Fails(Cause::Busy)
             }
             Verdict::Same => self.mark_valid(visit, copy.row),

@@ -206,19 +206,19 @@ impl Serial {
             return Some(missing);
         }
         let removed = run.removed_bytes();
-        if removed > TUNING.commit.large_removal_bytes && !attempt.must_finish {
+        let is_large_removal = removed > TUNING.commit.large_removal_bytes && !attempt.must_finish;
+        if is_large_removal {
             // The entities of every sublane may have one owner, so only an undivided lane can keep count.
             policy::ask_for_whole_lane(&mut attempt.transaction);
-            if cx.policy.holds_back_removal(removed)
-                || cx.directives.sublanes.is_divided()
-                || self.removed_bytes + removed > run.limit
-            {
-                attempt.learn(run, None, &mut MissingInput::default(), cx);
-                attempt.defer_or_shed(DeferReason::Failed(Cause::Busy), cx);
-                return None;
-            }
-            self.removed_bytes += removed;
         }
+        let lacks_room = is_large_removal
+            && (cx.directives.sublanes.is_divided() || self.removed_bytes + removed > run.limit);
+        if lacks_room || cx.policy.holds_back(removed, run.output) {
+            attempt.learn(run, None, &mut MissingInput::default(), cx);
+            attempt.defer_or_shed(DeferReason::Failed(Cause::Busy), cx);
+            return None;
+        }
+        self.removed_bytes += if is_large_removal { removed } else { 0 };
         run.writes().for_each(|(key, row)| self.copies.write(key, row.clone()));
         self.copies.other_bytes += run.output;
         cx.diagnostics.note_run(attempt.name(), &mut run.recording, |_| true);

@@ -49,7 +49,7 @@ pub struct EpochInput {
     pub wait: Duration,
     /// Epochs follow each other so quickly that this one does not count as a wait for the store.
     pub is_early: bool,
-    /// Some worker holds too much that no checkpoint has yet, so large removals wait. A replay ignores it.
+    /// Some worker holds too much that no checkpoint has yet, so large changes wait. A replay ignores it.
     pub is_full: bool,
 }
 
