@@ -65,8 +65,7 @@ pub(super) fn move_leaders(brokers: &Brokers, topic: &str) -> anyhow::Result<()>
     let (silent, mut orders) = (silent.unwrap_or_default(), Vec::new());
     for mut partition in partitions {
         let can_lead = |id: &BrokerId| partition.isr_nodes.contains(id) && !silent.contains(id);
-        if let Some(successor) = partition.replica_nodes.iter().position(can_lead) {
-            partition.replica_nodes[..=successor].rotate_right(1);
+        if put_first(&mut partition.replica_nodes, can_lead) {
             let order =
                 ReassignablePartition::default().with_replicas(Some(partition.replica_nodes));
             orders.push(order.with_partition_index(partition.partition_index));
@@ -90,6 +89,12 @@ pub(super) fn move_leaders(brokers: &Brokers, topic: &str) -> anyhow::Result<()>
     ensure!(code == 0, "Kafka refuses with code {code}");
     let elect = ElectLeadersRequest::default().with_topic_partitions(Some(vec![moved]));
     call(&socket, 2, elect.with_timeout_ms(timeout)).map(drop)
+}
+
+/// Lists the first replica that `can_lead` first, if there is one. Those before it go to the end, so
+/// nodes that are cut off from different brokers try every replica before they try one again.
+fn put_first(replicas: &mut [BrokerId], can_lead: impl Fn(&BrokerId) -> bool) -> bool {
+    replicas.iter().position(can_lead).map(|successor| replicas.rotate_left(successor)).is_some()
 }
 
 fn describe(socket: &TcpStream, topic: &TopicName) -> anyhow::Result<MetadataResponse> {
@@ -128,4 +133,18 @@ fn call<R: Request>(
     let mut response = Bytes::from(response);
     ResponseHeader::decode(&mut response, R::Response::header_version(version))?;
     R::Response::decode(&mut response, version)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_are_cut_off_from_different_brokers_settle_on_the_third() {
+        let mut replicas = [0, 1, 2].map(BrokerId);
+        for silent in [0, 1] {
+            assert!(put_first(&mut replicas, |id| id.0 != silent));
+        }
+        assert_eq!(replicas[0], BrokerId(2));
+    }
 }
