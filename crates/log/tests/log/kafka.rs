@@ -381,7 +381,7 @@ async fn a_lost_tail_is_taken_from_a_peer_before_kafka_starts() {
     let (peer, away) = ((leader + 1) % 3, (leader + 2) % 3);
     cluster.kill(&ALL);
     cluster.lose_tail(leader);
-    let _ = fs::remove_file(cluster.folder(leader).join("lengths.json"));
+    fs::write(cluster.folder(leader).join("lengths.json"), "{}").unwrap();
     let confirmed = cluster.control_bytes(peer);
     [leader, peer].into_iter().for_each(|node| cluster.launch(node));
     cluster.await_running(leader).await;

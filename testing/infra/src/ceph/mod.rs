@@ -110,7 +110,7 @@ impl CephNode {
         let node_dir = NodeDir::inspect(&std::path::absolute(&site.dir)?)?;
         let cli = CephCli::open(&site.tools.dir, &site.dir, &site.monitors)?;
         match self {
-            Self::Mon(_) => monitor::prepare(&cli, node_dir, site).map(Daemon::new),
+            Self::Mon(_) => monitor::prepare(&cli, node_dir, site),
             Self::Osd { name, gib, .. } => osd::prepare(cli, node_dir, site.listen, name, *gib),
             Self::Gateway { first, .. } => {
                 gateway::prepare(&cli, site.listen, *first).map(Daemon::new)

@@ -11,7 +11,7 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::process::Command;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -19,13 +19,15 @@ use anyhow::{Context, ensure};
 use super::cli::{CephCli, output};
 use super::paxos::Progress;
 use super::{NodeArgs, damage};
+use crate::daemon::Daemon;
+use crate::disk::lengths::{self, Lengths};
 use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
 
 pub(super) fn prepare(
     cli: &CephCli,
     mut node_dir: NodeDir,
     site: &NodeArgs,
-) -> anyhow::Result<Command> {
+) -> anyhow::Result<Daemon> {
     let rank = site.monitors.iter().position(|&monitor| monitor == site.listen);
     let rank = rank.context("a monitor's --listen must be one of --monitors")?;
     let monitor = |data| {
@@ -35,6 +37,8 @@ pub(super) fn prepare(
     };
 
     let (data, draft) = (node_dir.data(), node_dir.draft());
+    // This comes first, because opening the database begins new files.
+    lengths::examine(&mut node_dir, measure)?;
     damage::examine_monitor(cli, || monitor(&data), &mut node_dir)?;
     if node_dir.trust != Trust::Intact {
         let is_readable = node_dir.trust != Trust::Unreadable;
@@ -58,10 +62,22 @@ pub(super) fn prepare(
         output(monitor(&draft).args(["--mkfs", "--monmap"]).arg(&map))?;
         fs::rename(&draft, &data)?;
     }
+    let keep_lengths = lengths::keep(&node_dir, measure)?;
     node_dir.write_marker()?;
     let mut daemon = monitor(&data);
     daemon.arg("--foreground");
+    let mut daemon = Daemon::new(daemon);
+    daemon.add_sidecar_task(keep_lengths);
     Ok(daemon)
+}
+
+/// RocksDB appends to its write-ahead log and to its list of tables. If either is cut short, it opens
+/// as it was earlier.
+fn measure(data: &Path) -> std::io::Result<Lengths> {
+    let database = data.join("store.db");
+    let log = lengths::of(&database, |name| name.strip_suffix(".log")?.parse().ok())?;
+    let tables = lengths::of(&database, |name| name.strip_prefix("MANIFEST-")?.parse().ok())?;
+    Ok([("store.db/*.log".into(), log), ("store.db/MANIFEST-*".into(), tables)].into())
 }
 
 /// Decides whether the monitor may start. An error gives the reason to wait.

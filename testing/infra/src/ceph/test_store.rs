@@ -302,6 +302,32 @@ mod tests {
         Ok(())
     }
 
+    /// RocksDB takes a log that is cut short for one that a crash has torn.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn a_monitor_that_lost_its_tail_makes_no_majority_with_one_that_is_behind() -> anyhow::Result<()>
+    {
+        let mut store = TestStore::start()?;
+        store.kill("mon-1")?;
+        store.cli.set_value("agreed", &"only-on-two")?;
+        store.cli.set_value("later", &"some more")?;
+        ["mon-0", "mon-2"].into_iter().try_for_each(|node| store.kill(node))?;
+        for file in fs::read_dir(store.data_dir("mon-0")?.join("data/store.db"))? {
+            let (file, text) = (file?.path(), b"only-on-two");
+            if let Some(at) = fs::read(&file)?.windows(text.len()).position(|it| it == text) {
+                File::options().write(true).open(file)?.set_len(at as u64)?;
+            }
+        }
+        store.revive_only(|node| node != "mon-2")?;
+        let has_started = wait_until(Duration::from_secs(8), || store.thaw("mon-0").is_ok());
+        ensure!(!has_started, "the shortened monitor was trusted");
+        store.revive()?;
+        ensure!(store.cli.get_value("agreed")? == Some("only-on-two".to_owned()));
+        let all_vote = || store.cli.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
+        ensure!(wait_until(TIMEOUT, all_vote), "a monitor did not return");
+        Ok(())
+    }
+
     /// Flips a bit wherever the written parts of a file hold `text`.
     fn flip_all(file: &Path, text: &str) -> anyhow::Result<usize> {
         let (file, mut end, mut flipped) =

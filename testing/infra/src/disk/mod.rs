@@ -16,6 +16,7 @@
 //! Two disks that have both lost data are not handled.
 
 mod announcer;
+pub(crate) mod lengths;
 mod marker;
 
 use std::fs;
@@ -42,7 +43,7 @@ pub(crate) enum Trust {
     /// The daemon cannot use it. It counts as empty, but is kept until the others hold everything.
     Unreadable,
     /// The files are the same, but the machine was rebooted or the disk remounted, so the device
-    /// may have been rolled back.
+    /// may have been rolled back. A disk whose logs may have lost their ends counts as this too.
     Rebooted,
     Intact,
 }
@@ -106,7 +107,7 @@ impl NodeDir {
     ) -> anyhow::Result<()> {
         let doubt = match self.trust {
             Trust::Intact => "has not been compared since its node stopped",
-            Trust::Rebooted => "was last used before a reboot or a new mount",
+            Trust::Rebooted => "was last used before a reboot or a new mount, or has shrunk",
             Trust::Copied => "is a copy or damaged",
             Trust::Unreadable => "is damaged",
             Trust::Empty => "is empty",

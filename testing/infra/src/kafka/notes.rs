@@ -24,7 +24,8 @@ use super::log::{
     topic_id_file,
 };
 use super::log_server::{Election, HIGH_WATERMARKS, VOTE, election, is_log, noted_offsets};
-use super::{CLUSTER_ID, IDENTITY, directory_id, lengths, registration};
+use super::{CLUSTER_ID, IDENTITY, directory_id, registration};
+use crate::disk::lengths;
 
 /// Without this file, a log starts with its first segment.
 const START_OFFSETS: &str = "log-start-offset-checkpoint";
@@ -53,7 +54,7 @@ pub(super) fn find(data: &Path, me: usize) -> anyhow::Result<Option<PathBuf>> {
             _ if name == CONTROLLERS => true,
             Ok(id) => known.contains(&(name, id)),
             // Kafka notes the ID before the first record.
-            Err(_) => lengths::of(&folder)? == (0, 0),
+            Err(_) => lengths::of(&folder, super::log::segment_base)? == (0, 0),
         };
         let damaged = if is_named { find_in_log(&folder)? } else { Some(folder.join(TOPIC_ID)) };
         if damaged.is_some() {
