@@ -12,13 +12,15 @@ use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use nix::libc::{SIGABRT, SIGBUS, SIGSEGV};
 use tracing::warn;
 
 use super::cli::CephCli;
-use crate::daemon::kill_with_parent;
+use crate::daemon::{Lifetime, kill_with_parent};
 use crate::disk::{NodeDir, Trust};
 
 /// An OSD's own file system counts a write only once it is whole, so its log has no torn end.
@@ -28,13 +30,40 @@ const MONITOR_OPTIONS: &str = "wal_recovery_mode=kTolerateCorruptedTailRecords";
 
 const USUAL_OPTIONS: &str = "wal_recovery_mode=kPointInTimeRecovery";
 
+/// A file with one byte for each of an OSD's last starts that ended within `STEADY_AFTER`.
+const SHORT_RUNS: &str = "short-runs";
+const STEADY_AFTER: Duration = Duration::from_secs(20);
+/// After this many, the check also reads every object, which takes long.
+const MAX_SHORT_RUNS: usize = 2;
+
+/// Counts the start of the OSD in `dir` as a short run, and returns the task that takes that back.
+pub(super) fn count_run(dir: &Path) -> impl FnOnce(&Lifetime) + use<> {
+    let file = dir.join(SHORT_RUNS);
+    // A full disk must not keep the OSD from starting.
+    let _ = fs::write(&file, ".".repeat(short_runs(dir) + 1));
+    move |lifetime: &Lifetime| {
+        let began = Instant::now();
+        while lifetime.lasts() && began.elapsed() < STEADY_AFTER {
+            sleep(Duration::from_millis(100));
+        }
+        if lifetime.lasts() {
+            let _ = fs::remove_file(file);
+        }
+    }
+}
+
+fn short_runs(dir: &Path) -> usize {
+    fs::read(dir.join(SHORT_RUNS)).map_or(0, |marks| marks.len())
+}
+
 pub(super) fn examine_osd(cli: &CephCli, node_dir: &mut NodeDir) -> anyhow::Result<()> {
     let data = node_dir.data();
+    let depth = if short_runs(&node_dir.dir) < MAX_SHORT_RUNS { "0" } else { "1" };
     let opens = |options: &str| {
         let setting = format!("--bluestore-rocksdb-options-annex={options}");
         let mut fsck = cli.tool("ceph-bluestore-tool", &setting);
         // The daemon reads the file `type`, and the tool does not.
-        Ok(passes(fsck.args(["fsck", "--path"]).arg(&data))?
+        Ok(passes(fsck.args(["fsck", "--deep", depth, "--path"]).arg(&data))?
             && says(&data.join("type"), "bluestore"))
     };
     examine(node_dir, OSD_OPTIONS, opens)

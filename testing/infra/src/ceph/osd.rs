@@ -77,6 +77,7 @@ pub(super) fn prepare(
     daemon.args(["--ms-bind-port-max", &port.saturating_add(OSD_PORTS - 1).to_string()]);
     daemon.arg("--admin-socket").arg(socket);
     let mut daemon = Daemon::new(daemon);
+    daemon.add_sidecar_task(damage::count_run(&node_dir.dir));
     let (watched, probe) = (cli.clone(), tempfile::tempfile_in(&node_dir.dir)?);
     daemon.add_sidecar_task(move |lifetime| {
         watchdog::keep(&watched, id, || watchdog::sync(&probe), lifetime)

@@ -330,13 +330,18 @@ mod tests {
 
     /// Flips a bit wherever the written parts of a file hold `text`.
     fn flip_all(file: &Path, text: &str) -> anyhow::Result<usize> {
+        flip_where(file, text.as_bytes(), |_| true)
+    }
+
+    fn flip_where(file: &Path, text: &[u8], is_chosen: fn(usize) -> bool) -> anyhow::Result<usize> {
         let (file, mut end, mut flipped) =
             (File::options().read(true).write(true).open(file)?, 0, 0);
         while let Ok(start) = lseek(&file, end, Whence::SeekData) {
             end = lseek(&file, start, Whence::SeekHole)?;
             let mut bytes = vec![0; (end - start) as usize];
             file.read_exact_at(&mut bytes, start as u64)?;
-            for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(text.as_bytes())) {
+            for at in (0..bytes.len()).filter(|&at| bytes[at..].starts_with(text) && is_chosen(at))
+            {
                 file.write_all_at(&[bytes[at] ^ 1], start as u64 + at as u64)?;
                 flipped += 1;
             }
@@ -446,6 +451,35 @@ mod tests {
         };
         ensure!(wait_until(TIMEOUT, has_room), "the store stays full");
         Ok(())
+    }
+
+    /// The OSD's superblock and maps are objects, whose data the usual check does not read.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn an_osd_that_keeps_failing_on_a_damaged_object_is_refilled() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.await_caught_up()?;
+        store.kill("osd-0")?;
+        let data = store.data_dir("osd-0")?.join("data");
+        // This moves the last small writes from the database to their places.
+        let mut fsck = store.cli.program("ceph-bluestore-tool");
+        output(fsck.args(["fsck", "--deep", "1", "--path"]).arg(&data))?;
+        // Both have the store's ID near the start of a block.
+        let store_id = store.cli.store_id;
+        ensure!(flip_where(&data.join("block"), store_id.as_bytes(), |at| at % 4096 < 16)? > 0);
+        let _ = fs::remove_file(store.data_dir("osd-0")?.join("short-runs"));
+        let id = fs::read(data.join("whoami"))?;
+        for _ in 0..2 {
+            store.revive()?;
+            ensure!(wait_until(TIMEOUT, || store.thaw("osd-0").is_ok()), "{}", store.logs());
+            store.kill("osd-0")?;
+        }
+        ensure!(fs::read(data.join("whoami"))? == id, "the usual check found the damage");
+        store.revive()?;
+        let is_new = || fs::read(data.join("whoami")).is_ok_and(|now| now != id);
+        ensure!(wait_until(TIMEOUT, is_new), "the OSD keeps its disk\n{}", store.logs());
+        store.await_answering(3)?;
+        store.await_caught_up()
     }
 
     /// First one OSD is damaged beyond use. Then the last write is broken on all three, as when their
