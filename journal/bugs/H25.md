@@ -11,4 +11,6 @@ The OSD returns once its disk has been well for 15 s, and as soon as the others 
 
 **Cost.** Each OSD has a sidecar process, which syncs four times a second. While an OSD is out, new objects have two copies.
 
-**Still open.** A store of your own in which every small write takes over 10 s still counts as down.
+**Limits.** A store of your own in which every small write takes over 10 s still counts as down. Epochwright cannot take a disk out of such a store, and a store that is down costs only time.
+
+**Attacked.** An independent check tried a disk on which no sync returns at all. Commits never paused, and checkpoints went on.

@@ -9,3 +9,5 @@
 **Test.** `a_compacted_log_continues_one_that_is_not`, in `testing/infra/src/kafka/notes.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried the case that first showed the bug again. Kafka started, with every committed call.

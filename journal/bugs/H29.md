@@ -9,3 +9,5 @@
 **Test.** `a_broker_that_refuses_both_peers_is_not_reached`, in `testing/infra/src/kafka/watchdog.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried to find a healthy broker that this would fence, only by reading. A broker that is starting refuses connections too, but it is fenced only if it leads.

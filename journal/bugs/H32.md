@@ -9,3 +9,5 @@
 **Test.** `a_file_that_cannot_be_read_does_not_hide_the_disk`, in `testing/infra/src/kafka/notes.rs`, and the tests of [L11](L11.md).
 
 **Cost.** None.
+
+**Attacked.** An independent check tried the case that first showed the bug again. The three brokers came back, with every committed call.

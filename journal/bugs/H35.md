@@ -9,3 +9,5 @@
 **Test.** `the_monitors_outlive_all_osds_while_one_is_new`, in `testing/infra/src/ceph/test_store.rs`.
 
 **Cost.** One more request to the monitors for each new OSD.
+
+**Attacked.** An independent check tried the case that first showed the bug, twice. The cluster came back with everything both times.

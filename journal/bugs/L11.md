@@ -10,3 +10,5 @@ The rest must agree with checksummed records, or the disk counts as lost: the no
 **Test.** `a_bit_is_flipped_in_each_kind_of_file` and `each_kind_of_file_is_cut_in_half`, in `crates/log/tests/log/kafka.rs`, and the tests in `notes.rs`.
 
 **Cost.** Every start recovers each log's last segment, even after a clean stop. Until its next trim, a restarted broker may again show trimmed records of its first segment, as it could after a crash.
+
+**Attacked.** An independent check tried both cases that first showed the bug again, on the final fix. Nothing was lost.

@@ -10,3 +10,5 @@ With two damaged replicas of one log, or one beside an empty disk, the nodes wai
 **Test.** `a_raised_epoch_in_the_list_is_no_progress` and `a_damaged_replica_never_wins`, in `testing/infra/src/kafka/log.rs`.
 
 **Cost.** None.
+
+**Attacked.** An independent check tried the case that first showed the bug again, and read the comparison. Nothing was lost.

@@ -9,3 +9,5 @@
 **Test.** `trust_is_forced_only_while_the_node_waits`, in `testing/infra/src/disk/mod.rs`.
 
 **Cost.** The file can no longer be created before the replica is started.
+
+**Attacked.** An independent check tried to find another way for an old file to count, only by reading. It found none.

@@ -5,9 +5,10 @@
 **Cause.** Nothing checked an OSD's database, so one that could not be opened was started again and again.
 
 **Fix.** That of [L13](L13.md): such a disk counts as lost, and is refilled once the others hold everything.
+That check does not read the objects' data, so after two starts in a row that ended within 20 s, it reads them all.
 
-**Test.** `damaged_osds_need_no_operator`, in `testing/infra/src/ceph/test_store.rs`.
+**Test.** `damaged_osds_need_no_operator` and `an_osd_that_keeps_failing_on_a_damaged_object_is_refilled`, in `testing/infra/src/ceph/test_store.rs`.
 
-**Cost.** None beyond that of L13.
+**Cost.** That of L13. An OSD that was stopped twice just after its start reads its whole disk at the next one.
 
-**Still open.** The check does not read the objects' data. Damage there that makes an OSD fail at its start still needs its folder to be emptied.
+**Attacked.** An independent check tried damage in the objects that an OSD reads at its start. The check of the database missed it, and the deeper one was added.

@@ -462,7 +462,7 @@ mod tests {
         store.kill("osd-0")?;
         let data = store.data_dir("osd-0")?.join("data");
         // This moves the last small writes from the database to their places.
-        let mut fsck = store.cli.program("ceph-bluestore-tool");
+        let mut fsck = store.cli.tool("ceph-bluestore-tool", "--debug-bluestore=0");
         output(fsck.args(["fsck", "--deep", "1", "--path"]).arg(&data))?;
         // Both have the store's ID near the start of a block.
         let store_id = store.cli.store_id;
