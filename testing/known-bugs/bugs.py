@@ -13,6 +13,8 @@ class Bug:
 
 
 BUGS = [
+    Bug("L10", "broker-loses-its-tail-without-a-trace.py"),
+    Bug("L13", "osd-goes-back-without-a-trace.py"),
     Bug("L7", "logs-of-format-1-take-each-others-files.py"),
     Bug("H40", "readers-on-kafka-share-no-budget.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
