@@ -1,0 +1,87 @@
+# The exceptions in the documents
+
+At commit 3d6868b, the documents made these exceptions to their own promises. Some were written after a run had failed. Each has one of four verdicts:
+
+- **Removed** by a fix.
+- **Unavoidable**: no system could keep the promise in that case, for the reason given. These are arguments, and not test results.
+- **Known issue**: the promise stands, and [the README](../../README.md#known-issues) lists the shortfall. If no bug is named, no fix has been tried and no test shows it.
+- **Not yet examined.**
+
+## Durability and damage
+
+| exception | verdict |
+|---|---|
+| `--accept-replay-through` gives up the final replies since the last checkpoint. | **Unavoidable** for a system that logs calls. The first outcome of code that is not deterministic cannot be computed again. Without the option the workers stop, and no reply changes. |
+| A replica's disk counts as lost until its replacement has caught up. | **Unavoidable.** A write that two of three replicas confirmed has one copy until then, and a second loss can take that. |
+| Your own Kafka and S3 need a manual procedure when a disk is replaced. | **Known issue.** Only the bundled launchers compare disks. |
+| Some losses on a bundled replica's disk leave no trace. | **Known issue.** [L10](L10.md) to [L13](L13.md) narrowed it to a loss while one peer is behind and the other is away. |
+| A machine that is restored with its memory, or a mounted file system that is rolled back, is not noticed. | **Known issue.** |
+| An old copy of the log is not noticed if no running node saw the newer records. | **Removed** by [L7](L7.md), if the store or any worker's folder knows of them. The rest is **unavoidable**: nothing is left that differs from a cluster which never got those calls. |
+| A file of the same name from another embedded log is not noticed. | **Removed** by [L7](L7.md) for new logs. A **known issue** between two logs of format 1. |
+| There is no recovery if the replay of a committed epoch always crashes. | **Unavoidable** for a system that logs calls. The call cannot be skipped, since it was confirmed, and only a run gives its effects. [H33](H33.md) has the argument. |
+| A restored cluster's positions are only above the backup's, if the restoring machine's clock is behind. | **Unavoidable.** A backup cannot know what the original did later, so only a clock can bound that. |
+
+## Transactions, IDs and reads
+
+| exception | verdict |
+|---|---|
+| A call very near the stack or recursion limit may abort where a serial run would not. | **Known issue.** [W16](W16.md) narrowed it to caches that the call cannot fill for itself. |
+| A chain of dependent reads takes an epoch for every two keys. | **Known issue.** [B2](B2.md) gives a stalled transaction more rounds in each epoch, but a long chain still takes many. |
+| While the store is down, an old ID gets `retry`. | **Unavoidable** with bounded memory. The reply is only in the store, and any other answer could be wrong. |
+| While the store is down, a few new IDs get `retry`. | **Unavoidable** with a few bytes of memory for each old ID, since such a filter must have false matches. |
+| A read that needs over 64 MiB of old versions may get `retry`. | **Known issue.** It never gets a wrong answer. [B10](B10.md) fixed a smaller read that always got `retry`. |
+| With an ID, an unknown function or a bad argument gets `retry` while the cluster is down or overloaded. | **Unavoidable.** The ID may have a final reply from before an upgrade, which must be returned, and only a worker can tell. |
+
+## Progress
+
+| exception | verdict |
+|---|---|
+| Very large state takes over 30 s to recover. | **Unavoidable** for a system that loads its state, since that takes time in proportion to its size. Standby copies of every partition would avoid it, and are **not yet examined**. |
+| Starved machines take over 30 s. | **Unavoidable.** No time can be promised without CPU time. |
+| A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless fewer than a seventh of the busy workers are left. That is a **known issue**. |
+| A broker of your own Kafka with a slow disk slows or stops commits. | **Known issue.** |
+| A broker of your own Kafka that accepts no connections stops commits. | **Removed** by [H30](H30.md) without TLS and SASL. With them it is a **known issue**. |
+| The watchdog does not help if only Epochwright's nodes cannot reach a broker. | **Removed** by [H30](H30.md). |
+| After a crash of all three brokers, your own Kafka may need all three. | **Known issue.** |
+| A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |
+| A busy cluster may place partitions by load, up to 20% above the average. | **Not yet examined.** It is deliberate, and affects no reply. |
+| An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). In return, a call that kills its process without a trace is never set aside, which is a **known issue**. |
+| A worker stays within its memory limit only if that is at least 1 GiB. | **Not yet examined.** Some minimum is unavoidable, but a lower limit is accepted, and we have not found the least that holds. |
+
+## Time, timers and events
+
+| exception | verdict |
+|---|---|
+| If most clocks jump ahead, IDs expire early. | **Unavoidable.** After a stop, that looks the same as time that has passed. [W9](W9.md) fixed the case of a minority of clocks. |
+| A timer is late if more are due than the cluster can run. | **Unavoidable.** [B3](B3.md), [B4](B4.md) and [B6](B6.md) fixed late timers that did not have this excuse. |
+| A timer is late while its topic is blocked. | **Unavoidable** while the log refuses the topic, since the timer could run only by losing its event or by keeping events without a bound. Our own limit of 256 topics is a **known issue** ([B5](B5.md)). |
+| An entity's events have no order across a change of a Kafka topic's number of partitions. | **Known issue.** |
+
+## Purging
+
+| exception | verdict |
+|---|---|
+| The replies of unexpired IDs remain. | **Unavoidable.** A repeat must get its first reply. |
+| Events remain. | **Unavoidable** unless `--events` drops them, since every committed event must appear. That the bytes of a quiet Kafka partition outlast both is a **known issue** ([L18](L18.md)). |
+| Dropped fields, and the earlier values of converted ones, remain. | **Removed** by [B9](B9.md). A pending timer of a dropped type stays until it falls due. |
+| Backups, the nodes' output and freed blocks of disks remain. | **Unavoidable.** They are outside the log and the store, where the command has no access. |
+| An upload that arrives after the purge remains until the next clean-up. | **Known issue.** |
+
+## Applications and upgrades
+
+| exception | verdict |
+|---|---|
+| An upgrade does not notice a float that rounds, or a set that drops duplicates. | **Removed** by [L5](L5.md). Such an upgrade is refused. |
+| The version does not cover dependencies and data files. | **Known issue** ([W5](W5.md)). [W4](W4.md) added all of a Python application's own modules. |
+| `Some(None)` is read back as `None`. | **Removed** by [L4](L4.md). The call aborts with `bad_field`. |
+| C extensions, environment variables and some kinds of IO are not detected. | **Known issue.** Detecting all of them would take a sandbox. |
+
+## Deployment and security
+
+| exception | verdict |
+|---|---|
+| The Compose file and the Helm chart have never run on real Docker or Kubernetes. | **Known issue.** |
+| The bundled Kafka and Ceph are not secured. | **Not yet examined.** They are meant for tests, as [the security policy](../../SECURITY.md) says. |
+| A gateway has no limits for each client. | **Known issue.** [V1](V1.md), [V5](V5.md) and [V7](V7.md) bounded what slow clients and strangers can hold, but a flood still delays others. |
+| Python's check of arguments has no time limit. | **Removed** by [V6](V6.md) for the runtime's own part. For the application's code in it, a **known issue**. |
+| A client can choose members that collide in a set which a Python function builds itself. | **Known issue.** |
