@@ -14,4 +14,4 @@ Older entries use words that the code no longer does. [words.md](words.md) trans
 | Storage | [the log](log.md), [Kafka's lookouts](lookouts.md), [a frozen or slow Kafka node](log-failover.md), [empty, old and damaged disks](lost-disks.md), [snapshots](snapshot-format.md), [compaction](compaction.md), [replies](replies.md), [large replies](large-replies.md), [IDs that expire](expiring-ids.md), [loading](loading.md), [memory](memory.md), [state larger than memory](larger-than-memory.md), [300 GB, and two hours](full-size.md), [deletion](deletion.md) |
 | Failures | [fencing](fencing.md), [detection](failure-detection.md), [suspicion](suspicion.md), [rollback](rollback.md), [trails](trails.md), [shared reads](shared-reads.md), [mirrors](mirrors.md), [spilled redo logs](spilled-redo-logs.md), [a frozen gateway](frozen-gateway.md), [bad code](bad-code.md), [bad input](bad-input.md) |
 | Operating | [a local cluster](local-cluster.md), [diagnosis by function](diagnosis.md), [moving partitions](moving-partitions.md), [upgrades](upgrades.md), [backups](backup.md), [export](export.md), [stored names](stored-names.md), [security](security.md), [named tokens](named-tokens.md), [keyed hashes](secret.md), [containers](deployment.md), [the TypeScript client and the load tool](user-tools.md) |
-| Checking | [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [an independent check](promise-check.md), [after the outside review](outside-review.md), [a review of the round](round-review.md), [the test rig and the product](layout.md), [standard words](words.md), [the documents](documents.md) |
+| Checking | [the bugs and their fixes](bugs/README.md), [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [an independent check](promise-check.md), [after the outside review](outside-review.md), [a review of the round](round-review.md), [the test rig and the product](layout.md), [standard words](words.md), [the documents](documents.md) |

@@ -12,7 +12,7 @@ second. Late rounds make dry runs of only a few of the waiting calls.
 
 **Cost.** The rounds are the same in number, but come together: other calls may wait for a second in such an epoch.
 
-**Limits.** A queue that needs more rounds than fit in a second takes one more epoch for each further second. Each call there
+**Still open.** A queue that needs more rounds than fit in a second takes one more epoch for each further second. Each call there
 needs the result of the one before, so the rounds cannot be fewer, and a longer epoch would only hold up all other calls.
 
 **Attacked.** An independent check tried only reading the fix and running its test. The clock decides how many rounds an epoch gets,

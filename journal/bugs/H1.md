@@ -10,7 +10,7 @@
 
 **Cost.** Heartbeats have more fields, so the protocol's number is 2. An idle engine wakes four times a second. While a member waits for the log, coordinators append the current view again every two seconds, which changes nothing. A step that computes for 19 s outside the application's functions, while another worker waits, now costs its worker its place.
 
-**Limits.** If the fault lasts and no probe shows it, the worker returns after at most 32 s, as promised, and commits pause for about 8 s each time. Only work can show such a fault. If a single link is stuck, its two ends look alike, so the first eviction may hit the healthy one.
+**Still open.** If the fault lasts and no probe shows it, the worker returns after at most 32 s, as promised, and commits pause for about 8 s each time. Only work can show such a fault. If a single link is stuck, its two ends look alike, so the first eviction may hit the healthy one.
 A step that computes for 19 s outside the application's functions, or a first listing of the store that takes 20 s longer than another worker's, looks like a stall too. Such evictions end with the last worker, which nobody waits for. Workers with different faults may be found one after another, usually 8 s apart.
 
 **Attacked.** An independent check tried 700 new seeds of `--stalls`, which passed, and two faults at once. An endless step followed by an heir that got nothing from the store stopped commits for over 30 s. A member whose recovery makes no progress, and that fails its own test of the store, now goes after 8 s and not 20.

@@ -10,7 +10,7 @@
 
 **Cost.** Heartbeats have two more fields, in protocol 2. A worker that was told to stop may stay until it is killed. The preload is tried again every 30 s, and each attempt gets calls refused for a moment.
 
-**Limits.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. If a leaving worker then fails, the rest may be too few for the state until someone adds one.
+**Still open.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. If a leaving worker then fails, the rest may be too few for the state until someone adds one.
 A move still goes ahead unchecked if its preload runs at under 32 MB/s for two minutes or more. A preload that is stuck must not keep workers for ever.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.

@@ -1,1 +1,157 @@
 # Bugs
+
+Independent checks found these bugs in commit 3d6868b, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
+A bug is *partly fixed* if its file has a paragraph **Still open**, and the README then lists the rest as a [known issue](../../README.md#known-issues). A paragraph **Limits** says where a fix ends without breaking a promise.
+
+[What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own.
+
+## Lost data
+
+| | bug | state |
+|---|---|---|
+| [L1](L1.md) | Forked processes made the same request IDs | fixed |
+| [L2](L2.md) | Python committed a value that read back as another | fixed |
+| [L3](L3.md) | A stored datetime lost its offset | fixed |
+| [L4](L4.md) | Rust committed a value that could not be read back | fixed |
+| [L5](L5.md) | An upgrade that lost data was accepted | fixed |
+| [L6](L6.md) | An upgrade turned one member of an enum into another | partly fixed |
+| [L7](L7.md) | An old copy of the log, or another log's files, were believed | partly fixed |
+| [L8](L8.md) | Commits went on over an emptied store | partly fixed |
+| [L9](L9.md) | Workers with different stores formed one cluster | fixed |
+| [L10](L10.md) | One broker without its tail cut the other two short | partly fixed |
+| [L11](L11.md) | One bit beside the records emptied all three replicas | fixed |
+| [L12](L12.md) | A damaged log won the comparison | fixed |
+| [L13](L13.md) | One bit in an OSD's write-ahead log lost the newest checkpoint | partly fixed |
+| [L14](L14.md) | The embedded log confirmed records on top of pages that never reached the disk | fixed |
+| [L15](L15.md) | Appends went on in a segment that the next start deleted | fixed |
+| [L16](L16.md) | A late PUT replaced a merged object | fixed |
+| [L17](L17.md) | `backup --keep` destroyed backups | fixed |
+| [L18](L18.md) | One wrong clock deleted fresh events | partly fixed |
+| [L19](L19.md) | A power cut undid finished commands | fixed |
+
+## Wrong answers
+
+| | bug | state |
+|---|---|---|
+| [W1](W1.md) | Calls ran with an old time, and their timers ran early | fixed |
+| [W2](W2.md) | Kills from outside aborted a correct call | partly fixed |
+| [W3](W3.md) | Reading a Python field counted as writing it | fixed |
+| [W4](W4.md) | A module of the application's own package was not in its version | fixed |
+| [W5](W5.md) | Edited source ran under the old version | partly fixed |
+| [W6](W6.md) | A call to a function that the workers lack used up its ID | fixed |
+| [W7](W7.md) | A cursor of another cluster or of a deleted topic skipped events | partly fixed |
+| [W8](W8.md) | A set in the arguments made a repeat look like another call | fixed |
+| [W9](W9.md) | One wrong clock of three moved the time a year ahead | partly fixed |
+| [W10](W10.md) | A cancelled timer ran after its type was renamed | fixed |
+| [W11](W11.md) | Going back misread a sorted map's entries | fixed |
+| [W12](W12.md) | An export believed a deposed Kafka leader | fixed |
+| [W13](W13.md) | An export by another version showed dropped entities | fixed |
+| [W14](W14.md) | An aborted call's generator wrote to another key | fixed |
+| [W15](W15.md) | A copy of a default field could not be changed | fixed |
+| [W16](W16.md) | The recursion limit depends on caches | partly fixed |
+| [W17](W17.md) | A `msgspec.Raw` result could forge another call's reply | fixed |
+| [W18](W18.md) | A Rust caller could ignore two of the runtime's aborts | fixed |
+| [W19](W19.md) | The test kit passed other arguments than a cluster | fixed |
+| [W20](W20.md) | Over HTTP/1.0 a broken stream looked complete | fixed |
+| [W21](W21.md) | A round integer became a float | fixed |
+| [W22](W22.md) | A restore took an older backup when the newest had lost its index | fixed |
+
+## Security
+
+| | bug | state |
+|---|---|---|
+| [V1](V1.md) | A stranger could fill a gateway's memory | partly fixed |
+| [V2](V2.md) | A revoked token went on working | fixed |
+| [V3](V3.md) | A revoked token worked again after a power cut | fixed |
+| [V4](V4.md) | An argument whose decoding panicked stopped the gateway | fixed |
+| [V5](V5.md) | Unread rejections locked a gateway for everyone | partly fixed |
+| [V6](V6.md) | A colliding set passed the gateway's check | partly fixed |
+| [V7](V7.md) | A revoked token kept all places for readers of events | fixed |
+
+## Halts, hangs and crashes
+
+| | bug | state |
+|---|---|---|
+| [H1](H1.md) | A worker that answers pings and makes no progress was never evicted | partly fixed |
+| [H2](H2.md) | A worker that cannot write to the store was never evicted | partly fixed |
+| [H3](H3.md) | A worker without the store and the coordinators was never evicted | fixed |
+| [H4](H4.md) | The wait for an unheard worker doubled with each view | fixed |
+| [H5](H5.md) | Workers without the store held up a recovery for 30 s | fixed |
+| [H6](H6.md) | Of two machines, the reachable one was evicted | fixed |
+| [H7](H7.md) | A planned move gave a worker more than it could hold | partly fixed |
+| [H8](H8.md) | One spare that kept stalling prevented a bootstrap | fixed |
+| [H9](H9.md) | A leftover worker of another cluster stopped this one | fixed |
+| [H10](H10.md) | A committed deletion ran every owner out of memory | fixed |
+| [H11](H11.md) | The reply to a transaction that is too large differed in a replay | fixed |
+| [H12](H12.md) | One isolated retry stopped all commits for minutes | partly fixed |
+| [H13](H13.md) | The circuit breaker refused every function | fixed |
+| [H14](H14.md) | A read of a function that an upgrade had removed panicked workers | fixed |
+| [H15](H15.md) | A replay needed far more memory than the first run | partly fixed |
+| [H16](H16.md) | A timer that killed its worker outside its function was not quarantined | fixed |
+| [H17](H17.md) | A late import made a replay differ | fixed |
+| [H18](H18.md) | Accepted sets hashed by address | fixed |
+| [H19](H19.md) | A callee saw its caller's exception | fixed |
+| [H20](H20.md) | `gather` and `all` ran on past the transaction's limits | fixed |
+| [H21](H21.md) | A legal call of 60 MB never finished | fixed |
+| [H22](H22.md) | With full memory even the deletion that would free it was refused | partly fixed |
+| [H23](H23.md) | A repeated ID ran before it was checked | partly fixed |
+| [H24](H24.md) | The engine panicked if a transaction passed 64 MiB after its abort | fixed |
+| [H25](H25.md) | One slow OSD disk stopped all commits | partly fixed |
+| [H26](H26.md) | One endpoint's 404 stopped every recovery | fixed |
+| [H27](H27.md) | A failed roll kept the embedded log from starting | fixed |
+| [H28](H28.md) | Compacted consumers' offsets kept Kafka from starting | fixed |
+| [H29](H29.md) | A broker that refused connections was fenced only once | fixed |
+| [H30](H30.md) | One broker that our nodes could not reach stopped all commits | partly fixed |
+| [H31](H31.md) | One broker that served a damaged record stopped the workers | partly fixed |
+| [H32](H32.md) | One damaged file kept all three brokers waiting | fixed |
+| [H33](H33.md) | A damaged large value that a replay needs stops the cluster | open |
+| [H34](H34.md) | A Ceph that was full of garbage stayed full | partly fixed |
+| [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
+| [H36](H36.md) | A power cut emptied new certificates | fixed |
+| [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |
+| [H38](H38.md) | A gap in the redo logs made a recovery take over 30 s | partly fixed |
+| [H39](H39.md) | Calls that kept getting `retry` stalled a whole client | fixed |
+| [H40](H40.md) | Each slow reader on Kafka took 60 MiB of a gateway | partly fixed |
+| [H41](H41.md) | An `Abort` while a result was decoded hung the Python client | fixed |
+| [H42](H42.md) | Four seeds missed the limit on progress after the faults | partly fixed: one seed of four, and the others break no promise |
+
+## Other broken promises
+
+| | bug | state |
+|---|---|---|
+| [B1](B1.md) | Calls behind aborting ones took over 100 epochs | fixed |
+| [B2](B2.md) | Takes from a linked list needed 27 to 45 epochs | partly fixed |
+| [B3](B3.md) | A timer was shed for as long as its entity was overloaded | fixed |
+| [B4](B4.md) | Timers were a minute late beside slow calls | fixed |
+| [B5](B5.md) | A timer waited for up to an hour once calls had used 256 topics | partly fixed |
+| [B6](B6.md) | A healthy timer waited for a whole sweep of blocked ones | fixed |
+| [B7](B7.md) | One damaged large value made its neighbours unreadable | fixed |
+| [B8](B8.md) | Damage outlived the value that it had hit | fixed |
+| [B9](B9.md) | A purge left dropped data, and the earlier value of a converted field | fixed |
+| [B10](B10.md) | A read of 50 MB always got `retry` | fixed |
+| [B11](B11.md) | `scale` never returned if the leaving worker restarted itself | fixed |
+| [B12](B12.md) | Commits did not resume in one simulated run with poison | fixed |
+| [B13](B13.md) | The checker reported a correct history as out of order | fixed |
+
+## Suspicions that had not been confirmed
+
+| | bug | state |
+|---|---|---|
+| [U1](U1.md) | PUTs carried no checksum | fixed |
+| [U2](U2.md) | An unused `force-trust` file vouched for a later rollback | fixed |
+| [U3](U3.md) | Six leads from earlier entries of this journal | partly fixed: four of six, and two not examined |
+| [U4](U4.md) | A successor could not load a large sorted map that its predecessor had held | fixed |
+| [U5](U5.md) | A corrupted OSD made `up` give up | partly fixed |
+| [U6](U6.md) | Four leads at the edge, all of them real | fixed |
+| [U7](U7.md) | Objects that keys shared, and an infinity that became None | fixed |
+| [U9](U9.md) | Four doubts about the tests | partly fixed |
+
+## What the fixes cost
+
+| | cost |
+|---|---|
+| Formats | A new embedded log has format 2 ([L7](L7.md)). Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [L5](L5.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [H10](H10.md), [H11](H11.md)). |
+| Protocol | Its number is 2, so all nodes must be replaced together ([H1](H1.md), [H21](H21.md), [W1](W1.md), [W6](W6.md) and others). Workers need more rights on Kafka, and version 3.6 of it ([L18](L18.md)). |
+| Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). Python decodes a mutable field twice ([W3](W3.md)). Every PUT is hashed ([U1](U1.md)), each trim lists the store ([L8](L8.md)), and a backup reads all its shared files ([U3](U3.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). The cost to a whole cluster is not in the README's figures. |
+| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away ([W9](W9.md)). A bundled broker does not start alone, and a replica starts 2 to 3 s later ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A call that kills its process without a trace is no longer set aside ([W2](W2.md)). |
+| Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md)), and so does a removal of over a million entries ([H10](H10.md)). Some harmless upgrades need a conversion ([L5](L5.md), [L6](L6.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |

@@ -49,3 +49,8 @@
 **Cost.** More reads for a batch that meets damage.
 
 **Attacked.** An independent check tried a damaged old reply on a running cluster, which led to the fix above. It only read the notices of a prune and the closing of topics, looking for a backup or an open that slips between their steps, and found none.
+
+## The other two
+
+**Still open.** Two leads have been neither reproduced nor refuted. [A stream of new IDs](../bad-input.md#not-covered) that each kill a worker outside application code may leave other calls only 250 ms between failures.
+And once [a topic's reported end is forgotten](../events.md), after an hour, `follow=false` may believe a deposed Kafka leader, and end early.

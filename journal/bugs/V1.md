@@ -19,7 +19,7 @@ more allocation.
 **A second fix.** Connections that have shown no token share 32 MiB for long headers, and on a full port they are closed after 2 s. The tests are in `http/strangers.rs`.
 While that budget is used up, a first request with over 8 KiB of headers has to wait.
 
-**Limits.** A flood of new connections can still delay others, since a gateway cannot tell a stranger from a client before the first request. It sees a client read only when the client's system
+**Still open.** A flood of new connections can still delay others, since a gateway cannot tell a stranger from a client before the first request. It sees a client read only when the client's system
 makes room, so a reader of a backlog that takes 4 KiB a second or less may be cut off, and must go on from its cursor.
 
 **Attacked.** An independent check tried 2,000 connections with 350 KB of unfinished headers each, which took 1.1 GiB, and now take 230 MiB. It also found that the deadline cut off healthy readers: Linux reports

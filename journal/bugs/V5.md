@@ -14,7 +14,7 @@ Once three quarters of either budget are in use, a body or a response that has w
 
 **Cost.** An honest but slow client gets `retry`, or a closed connection, while a gateway is that full.
 
-**Limits.** A client with a token can get others `retry` for as long as it keeps sending hundreds of megabytes every few seconds. That is an overload, which ends when the client stops or
+**Still open.** A client with a token can get others `retry` for as long as it keeps sending hundreds of megabytes every few seconds. That is an overload, which ends when the client stops or
 its token is revoked. Memory stays bounded, and tokens are not promised shares of their own.
 
 **Attacked.** An independent check tried to find, by reading the code, a way to hold one without sending on, and found none.

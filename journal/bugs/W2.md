@@ -17,6 +17,8 @@ their right answers.
 goes on sending it, or if it is a timer, it kills a worker after each hold. A correct call that meets eight kills or more waits
 for over 30 s.
 
+**Still open.** The guarantees say that a call which keeps crashing its worker is set aside. One that ends the process without a trace is not, as the cost above says.
+
 **Attacked.** An independent check tried Python calls that abort, cause a segmentation fault, or take memory without end. Each was
 set aside after two crashes. One that called `os._exit` was not, and had killed seven workers after 40 s. Inside a function,
 `os._exit` now ends the process with `abort`, which the worker sees, so that call is set aside again. The test is

@@ -21,7 +21,7 @@ gateway compares with the log's record when a request begins, and when an open s
 and `a_stream_that_reconnects_to_its_log_goes_on_only_in_the_same_topic`. A cursor is nine characters longer for each partition. A request with a cursor reads one record of each partition first,
 and `/v1/topics` reads the last ones, which took 50 to 110 ms on Kafka.
 
-**Limits.** A record that has been dropped or is damaged cannot be compared, so then only the offsets and the incarnation are checked. For a dropped one that matters only if the topic starts exactly at the cursor.
+**Still open.** A record that has been dropped or is damaged cannot be compared, so then only the offsets and the incarnation are checked. For a dropped one that matters only if the topic starts exactly at the cursor.
 
 **Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
 `purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.

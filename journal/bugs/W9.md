@@ -20,7 +20,7 @@ only once the store takes a write. A
 checkpoint's cut in such a cluster has one more field at its end; older cuts still load. The frames between workers have new
 fields.
 
-**Limits.** While most machines are absent, only two clocks are left, and nothing can outvote either. If the store's clock is
+**Still open.** While most machines are absent, only two clocks are left, and nothing can outvote either. If the store's clock is
 behind by less than the outage, so is the cluster's time. If the store shares the wrong clock of the only machine that is back,
 that clock is believed. A jump of the remaining clocks while their workers run, as after a suspension, looks like the original
 fault, and is not followed until more machines return or the workers restart.
