@@ -11,6 +11,6 @@ The damaged disk is refilled at its broker's next start.
 
 **Cost.** None in normal running.
 
-**Limits.** Your own Kafka needs a different `broker.rack` on each replica and the rack-aware `replica.selector.class`. Without those, Kafka sends no client to a follower, and the manual repair applies.
+**Still open.** Your own Kafka needs a different `broker.rack` on each replica and the rack-aware `replica.selector.class`. Without those, Kafka sends no client to a follower, and the manual repair applies.
 
 **Attacked.** An independent check tried to find a way to skip a record or to read an unconfirmed one, only by reading. A follower serves only confirmed records, and the reader checks each offset.

@@ -96,7 +96,7 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [H22](H22.md) | With full memory even the deletion that would free it was refused | partly fixed |
 | [H23](H23.md) | A repeated ID ran before it was checked | partly fixed |
 | [H24](H24.md) | The engine panicked if a transaction passed 64 MiB after its abort | fixed |
-| [H25](H25.md) | One slow OSD disk stopped all commits | partly fixed |
+| [H25](H25.md) | One slow OSD disk stopped all commits | fixed |
 | [H26](H26.md) | One endpoint's 404 stopped every recovery | fixed |
 | [H27](H27.md) | A failed roll kept the embedded log from starting | fixed |
 | [H28](H28.md) | Compacted consumers' offsets kept Kafka from starting | fixed |
@@ -141,7 +141,7 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [U2](U2.md) | An unused `force-trust` file vouched for a later rollback | fixed |
 | [U3](U3.md) | Six leads from earlier entries of this journal | partly fixed: four of six, and two not examined |
 | [U4](U4.md) | A successor could not load a large sorted map that its predecessor had held | fixed |
-| [U5](U5.md) | A corrupted OSD made `up` give up | partly fixed |
+| [U5](U5.md) | A corrupted OSD made `up` give up | fixed |
 | [U6](U6.md) | Four leads at the edge, all of them real | fixed |
 | [U7](U7.md) | Objects that keys shared, and an infinity that became None | fixed |
 | [U9](U9.md) | Four doubts about the tests | partly fixed |
