@@ -215,7 +215,7 @@ fn a_damaged_old_reply_fails_only_its_own_id() {
 /// alone, which shows nothing, so that cluster is replaced.
 #[test]
 fn a_new_cluster_whose_workers_have_different_stores_commits_nothing() {
-    let has_committed = eventually("a cluster that keeps both workers", || {
+    eventually("a cluster that keeps both workers", || {
         let rig = Rig::start(2);
         kill_all(&rig);
         ["log-0", "store"].iter().for_each(|name| fs::remove_dir_all(rig.path(name)).unwrap());
@@ -224,15 +224,16 @@ fn a_new_cluster_whose_workers_have_different_stores_commits_nothing() {
             let status = eventually("a status", || rig.client.status());
             status["view"].as_u64() > Some(1) || status["workers"].as_array().unwrap().len() == 1
         };
-        let mut has_committed = !is_refused(&rig, "first");
+        // It is judged at once, so that a later eviction cannot excuse a commit.
+        let call = || assert!(is_refused(&rig, "first") || has_lost_one(), "both have committed");
+        call();
         eventually("a complaint", || {
             let has_complained = has_logged(&rig, "Give every worker the same store");
-            (has_complained || has_committed || has_lost_one()).then_some(())
+            (has_complained || has_lost_one()).then_some(())
         });
-        has_committed |= !is_refused(&rig, "first");
-        (!has_lost_one()).then_some(has_committed)
+        call();
+        (!has_lost_one()).then_some(())
     });
-    assert!(!has_committed);
 }
 
 #[test]
