@@ -20,4 +20,4 @@ That has not been built.
 
 **Attacked.** An independent check tried a repeat after a restart, which does run. It read that a replay ignores the filter. The
 filter had also hidden most repeats that run, and are then cancelled, from the tests. So about half of the seeds in
-`serializable.rs` now empty it before each epoch, and the transcript `forgotten_repeat` has the earlier case of `repeat`.
+`serializable.rs` now run a second time and empty it before each epoch, and the transcript `forgotten_repeat` has the earlier case of `repeat`.

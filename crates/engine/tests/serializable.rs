@@ -37,6 +37,8 @@ struct History {
     /// Each epoch's input, with its plan, and what came of it.
     epochs: Vec<(Input, Outcome)>,
     fingerprint: u64,
+    /// See [`both_ways`].
+    forgets: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -76,14 +78,14 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
     })
 }
 
-/// With these seeds a repeat runs before it is cancelled, as it does after a restart.
-fn forget_calls(cluster: &mut Lockstep, seed: u64) {
-    if seed % 11 < 6 {
-        cluster.forget_calls();
-    }
+/// Each seed, and about half of them again with engines that forget their calls before each epoch.
+/// A repeat then runs before it is cancelled, as it does after a restart.
+fn both_ways(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, bool)> {
+    let all = seeds.flat_map(|seed| [(seed, false), (seed, true)]);
+    all.filter(|&(seed, forgets)| !forgets || seed % 11 < 6)
 }
 
-fn record(seed: u64, workers: u16) -> History {
+fn record(seed: u64, workers: u16, forgets: bool) -> History {
     let (random, max_calls) = match seed {
         TINY.. => {
             let random = match seed % 7 {
@@ -102,7 +104,8 @@ fn record(seed: u64, workers: u16) -> History {
     };
     let application: Arc<dyn Application> = random.clone();
     let (mut cluster, rng) = (cluster(&application, workers, seed), &mut SeededRng(seed));
-    let mut history = History { application, requests: vec![], epochs: vec![], fingerprint: 0 };
+    let mut history =
+        History { application, requests: vec![], epochs: vec![], fingerprint: 0, forgets };
     let (mut deferred, mut audited) = (0, false);
     while deferred > 0 || !audited {
         let first = history.requests.len();
@@ -140,7 +143,9 @@ fn record(seed: u64, workers: u16) -> History {
             .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
             .collect();
         let mut input = Input { stamp, shards: batches.collect(), decisions, ..Input::default() };
-        forget_calls(&mut cluster, seed);
+        if forgets {
+            cluster.forget_calls();
+        }
         let reports = cluster.run(&input);
         (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
         history.epochs.push((input, Outcome::of(&reports)));
@@ -155,9 +160,10 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
         [0..1000, CONTENDED..CONTENDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
     let seeds = seeds.into_iter().chain(std::iter::once(TINY..TINY + 1000));
-    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600)
-    {
-        let history = record(seed, 1 + seed as u16 % 8);
+    for (seed, forgets) in both_ways(
+        seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600),
+    ) {
+        let history = record(seed, 1 + seed as u16 % 8, forgets);
         let replies: BTreeMap<_, _> = (history.epochs.iter())
             .flat_map(|(_, outcome)| outcome.replies.values())
             .map(|bytes| Reply::read_all(bytes).next().unwrap().unwrap())
@@ -197,7 +203,9 @@ fn read_beside(history: &History, seed: u64, workers: u16) -> Vec<(OwnedCall, Ep
         let recorded = epochs.next();
         let idle = Input { stamp: Stamp { time: cluster.epoch, seed: 0 }, ..Input::default() };
         let input = recorded.map_or(idle, |(input, _)| Input { replay: None, ..input.clone() });
-        forget_calls(&mut cluster, seed);
+        if history.forgets {
+            cluster.forget_calls();
+        }
         let mut reports = cluster.run(&input);
         for report in &mut reports {
             for (_, frame) in report.replies.extract_if(.., |(gateway, _)| *gateway == READER) {
@@ -238,9 +246,10 @@ fn reads_see_the_state_at_their_position_and_change_no_epoch() {
     let mut checked = 0;
     // An erratic clock would run the calls differently, since reads look at it too.
     let seeds = (0..400).chain(CONTENDED..CONTENDED + 50).chain(COUNTING..COUNTING + 100);
-    for seed in seeds.chain(DELETING..DELETING + 100).chain(MAPS..MAPS + 150) {
+    for (seed, forgets) in both_ways(seeds.chain(DELETING..DELETING + 100).chain(MAPS..MAPS + 150))
+    {
         let (seed, workers) = (seed / 5 * 5 + 2 + seed % 3, 1 + seed as u16 % 8);
-        let history = record(seed, workers);
+        let history = record(seed, workers, forgets);
         let reads = read_beside(&history, seed, workers);
         // A read comes after the call that has its position, and goes by its index.
         let mut serial = BTreeMap::new();
@@ -307,13 +316,14 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
     let with_hot_entities =
         (CONTENDED + 400..CONTENDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
-    for seed in (1000..1300)
-        .chain(with_hot_entities)
-        .chain(DELETING + 600..DELETING + 700)
-        .chain(MAPS + 600..MAPS + 750)
-        .chain(TINY + 1000..TINY + 1300)
-    {
-        let history = record(seed, [1, 3, 8][seed as usize % 3]);
+    for (seed, forgets) in both_ways(
+        (1000..1300)
+            .chain(with_hot_entities)
+            .chain(DELETING + 600..DELETING + 700)
+            .chain(MAPS + 600..MAPS + 750)
+            .chain(TINY + 1000..TINY + 1300),
+    ) {
+        let history = record(seed, [1, 3, 8][seed as usize % 3], forgets);
         for workers in [1, 3, 8] {
             let mut cluster = cluster(&history.application, workers, seed + 1);
             for (input, outcome) in &history.epochs {
@@ -359,8 +369,10 @@ impl Store {
 
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
-    for seed in (2000..2100).chain(DELETING + 700..DELETING + 800).chain(MAPS + 800..MAPS + 900) {
-        let history = record(seed, 3);
+    for (seed, forgets) in
+        both_ways((2000..2100).chain(DELETING + 700..DELETING + 800).chain(MAPS + 800..MAPS + 900))
+    {
+        let history = record(seed, 3, forgets);
         let mut survivors = cluster(&history.application, 3, seed);
         let (mut announced, mut unannounced) = (Store::new(), Store::new());
         for (epoch, (input, _)) in (1..).zip(&history.epochs[..5]) {
@@ -390,8 +402,10 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
 fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     const BASE: Epoch = 2;
     let mut absent = 0;
-    for seed in (3000..3200).chain(DELETING + 800..DELETING + 900).chain(MAPS + 900..MAPS + 1000) {
-        let history = record(seed, 3);
+    for (seed, forgets) in
+        both_ways((3000..3200).chain(DELETING + 800..DELETING + 900).chain(MAPS + 900..MAPS + 1000))
+    {
+        let history = record(seed, 3, forgets);
         let (before, after) = history.epochs.split_at(BASE as usize);
         let (mut authors, mut base) = (cluster(&history.application, 3, seed), Store::new());
         before.iter().for_each(|(input, _)| _ = authors.run(input));
