@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use epochwright_log::{LogError, Stream, connect};
+use epochwright_log::{LogAddress, LogError, Stream, connect};
 use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
@@ -215,8 +215,79 @@ async fn partitions_leave_a_broker_that_only_clients_cannot_reach() {
     });
     let cluster = KafkaCluster::start_with(inner, Some(properties)).await;
     cluster.await_health().await;
-    let address = format!("kafka://{},{}/test", outer[1], outer[2]).parse().unwrap();
+    // The first topics may be older than broker 0. These have leaders on all three.
+    connect(&cluster.address("even")).await.unwrap();
+    let address = format!("kafka://{},{}/even", outer[1], outer[2]).parse().unwrap();
     Traffic::start(&address).await.check(&address).await;
+}
+
+/// A known issue: see journal/bugs/H30.md. As above, but the second listener needs a password.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+#[should_panic = "streams stay with the unreachable broker"]
+async fn partitions_leave_a_broker_that_only_clients_with_sasl_cannot_reach() {
+    let (inner, outer) = (ALL.map(|_| free_address()), ALL.map(|_| free_address()));
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: &str| {
+        fs::write(folder.path().join(name), text).unwrap();
+        folder.path().join(name)
+    };
+    let properties = ALL.map(|node| {
+        let (host, port) = inner[node].split_once(':').unwrap();
+        let controller = port.parse::<u16>().unwrap() + 1;
+        let both = format!("CLIENT://{host}:{port},CONTROLLER://{host}:{controller}");
+        let advertised = if node == 0 { free_address() } else { outer[node].clone() };
+        let settings = format!(
+            "listeners={both},OUTER://{}\nadvertised.listeners={both},OUTER://{advertised}\n\
+             listener.security.protocol.map=CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,OUTER:SASL_PLAINTEXT\n\
+             sasl.enabled.mechanisms=PLAIN\nlistener.name.outer.plain.sasl.jaas.config=\
+             org.apache.kafka.common.security.plain.PlainLoginModule required user_sales=\"hush\";\n",
+            outer[node]
+        );
+        write(&node.to_string(), &settings)
+    });
+    let cluster = KafkaCluster::start_with(inner, Some(properties)).await;
+    cluster.await_health().await;
+    // The first topics may be older than broker 0. These have leaders on all three.
+    connect(&cluster.address("even")).await.unwrap();
+    let settings = "security.protocol=sasl_plaintext\nsasl.mechanism=PLAIN\n\
+                    sasl.username=sales\nsasl.password=hush\n";
+    let (brokers, security) = (outer[1..].to_vec(), Some(write("client", settings)));
+    let address = LogAddress::Kafka { brokers, prefix: "even".into(), security };
+    let log = timeout(Duration::from_secs(90), connect(&address)).await.unwrap().unwrap();
+    let appends = (0..log.shards()).map(Stream::Shard).chain([Stream::Control]).map(|stream| {
+        let log = &log;
+        timeout(Duration::from_secs(30), async move {
+            while log.append(stream, conformance::numbered(0)).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        })
+    });
+    let outcomes = futures::future::join_all(appends).await;
+    let stuck = outcomes.iter().filter(|outcome| outcome.is_err()).count();
+    drop(cluster);
+    assert!(stuck < outcomes.len(), "no broker took an append");
+    assert!(stuck == 0, "{stuck} of {} streams stay with the unreachable broker", outcomes.len());
+}
+
+/// A known issue: see journal/bugs/H31.md.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+#[should_panic = "no intact replica was asked"]
+async fn a_damaged_record_is_read_from_another_replica_in_the_same_rack() {
+    let one_rack = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&one_rack, "broker.rack=only").unwrap();
+    let properties = Some(ALL.map(|_| one_rack.path().to_owned()));
+    let cluster = KafkaCluster::start_with(ALL.map(|_| free_address()), properties).await;
+    let log = connect(&cluster.address("test")).await.unwrap();
+    cluster.await_health().await;
+    log.append(Stream::Control, conformance::numbered(0)).await.unwrap();
+    let leader = cluster.await_health().await;
+    cluster.flip_in_place(leader, 62);
+    let first = timeout(Duration::from_secs(60), log.read(Stream::Control, 0).next()).await;
+    drop(cluster);
+    let first = first.map(|first| first.unwrap().map(|record| record.bytes));
+    assert_eq!(first, Ok(Ok(conformance::numbered(0))), "no intact replica was asked");
 }
 
 /// The repair is that of "One broker serves a damaged record" in troubleshooting.md.
