@@ -14,6 +14,7 @@ second. Late rounds make dry runs of only a few of the waiting calls.
 
 **Still open.** A queue that needs more rounds than fit in a second takes one more epoch for each further second. Each call there
 needs the result of the one before, so the rounds cannot be fewer, and a longer epoch would only hold up all other calls.
+`testing/known-bugs/long-chain-takes-many-epochs.py` shows it.
 
 **Attacked.** An independent check tried only reading the fix and running its test. The clock decides how many rounds an epoch gets,
 but the plan records what was deferred, so a replay does not depend on it.

@@ -14,6 +14,7 @@ The replica that could not be reached goes to the end of the list, so nodes that
 If every broker is cut off from some node, a partition moves every few seconds.
 
 **Still open.** It works only on listeners without TLS and SASL. librdkafka cannot reorder replicas, so the requests go over a plain connection of our own.
-With TLS or SASL, nothing commits until you stop the broker or mend the link. No data is at risk. No script shows this yet.
+With TLS or SASL, nothing commits until you stop the broker or mend the link. No data is at risk.
+`partitions_leave_a_broker_that_only_clients_with_sasl_cannot_reach` shows it, and is expected to fail.
 
 **Attacked.** An independent check tried two nodes that are cut off from different brokers, by reading. They handed a partition between those two brokers for ever, and never tried the third. That is mended.

@@ -12,5 +12,6 @@ The damaged disk is refilled at its broker's next start.
 **Cost.** None in normal running.
 
 **Still open.** Your own Kafka needs a different `broker.rack` on each replica and the rack-aware `replica.selector.class`. Without those, Kafka sends no client to a follower, and the manual repair applies.
+`a_damaged_record_is_read_from_another_replica_in_the_same_rack` shows it, and is expected to fail.
 
 **Attacked.** An independent check tried to find a way to skip a record or to read an unconfirmed one, only by reading. A follower serves only confirmed records, and the reader checks each offset.

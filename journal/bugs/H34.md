@@ -13,6 +13,7 @@ An OSD's sparse file is now twice the nominal size, and counts as full at half. 
 
 **Still open.** Ceph cannot tell new data from the writes that free space. So a load that goes on writing faster than compaction frees can fill the reserve too, with objects that have not been deleted yet. The store then stays full.
 While the reserve is in use, checkpoints pause for some seconds at a time. In the run that first showed the bug, that still went on 90 s after the rewriting had stopped.
-To avoid it, give `--store-gib` room for what is rewritten as well. No script shows this yet, because it takes minutes of writing gigabytes.
+To avoid it, give `--store-gib` room for what is rewritten as well.
+`testing/known-bugs/rewriting-leaves-ceph-full.py` shows checkpoints stopping for over 30 s.
 
 **Attacked.** An independent check tried to find a live object that would be removed by force, only by reading. Ceph shares parts only between copies of an object, and Epochwright has it make none.

@@ -11,5 +11,6 @@
 **Cost.** Each cut that announces a checkpoint grows by the shapes, which is about 40 bytes for each member of a record or an enum. The format is unchanged: a shape is recorded as a field that no application can have. Renaming a stored member of a numeric or untagged enum, or of a `NamedTuple`, now needs an alias or a conversion.
 
 **Still open.** A checkpoint of an earlier release has no shapes, and nothing else knows the old types. So an upgrade straight from it is checked by its values alone. The first checkpoint of this release records them, so install the release with the application's types unchanged, and change those afterwards.
+`testing/known-bugs/upgrade-without-shapes-misreads-an-enum.py` shows it.
 
 **Attacked.** An independent check renumbered the tags of a Python union, and a stored `Paid` was read as `Cancelled`. That is now refused, as [L5](L5.md) describes.

@@ -14,5 +14,6 @@ The simulator raises false alarms, so that stacks of every kind are saved again 
 **Cost.** One more listing and one more read of each manifest for each trim, which is at most every 2 s. Two fields in the epoch status, in protocol 2. A compaction no longer asserts that its inputs are still in place.
 
 **Still open.** Calls are still confirmed for the few seconds until the next audit, since the store can lose an object just after any check. The log keeps those calls until an audit passes. An audit reads no segments, since that would be all of the state every 2 s. So damage that leaves an object's size as it was is found only when a compaction reads it. If memory cannot replace such an object, calls go on.
+`testing/known-bugs/damaged-snapshot-goes-unnoticed.py` shows such damage.
 
 **Attacked.** An independent check tried the tests above three times with all their clusters on one core, and they passed. It only read the audit, and found no way for an incomplete listing to raise a false alarm.

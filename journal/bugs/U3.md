@@ -52,5 +52,6 @@
 
 ## The other two
 
-**Still open.** Two leads have been neither reproduced nor refuted. [A stream of new IDs](../bad-input.md#not-covered) that each kill a worker outside application code may leave other calls only 250 ms between failures.
+**Still open.** Two leads have been neither refuted nor reproduced on a real cluster. [A stream of new IDs](../bad-input.md#not-covered) that each kill a worker outside application code may leave other calls only 250 ms between failures.
 And once [a topic's reported end is forgotten](../events.md), after an hour, `follow=false` may believe a deposed Kafka leader, and end early.
+`a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic` shows the second against a fake log, and is expected to fail.

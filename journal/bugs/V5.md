@@ -16,5 +16,6 @@ Once three quarters of either budget are in use, a body or a response that has w
 
 **Still open.** A client with a token can get others `retry` for as long as it keeps sending hundreds of megabytes every few seconds. That is an overload, which ends when the client stops or
 its token is revoked. Memory stays bounded, and tokens are not promised shares of their own.
+`testing/known-bugs/large-requests-crowd-out-others.py` shows it.
 
 **Attacked.** An independent check tried to find, by reading the code, a way to hold one without sending on, and found none.

@@ -12,5 +12,6 @@ It counts work and not time, because workers make the same check and must agree.
 **Cost.** None.
 
 **Still open.** The application's own `__post_init__` methods and patterns have no time limit at a gateway, as the guide says. A limit in time would let gateways and workers disagree.
+`testing/known-bugs/slow-check-of-an-argument-stops-a-gateway.py` shows it.
 
 **Attacked.** An independent check tried the tests on Python 3.12.1 and 3.13.0, and read the limit for ordinary arguments that it might refuse. Only members that differ and have the same hash use it up.

@@ -18,6 +18,7 @@ goes on sending it, or if it is a timer, it kills a worker after each hold. A co
 for over 30 s.
 
 **Still open.** The guarantees say that a call which keeps crashing its worker is set aside. One that ends the process without a trace is not, as the cost above says.
+`testing/known-bugs/call-without-a-trace-is-not-set-aside.py` shows it.
 
 **Attacked.** An independent check tried Python calls that abort, cause a segmentation fault, or take memory without end. Each was
 set aside after two crashes. One that called `os._exit` was not, and had killed seven workers after 40 s. Inside a function,

@@ -12,5 +12,6 @@ A worker keeps the bytes in a memory file that outlasts its own restart. `up` an
 **Cost.** The commands in `cluster.json` have one more word, `--sources=FILE`. A module that is imported in a way that the source does not show, such as through `exec`, is not found unless something else imports it.
 
 **Still open.** Data files and compiled modules are not source, and are not copied. The guide says to raise `__version__` for a data file. A compiled module is in the version, like a Rust program, so a worker that restarts with another one waits and runs nothing.
+`testing/known-bugs/edited-data-file-stops-a-recovery.py` shows the case of a data file.
 
 **Attacked.** An independent check tried files that are loaded by path, which were not in the copy. They are now, and a node that starts from the copy reads them from there (`test_a_cluster_keeps_a_file_that_was_loaded_by_its_path`).

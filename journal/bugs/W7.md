@@ -22,6 +22,7 @@ and `a_stream_that_reconnects_to_its_log_goes_on_only_in_the_same_topic`. A curs
 and `/v1/topics` reads the last ones, which took 50 to 110 ms on Kafka.
 
 **Still open.** A record that has been dropped or is damaged cannot be compared, so then only the offsets and the incarnation are checked. For a dropped one that matters only if the topic starts exactly at the cursor.
+`a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped` shows it, and is expected to fail.
 
 **Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
 `purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.

@@ -507,6 +507,17 @@ fn a_spare_takes_over_from_a_last_member_that_takes_no_connections() {
     assert_eq!(rig.run(60_000), 0, "gateways reach this member");
 }
 
+/// A known issue: see journal/bugs/H7.md.
+#[test]
+#[should_panic = "the move went ahead unchecked"]
+fn a_slow_preload_does_not_end_in_a_move_that_may_not_fit() {
+    let mut rig = Rig::running(2);
+    (rig.workers[0].preloads, rig.workers[0].state_bytes) = (false, 4_000_000_000);
+    rig.workers[1].leaving = true;
+    rig.run(300_000);
+    assert_eq!(rig.members(), [0, 1], "the move went ahead unchecked");
+}
+
 #[test]
 fn a_move_is_not_forced_before_its_preload_could_have_filled_the_memory() {
     let mut rig = Rig::running(2);

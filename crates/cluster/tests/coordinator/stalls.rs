@@ -96,6 +96,19 @@ fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() 
     assert_eq!((rig.run(130_000), rig.run(4000), rig.members()), (0, 1, vec![0, 1]));
 }
 
+/// A known issue: see journal/bugs/H2.md.
+#[test]
+#[should_panic = "the second worker stays"]
+fn a_second_worker_whose_large_writes_hang_goes_within_30_seconds() {
+    let mut rig = Rig::running(4);
+    hold_up_checkpoint(&mut rig, 3);
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
+    rig.kill(3);
+    hold_up_checkpoint(&mut rig, 2);
+    rig.run(30_000);
+    assert_eq!(rig.members(), [0, 1], "the second worker stays");
+}
+
 #[test]
 fn once_checkpoints_are_prompt_the_next_worker_that_cannot_save_goes_as_soon() {
     let mut rig = Rig::running(4);

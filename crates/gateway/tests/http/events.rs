@@ -85,6 +85,23 @@ async fn a_stream_that_ends_waits_for_unpublished_events_and_distrusts_a_stale_b
     assert_eq!(client.get(ALL).await.summary(), "503 retry unavailable");
 }
 
+/// A known issue: see journal/bugs/U3.md. The cuts name no end, as when it has not moved for an hour.
+#[tokio::test]
+#[should_panic = "the stream ended early"]
+async fn a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic() {
+    let (cluster, gateway) = Cluster::start().await;
+    publish(&cluster, [0, 1]);
+    cluster.change(|state| state.stale_end = Some(1));
+    let response = Client::new(gateway).get(ALL).await;
+    if response.status == 200 {
+        assert_eq!(
+            response.lines().iter().filter(|it| !it["value"].is_null()).count(),
+            2,
+            "the stream ended early"
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_stream_follows_a_new_topic_and_breaks_off_when_it_is_overtaken() {
     let (cluster, gateway) = Cluster::start().await;
@@ -194,6 +211,23 @@ async fn a_cursor_expires_when_its_topic_is_put_back_from_an_older_copy() {
         }
     }
     assert_eq!(values(client, &format!("{ALL}&after={}", cursor(1))).await, [10, 11, 12, 13]);
+}
+
+/// A known issue: see journal/bugs/W7.md.
+#[tokio::test]
+#[should_panic = "a cursor of the lost events was accepted"]
+async fn a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    let cursor = client.get(ALL).await.lines()[3]["cursor"].as_str().unwrap().to_owned();
+
+    cluster.change(|state| state.events.truncate(2));
+    publish(&cluster, 10..14);
+    cluster.change(|state| state.first_event = 4);
+    let status = client.get(&format!("{ALL}&after={cursor}")).await.status;
+    assert!(matches!(status, 200 | 410), "{status}");
+    assert_eq!(status, 410, "a cursor of the lost events was accepted");
 }
 
 #[tokio::test]

@@ -378,6 +378,16 @@ mod tests {
         }
     }
 
+    /// A known issue: see journal/bugs/W9.md.
+    #[test]
+    #[should_panic = "one machine moved the time"]
+    fn one_machine_cannot_move_the_time_although_the_store_shares_its_clock() {
+        let mut cluster = Cluster { store: Some(YEAR), ..Cluster::new() };
+        cluster.restart(12 * 3600, YEAR);
+        let error = cluster.run(15, |_| vec![YEAR]);
+        assert!(matches!(error, None | Some(0)), "one machine moved the time by {error:?} s");
+    }
+
     #[test]
     fn no_call_runs_until_a_second_clock_has_shown_the_length_of_an_outage() {
         for (store, clocks) in [(Some(0), vec![0]), (None, vec![0, 0])] {
