@@ -139,7 +139,7 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 |---|---|---|
 | [U1](U1.md) | PUTs carried no checksum | fixed |
 | [U2](U2.md) | An unused `force-trust` file vouched for a later rollback | fixed |
-| [U3](U3.md) | Six leads from earlier entries of this journal | partly fixed: four of six, and two not examined |
+| [U3](U3.md) | Six leads from earlier entries of this journal | partly fixed: four of six, and two are open |
 | [U4](U4.md) | A successor could not load a large sorted map that its predecessor had held | fixed |
 | [U5](U5.md) | A corrupted OSD made `up` give up | fixed |
 | [U6](U6.md) | Four leads at the edge, all of them real | fixed |

@@ -50,8 +50,19 @@
 
 **Attacked.** An independent check tried a damaged old reply on a running cluster, which led to the fix above. It only read the notices of a prune and the closing of topics, looking for a backup or an open that slips between their steps, and found none.
 
-## The other two
+## `follow=false` believes a stale broker once a topic's end is forgotten
 
-**Still open.** Two leads have been neither refuted nor reproduced on a real cluster. [A stream of new IDs](../bad-input.md#not-covered) that each kill a worker outside application code may leave other calls only 250 ms between failures.
-And once [a topic's reported end is forgotten](../events.md), after an hour, `follow=false` may believe a deposed Kafka leader, and end early.
-`a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic` shows the second against a fake log, and is expected to fail.
+**How it showed.** Real, but not run on Kafka. `a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic` shows it against a fake log, and is expected to fail.
+An independent check also ran a real cluster, with an older copy of a topic in the embedded log standing for the broker. While the topic's end was remembered, the answer was 503.
+After events on 4,250 other topics it was 200, and the stream ended after 1 of 10 events.
+
+**Cause.** The gateway's `complete_bounds` asks a broker where the topic ends, and compares that only with [the ends that cuts have reported](../events.md). `TopicEnds::forget_old` drops those
+after an hour without an event, or once 4,096 other topics are newer. Any answer is then believed, even that there is no such topic.
+On Kafka it takes a deposed leader that has missed the topic's last events, has not learned of that in all this time, and is still the one that the gateway asks. No event is lost, and a later request gets them all.
+
+**Still open.** No fix has been tried. Ends are forgotten only to bound their number, and so that a deleted topic does not answer 503 until it has its old length. So the fix is to record each end with [the topic's incarnation](W7.md),
+and to drop it only once the log has confirmed that the topic is deleted, or that all those events are dropped. Where the bound of 4,096 forces an end out, it must go to the store, or its topic must answer 503. That changes the format of a checkpoint's metadata.
+
+## A stream of new IDs that kill workers
+
+**Still open.** This lead has been neither refuted nor reproduced. [A stream of new IDs](../bad-input.md#not-covered) that each kill a worker outside application code may leave other calls only 250 ms between failures.

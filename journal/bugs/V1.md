@@ -21,7 +21,7 @@ While that budget is used up, a first request with over 8 KiB of headers has to 
 
 **Still open.** A flood of new connections can still delay others, since a gateway cannot tell a stranger from a client before the first request. It sees a client read only when the client's system
 makes room, so a reader of a backlog that takes 4 KiB a second or less may be cut off, and must go on from its cursor.
-`testing/known-bugs/very-slow-reader-is-cut-off.py` shows the case of the reader.
+`testing/known-bugs/very-slow-reader-is-cut-off.py` shows the case of the reader. `flood-of-connections-delays-a-client.py` shows the flood, at a gateway with room for 256 connections: a call waited 21 s behind 1,500 silent ones.
 
 **Attacked.** An independent check tried 2,000 connections with 350 KB of unfinished headers each, which took 1.1 GiB, and now take 230 MiB. It also found that the deadline cut off healthy readers: Linux reports
 progress only after over a megabyte, so one that read 32 KiB a second lost its stream. Sockets now queue only 16 KiB of unsent bytes (`a_slow_reader_that_keeps_reading_is_not_cut_off`), and one that reads 8 KiB a second

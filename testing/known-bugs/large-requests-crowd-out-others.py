@@ -1,27 +1,35 @@
-"""V5: one client keeps beginning large requests that it never finishes. Another client's calls of 100 kB must not get `retry`."""
-import socket, threading
-from rig import *
+"""V5: the heaviest traffic is refused first, and one client's large batches do not hold up the calls of others.
 
-BODY = b" " * (60 << 20)
+One client keeps sending four batches of 64 MiB that lack their last byte. Another sends batches of 100 KB, one at a time.
+"""
+import contextlib, json, socket, threading, time, uuid
+from rig import LARKSPUR, Cluster, could_not_run, verdict
 
-def flood(port, end):
+SIZE = 64 << 20
+UNFINISHED = b"POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n" % SIZE + b" " * (SIZE - 1)
+
+def crowd():
+    while not done.is_set():
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", cluster.port), timeout=5) as link:
+            link.sendall(UNFINISHED)
+            link.recv(1)
+
+def is_refused():
+    lines = [{"id": uuid.uuid4().hex, "entity": "wallet", "key": f"{n:01000}", "function": "deposit", "args": {"amount": 1}} for n in range(100)]
+    status, body = cluster.http("POST", "/v1/batch", "\n".join(map(json.dumps, lines)))
+    time.sleep(0.1)
+    return status == 503 and b"overloaded" in body
+
+with Cluster(LARKSPUR) as cluster:
+    if not cluster.start(1, "--partitions", "8", "--gateways", "1", "--memory-reserve", "0"):
+        could_not_run("the cluster did not start")
+    if any(is_refused() for _ in range(10)):
+        could_not_run("a batch is refused even without the other client")
+    done, refused = threading.Event(), []
+    for _ in range(4):
+        threading.Thread(target=crowd, daemon=True).start()
+    end = time.time() + 10
     while time.time() < end:
-        try:
-            with socket.create_connection(("127.0.0.1", port), timeout=5) as link:
-                link.sendall(f"POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(BODY) + 1}\r\n\r\n".encode())
-                link.sendall(BODY)
-                link.recv(1)
-        except OSError:
-            time.sleep(0.05)
-
-with Cluster(LARKSPUR) as c:
-    c.start(1, "--gateways", "1") or could_not_run("the cluster did not start")
-    c.insist("wallet", "ada", "deposit", {"amount": 1})["outcome"] == "committed" or could_not_run("the first call did not commit")
-    end, replies = time.time() + 15, []
-    for _ in range(12):
-        threading.Thread(target=flood, args=(c.port, end), daemon=True).start()
-    while time.time() < end:
-        replies += c.batch([{"id": uuid.uuid4().hex, "entity": "wallet", "key": "ada", "function": "set_profile", "args": {"profile": "p" * 100_000}}]) or [{"outcome": "retry"}]
-        time.sleep(0.05)
-    refused = sum(reply["outcome"] == "retry" for reply in replies)
-    verdict(not refused, f"{refused} of another client's {len(replies)} calls got `retry`")
+        refused.append(is_refused())
+    done.set()
+    verdict(not any(refused), f"{sum(refused)} of the light client's {len(refused)} batches were refused as overloaded")
