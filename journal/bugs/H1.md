@@ -12,6 +12,7 @@
 
 **Still open.** If the fault lasts and no probe shows it, the worker returns after at most 32 s, as promised, and commits pause for about 8 s each time. Only work can show such a fault. If a single link is stuck, its two ends look alike, so the first eviction may hit the healthy one.
 A step that computes for 19 s outside the application's functions, or a first listing of the store that takes 20 s longer than another worker's, looks like a stall too. Such evictions end with the last worker, which nobody waits for. Workers with different faults may be found one after another, usually 8 s apart.
+`testing/known-bugs/stuck-workers-are-found-one-by-one.py` shows that such pauses add up to over 30 s, with eight workers whose output pipes fill in turn. With five they took 28 s. The other cases have no script.
 
 **Attacked.** An independent check tried 700 new seeds of `--stalls`, which passed, and two faults at once. An endless step followed by an heir that got nothing from the store stopped commits for over 30 s. A member whose recovery makes no progress, and that fails its own test of the store, now goes after 8 s and not 20.
 `two_workers_with_different_stalls_are_both_gone_in_time` failed without that. The rules for slow functions, long replays and a lone worker were only read.

@@ -12,6 +12,7 @@
 
 **Still open.** An upload shows no progress. So the first time that a store is slower than 10 MiB/s and one part is over 13 s behind the others, its worker is evicted. While the store counts as slow, a worker whose large writes hang, but whose test passes, may stay for two minutes more.
 `a_second_worker_whose_large_writes_hang_goes_within_30_seconds` shows the second case, and is expected to fail.
+`testing/known-bugs/second-worker-without-large-uploads-stays.py` shows that commits then stop for over 30 s. There the large writes fail instead of hanging, and an earlier worker with the same fault makes the store count as slow.
 
 **Attacked.** An independent check tried a store that is slow for the largest part. Its worker was evicted, and then each heir in turn. Now members that pass their tests are spared after such a part, until a checkpoint is prompt: `a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn`.
 Only the auditing worker reported a lost checkpoint, so a coordinator that could not hear it evicted a worker that might hold the only copy. Now all members report it: `a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkpoint`.

@@ -13,6 +13,7 @@
 **Still open.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. If a leaving worker then fails, the rest may be too few for the state until someone adds one.
 A move still goes ahead unchecked if its preload runs at under 32 MB/s for two minutes or more. A preload that is stuck must not keep workers for ever.
 `a_slow_preload_does_not_end_in_a_move_that_may_not_fit` shows the unchecked move, and is expected to fail.
+`testing/known-bugs/leaving-worker-fails-in-a-move-that-does-not-fit.py` shows the failure after `scale`. The slow preload has no script.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
 Commits then resumed after 12.5 s. A move is also no longer forced before its preload could have filled the worker's memory. That keeps old objects in the store for longer, and `up` no longer shrinks a cluster whose move takes over 290 s.

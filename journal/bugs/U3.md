@@ -65,4 +65,11 @@ and to drop it only once the log has confirmed that the topic is deleted, or tha
 
 ## A stream of new IDs that kill workers
 
-**Still open.** This lead has been neither refuted nor reproduced. [A stream of new IDs](../bad-input.md#not-covered) that each kill a worker outside application code may leave other calls only 250 ms between failures.
+**How it showed.** Real. [A stream of new IDs](../bad-input.md#not-covered) was sent, up to fifty a second, and each killed its worker just after its function had returned.
+With one worker, another client waited through five to nine crashes, although the guarantees promise commits after four. With three workers it got about 20 commits in 90 s. The longest wait that we saw was 28 s.
+
+**Cause.** Strikes go by request ID, so a new ID has none. Only the lots hold it back, and they hold back other calls too.
+
+**Test.** `testing/known-bugs/stream-of-poison-starves-other-calls.py`, which is expected to fail.
+
+**Still open.** No fix has been tried.

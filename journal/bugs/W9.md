@@ -25,6 +25,7 @@ behind by less than the outage, so is the cluster's time. If the store shares th
 that clock is believed. A jump of the remaining clocks while their workers run, as after a suspension, looks like the original
 fault, and is not followed until more machines return or the workers restart.
 `one_machine_cannot_move_the_time_although_the_store_shares_its_clock` shows the case of a shared clock, and is expected to fail.
+`testing/known-bugs/store-shares-the-one-wrong-clock.py` shows the shared clock. The other two cases have no script.
 
 **Attacked.** An independent check tried a stop of 12 hours, with right clocks, after which one machine of three came back. The
 first fix had caused a new bug there: calls committed with a time 12 hours behind, which would have lasted for an hour. It also
