@@ -1,0 +1,68 @@
+# What the fixes cost under load
+
+We measured commit 3d6868b, before the fixes, and commit 4561f66, which has most of them. Later commits were not measured.
+The sale, a frozen worker and the Python application are as fast as before. **The return of the store after an outage is worse.**
+
+One virtual machine with 32 cores ran everything: Kafka, Ceph, 8 workers, two gateways and the load. It ran nothing else, but its host had other tenants, and was busiest during the third run of 3d6868b in the first three tables.
+The two commits took turns, with three runs each. The tables show every run in order. Times are in ms, and latency is that of committed calls.
+
+## The sale, and a frozen worker
+
+    larkspur chaos --replicated --workers 8 --rate 250k --fans 300k --fault nothing,freeze-worker --hold 8s
+
+Every promise was kept in all six runs, and no call was refused. Only the frozen worker was evicted.
+
+| | 3d6868b | 4561f66 |
+|---|---|---|
+| no fault: p50 | 33, 28, 42 | 31, 29, 29 |
+| no fault: p99 of the whole load | 69, 51, 106 | 61, 52, 52 |
+| no fault: longest gap between commits | 25, 25, 31 | 27, 20, 21 |
+| freeze: longest gap between commits | 225, 214, 213 | 199, 203, 211 |
+| freeze: evicted after | 133, 169, 133 | 118, 140, 118 |
+| freeze: p99 while the worker was frozen | 252, 197, 202 | 195, 210, 204 |
+| freeze: p99 of the whole load, about 20 s | 161, 160, 141 | 144, 157, 144 |
+| freeze: the worker had partitions again after | 3,641, 3,604, 3,767 | 3,431, 3,342, 3,208 |
+
+## Python
+
+    epochwright python/examples/larkspur.py up --dir DIR --workers 8 --replicated --launcher target/release/larkspur --tools .tools
+    larkspur bench all-buy --dir DIR --promoters 1 --rate 50k --duration 10s
+
+The check passed in all six runs, and no call was refused.
+
+| | 3d6868b | 4561f66 |
+|---|---|---|
+| p50 | 28, 29, 31 | 29, 29, 24 |
+| p99 | 48, 116, 52 | 50, 48, 43 |
+
+This rate does not saturate the workers, so these runs do not show whether the highest rate has fallen.
+
+## The store is down for 20 s
+
+    larkspur chaos --replicated --workers 8 --rate 250k --fault store-down --seed 187490297
+
+Every promise was kept in all six runs, and no worker was evicted.
+
+| | 3d6868b | 4561f66 |
+|---|---|---|
+| calls refused, of 7.26 million | 5, 9, 8 | 12, 6, 6 |
+| p99 during the outage | 118, 58, 56 | 58, 51, 61 |
+| longest gap during the outage | 75, 36, 31 | 29, 34, 33 |
+| longest gap after Ceph was started again | 2,671, 833, 2,487 | **7,567, 4,023, 6,051** |
+
+The limit that [H38](H38.md) added did not stop input during this outage.
+
+The last row is not a pause under load. The load ends about 5 s after Ceph is started, and until then there was no gap of half a second. The row is the wait for the last replies, presumably those of the few refused calls.
+They come about 3.5 s later than before. A likely cause is that each OSD's disk is now [checked for damage](L13.md) before it starts. We did not time that check.
+
+## The load goes on while the store returns
+
+Here the load lasts for 20 s after Ceph is started again. [U10](U10.md) has the commands and the details. The check passed in all six runs.
+
+| | 3d6868b | 4561f66 |
+|---|---|---|
+| longest gap between commits | 2,408, 585, 52 | 2,448, 2,245, **10,374** |
+| calls refused, of 11.25 million | 1,922,268, 6, 2 | 1,824,870, 7, **2,712,764** |
+| p99 of the whole load, 45 s | 8,036, 355, 75 | 7,086, 2,910, **15,843** |
+
+Both commits can stall. Commits stopped for over 2 s in one run of three before the fixes, and in all three after them. Three runs are too few to say how much worse it has become.
