@@ -282,3 +282,26 @@ It took its application's panics for the runtime's. And it first damaged a Kafka
 
 Not covered: peak load (the most was 9,000 calls a second), wrong clocks, bad code, slow disks, damage inside Ceph, a full Ceph, secured Kafka or S3, expired certificates, webhooks and the project's own clients.
 The power cuts were not real reboots, since the boot ID was replaced under a running kernel, and they were not repeated on a later commit.
+
+## The round of fixes, at commits a943268 and 4561f66
+
+[The bugs](bugs/README.md) of commit 3d6868b were fixed, and two independent checks then recorded clusters under load and faults. Neither has seen later commits. The machine was busy, with load averages of 35 to 135.
+
+**Larkspur, at 4561f66, with seed 2027.** 23 scenarios ran once each, eight of them on Kafka and Ceph: 10 million requests and 1,240 faults, and 30 planted errors that the judge caught. All 81 promises that they cover held.
+The longest wait for a commit was 19.3 s, after a busy outage of the store and the loss of all workers.
+
+**Other promises, at a943268, with seeds 1 to 5.** About 113,000 requests covered Python, upgrades, sorted maps, damaged and swapped files, clocks, clients, tokens and TLS, and data that 3d6868b had stored. Many were covered only in part. Four promises were broken:
+
+| found | fixed in |
+|---|---|
+| An upgrade that renumbered the tags of a Python union was accepted, and misread stored values. | [L6](bugs/L6.md) |
+| A `datetime` whose UTC time is outside the years 1 to 9999 blocked every upgrade. The fix for L5 had caused that. | [L5](bugs/L5.md) |
+| As the key of a sorted map, such a time committed and could not be read. | [L4](bugs/L4.md) |
+| A restore took an older backup when the newest had lost its index. | [W22](bugs/W22.md) |
+
+It did not reach unsafe Kafka settings, the forgetting of expired IDs, bursts and fairness under overload, the pace of compaction, autoscaling, log lines, metrics, the tutorial, containers, colliding hashes, or Rust's own types and upgrades.
+
+**The first reproductions, at b33171f.** Of 110 scripts, 108 held, one of them only when it was run again with the launcher that it needs. [H33](bugs/H33.md)'s failed, as expected.
+[L14](bugs/L14.md)'s failed once because commits did not resume, and left no logs. It then failed once more in about 35 runs. That time the failing disk had made ext4 abort its journal, so that nothing could be written any more.
+
+**The simulator, at b33171f.** Of 24,000 mixed seeds from 27010200 on, one failed: see [W9](bugs/W9.md). The planted bugs were not run again.

@@ -141,10 +141,12 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [U2](U2.md) | An unused `force-trust` file vouched for a later rollback | fixed |
 | [U3](U3.md) | Six leads from earlier entries of this journal | partly fixed: four of six, and two are open |
 | [U4](U4.md) | A successor could not load a large sorted map that its predecessor had held | fixed |
-| [U5](U5.md) | A corrupted OSD made `up` give up | fixed |
+| [U5](U5.md) | A corrupted OSD made `up` give up | not reproduced; related damage is now found |
 | [U6](U6.md) | Four leads at the edge, all of them real | fixed |
 | [U7](U7.md) | Objects that keys shared, and an infinity that became None | fixed |
+| [U8](U8.md) | Long waits after an outage of the store, on a starved machine | not reproduced |
 | [U9](U9.md) | Four doubts about the tests | partly fixed |
+| [U10](U10.md) | Commits stop for seconds after the store returns | open |
 
 ## What the fixes cost
 
@@ -152,6 +154,6 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 |---|---|
 | Formats | A new embedded log has format 2 ([L7](L7.md)). Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [L5](L5.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [H10](H10.md), [H11](H11.md)). |
 | Protocol | Its number is 2, so all nodes must be replaced together ([H1](H1.md), [H21](H21.md), [W1](W1.md), [W6](W6.md) and others). Workers need more rights on Kafka, and version 3.6 of it ([L18](L18.md)). |
-| Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). Python decodes a mutable field twice ([W3](W3.md)). Every PUT is hashed ([U1](U1.md)), each trim lists the store ([L8](L8.md)), and a backup reads all its shared files ([U3](U3.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). The cost to a whole cluster is not in the README's figures. |
+| Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). Python decodes a mutable field twice ([W3](W3.md)). Every PUT is hashed ([U1](U1.md)), each trim lists the store ([L8](L8.md)), and a backup reads all its shared files ([U3](U3.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). [A whole cluster](costs.md) was no slower, except when the store returns from an outage ([U10](U10.md)). |
 | Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away ([W9](W9.md)). A bundled broker does not start alone, and a replica starts 2 to 3 s later ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A call that kills its process without a trace is no longer set aside ([W2](W2.md)). |
 | Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md)), and so does a removal of over a million entries ([H10](H10.md)). Some harmless upgrades need a conversion ([L5](L5.md), [L6](L6.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |

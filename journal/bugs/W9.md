@@ -24,6 +24,8 @@ fields.
 behind by less than the outage, so is the cluster's time. If the store shares the wrong clock of the only machine that is back,
 that clock is believed. A jump of the remaining clocks while their workers run, as after a suspension, looks like the original
 fault, and is not followed until more machines return or the workers restart.
+In one of 24,000 mixed seeds, 27011707, an epoch's time was 0.2 s earlier than the simulator allows, in a run in which only one worker was left for a time. That is within the contract's 2 s, and is not traced.
+`an_epoch_has_a_time_at_which_it_may_have_begun` runs that seed, and is expected to fail.
 `one_machine_cannot_move_the_time_although_the_store_shares_its_clock` shows the case of a shared clock, and is expected to fail.
 `testing/known-bugs/store-shares-the-one-wrong-clock.py` shows the shared clock. The other two cases have no script.
 
