@@ -61,6 +61,7 @@ So the gateway asks neither. It appends a lookup to the input log, which only a 
 The gateway believes a broker's end only if it is not before those. On an idle cluster with the embedded log, such a request takes 3 to 6 ms.
 
 The reported ends are forgotten after an hour. Otherwise a topic that an operator has deleted would answer 503 until it had grown to its old length.
+That let a stale broker through for a quiet topic. So the gateway now also has the brokers [agree on the leaders](bugs/U3.md) whose ends it takes.
 
 ## Topics
 

@@ -9,7 +9,7 @@
 On Kafka, topics of events have `retention.ms=-1`. Each event carries the cluster's time, and worker 0 trims the topics by it every minute. That time counts only as far as the worker's monotonic and wall clocks agree with it.
 The retention is the topic's `delete.retention.ms`, which Kafka ignores for such topics. A topic that still has the settings of an earlier build is altered in the first pass. One whose operator has chosen a `retention.ms` is left alone.
 
-No trim deletes a partition's newest segment. So a topic that has been empty for 30 s is lent to Kafka's own retention, and a publisher takes it back before the next event.
+No trim deletes a partition's newest segment. So a topic that has been empty for 30 s is lent to Kafka's own retention, and a publisher takes it back before the next event. It waits until each of the topic's leaders has learned of that.
 
 **Test.** `a_wrong_clock_drops_no_event` in `crates/log/tests/log/bad_machine.rs`, and `only_the_clusters_time_drops_events` and `a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event` in `crates/log/tests/log/kafka_expiry.rs`.
 

@@ -52,16 +52,22 @@
 
 ## `follow=false` believes a stale broker once a topic's end is forgotten
 
-**How it showed.** Real, but not run on Kafka. `a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic` shows it against a fake log, and is expected to fail.
+**How it showed.** Real. A test showed it against a fake log.
 An independent check also ran a real cluster, with an older copy of a topic in the embedded log standing for the broker. While the topic's end was remembered, the answer was 503.
 After events on 4,250 other topics it was 200, and the stream ended after 1 of 10 events.
 
-**Cause.** The gateway's `complete_bounds` asks a broker where the topic ends, and compares that only with [the ends that cuts have reported](../events.md). `TopicEnds::forget_old` drops those
-after an hour without an event, or once 4,096 other topics are newer. Any answer is then believed, even that there is no such topic.
+**Cause.** The gateway's `complete_bounds` asked a broker where the topic ends, and compared that only with [the ends that cuts have reported](../events.md). `TopicEnds::forget_old` drops those
+after an hour without an event, or once 4,096 other topics are newer. Any answer was then believed, even that there is no such topic.
 On Kafka it takes a deposed leader that has missed the topic's last events, has not learned of that in all this time, and is still the one that the gateway asks. No event is lost, and a later request gets them all.
 
-**Still open.** No fix has been tried. Ends are forgotten only to bound their number, and so that a deleted topic does not answer 503 until it has its old length. So the fix is to record each end with [the topic's incarnation](W7.md),
-and to drop it only once the log has confirmed that the topic is deleted, or that all those events are dropped. Where the bound of 4,096 forces an end out, it must go to the store, or its topic must answer 503. That changes the format of a checkpoint's metadata.
+**Fix.** The gateway no longer needs a remembered end. It asks every broker who leads the topic's partitions, waits until all but one agree, and asks exactly those leaders for the ends.
+Two brokers hold each acknowledged event, and knew its leader by then, so one of them is among those that agree. The same goes for the answer that there is no such topic. Without agreement the answer is 503.
+
+**Test.** `a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic` in the gateway's tests, and `a_deposed_leader_does_not_confirm_where_a_topic_ends` on a real Kafka, in `crates/log/tests/log/kafka_topics.rs`.
+
+**Cost.** On Kafka, `follow=false` makes one more request to each broker. It gets 503 while two brokers that Kafka lists as alive do not answer the gateway, even in a large cluster.
+
+**Limits.** An operator who deletes a topic, or replaces it by an older copy, removes its events. `follow=false` answers 503 while cuts remember the former end, and afterwards serves what the topic has.
 
 ## A stream of new IDs that kill workers
 

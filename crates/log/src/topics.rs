@@ -53,6 +53,10 @@ pub trait Topics: Send + Sync {
     /// that has been replaced, and does not know it yet, may answer with those of an earlier time.
     async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError>;
 
+    /// The same, but never those of an earlier time: they include every message whose publication was
+    /// confirmed before this call. On Kafka that takes the agreement of the brokers.
+    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError>;
+
     /// Follows as many partitions as `from` has offsets. It ends after its first error, which need
     /// not be lasting. While there are no records it gives an empty batch about once a second.
     fn read(

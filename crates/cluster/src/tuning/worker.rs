@@ -111,8 +111,8 @@ pub(crate) struct Worker {
     /// While calls are late, spills rest and run for these times in turn. A rest outlasts the queue
     /// that spills leave. On a log with room, a turn catches up with it.
     pub(crate) late_spill_turns: [Duration; 2],
-    /// A topic's ends are forgotten once they have not moved for this long. No broker is that far
-    /// behind, and a topic that an operator has deleted then counts from its new start.
+    /// A topic's ends are forgotten once they have not moved for this long. A topic that an operator
+    /// has deleted then counts from its new start.
     pub(crate) topic_ends_micros: u64,
     /// The most topics whose ends are kept. Every checkpoint repeats them in a cut, which must fit in
     /// one record.

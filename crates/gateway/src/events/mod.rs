@@ -7,8 +7,8 @@
 //! 1. The gateway appends a record to the input log, and waits for a cut that has taken it. That cut was
 //!    appended after the request came, so all that had been answered is in earlier epochs.
 //! 2. It waits for a cut which says that the topic has the events of those epochs.
-//! 3. It asks the log where the topic ends, and believes that only if it is not before the ends that
-//!    cuts have reported.
+//! 3. It asks the log where the topic ends, in a way that no deposed broker can answer. If that is
+//!    before the ends that recent cuts have reported, the topic has lost events, and it gives up.
 
 mod cursor;
 mod reader;
@@ -188,7 +188,7 @@ impl Events {
         let published = control.wait_for(|it| it.last_cut().is_some_and(is_published)).await;
         let reported = published.ok()?.topic_ends(topic).to_vec();
 
-        let bounds = log.topics().bounds(topic).await.ok()?;
+        let bounds = log.topics().confirmed_bounds(topic).await.ok()?;
         (!cursor::falls_short(&bounds, &reported)).then_some(bounds)
     }
 }

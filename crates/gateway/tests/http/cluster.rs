@@ -366,6 +366,13 @@ impl Topics for Cluster {
         Ok(Vec::from_iter((!events.is_empty()).then_some(kept)))
     }
 
+    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
+        if self.state().stale_end.is_some() {
+            return Err(LogError::Unavailable("only a deposed broker answers".into()));
+        }
+        Topics::bounds(self, topic).await
+    }
+
     fn read(&self, _: &str, from: &[Offset]) -> BoxStream<'static, Result<TopicRecords, LogError>> {
         let next = async |(cluster, offset): (Self, Offset)| {
             cluster.until(|state| state.events.len() as Offset > offset).await;

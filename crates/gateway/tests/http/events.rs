@@ -83,11 +83,12 @@ async fn a_stream_that_ends_waits_for_unpublished_events_and_distrusts_a_stale_b
 
     cluster.change(|state| state.stale_end = Some(1));
     assert_eq!(client.get(ALL).await.summary(), "503 retry unavailable");
+    cluster.change(|state| (state.stale_end, _) = (None, state.events.pop()));
+    assert_eq!(client.get(ALL).await.summary(), "503 retry unavailable");
 }
 
-/// A known issue: see journal/bugs/U3.md. The cuts name no end, as when it has not moved for an hour.
+/// The cuts name no end, as when it has not moved for an hour.
 #[tokio::test]
-#[should_panic = "the stream ended early"]
 async fn a_stream_that_ends_distrusts_a_stale_broker_of_a_quiet_topic() {
     let (cluster, gateway) = Cluster::start().await;
     publish(&cluster, [0, 1]);

@@ -8,6 +8,7 @@ mod kafka;
 mod kafka_cluster;
 mod kafka_expiry;
 mod kafka_security;
+mod kafka_topics;
 mod reader_memory;
 mod topics;
 mod traffic;

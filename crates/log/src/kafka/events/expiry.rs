@@ -11,12 +11,14 @@
 //! left to lose is *lent* to Kafka's retention, and is taken back before its next event. A publisher
 //! that has just missed the loan leaves that to the next pass.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use rdkafka::admin::{AlterConfig, ConfigResource, ConfigSource, ResourceSpecifier};
 
-use super::KafkaTopics;
+use super::requests::BrokerId;
+use super::{KafkaTopics, leaders};
 use crate::kafka::roll::{describe, millis, text};
 use crate::kafka::{ask_until_answered, settings};
 use crate::tuning::TUNING;
@@ -52,7 +54,7 @@ impl KafkaTopics {
             return Ok(());
         };
         // The ends are read first, since an event that comes after the search is young.
-        let all_bounds = self.bounds(topic).await?;
+        let all_bounds = self.confirmed_bounds(topic).await?;
         let is_quiet = self.is_quiet(topic, &all_bounds, now);
         if is_quiet && !is_lent(&config) {
             let millis = (now - oldest).as_millis().to_string();
@@ -91,15 +93,26 @@ impl KafkaTopics {
         now > since + TUNING.kafka.quiet_topic
     }
 
-    /// Ends the topic's loan, if it has one.
+    /// Ends the topic's loan, if it has one. Brokers learn of a change at different times, so it asks
+    /// those whose retention would delete the next events: the leaders.
     pub(super) async fn take_back(&self, name: &str) -> Result<(), LogError> {
-        let mut config = self.config(name).await?;
-        while is_lent(&config) {
-            self.alter(name, &config, &[(KAFKAS_RETENTION, "-1".into()), (LOAN, "0".into())])
-                .await?;
-            config = self.config(name).await?;
+        let (admin, topic) = (self.admin.clone(), name.to_owned());
+        let find = move || admin.note(leaders::confirmed(&*admin.client()?, &topic));
+        for leader in BTreeSet::from_iter(ask_until_answered(find).await?) {
+            while is_lent(&self.config_at(name, leader).await?) {
+                let ours = [(KAFKAS_RETENTION, "-1".into()), (LOAN, "0".into())];
+                self.alter(name, &self.config(name).await?, &ours).await?;
+            }
         }
         Ok(())
+    }
+
+    async fn config_at(&self, name: &str, broker: BrokerId) -> Result<ConfigResource, LogError> {
+        let options = settings::admin_options().broker_id(broker);
+        let options = options.request_timeout(Some(TUNING.kafka.request_timeout));
+        let topic = [ResourceSpecifier::Topic(name)];
+        let described = self.admin.client()?.describe_configs(&topic, &options).await;
+        self.admin.note(described)?.remove(0).map_err(LogError::unavailable)
     }
 
     async fn config(&self, name: &str) -> Result<ConfigResource, LogError> {

@@ -5,9 +5,10 @@
 //! trusted to recover from an outage: a producer or a consumer that fails is replaced.
 
 pub(super) mod expiry;
+mod leaders;
 mod publisher;
 mod reader;
-mod topic_id;
+mod requests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -74,7 +75,13 @@ impl Topics for KafkaTopics {
 
     async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
         let (admin, name) = (self.admin.clone(), self.kafka_name(topic));
-        ask_until_answered(move || admin.note(topic_id::ask(&*admin.client()?, &name))).await
+        ask_until_answered(move || {
+            let client = admin.client()?;
+            let answers = requests::describe(&client, &name, &[requests::ANY_BROKER]);
+            let answer = answers.and_then(|mut it| it.next().expect("one broker was asked"));
+            Ok(admin.note(answer)?.map(|description| description.id))
+        })
+        .await
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
@@ -104,6 +111,11 @@ impl Topics for KafkaTopics {
             places.map(|place| admin.bounds(&place, TUNING.kafka.request_timeout)).collect()
         })
         .await
+    }
+
+    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
+        let (admin, name) = (self.admin.clone(), self.kafka_name(topic));
+        ask_until_answered(move || admin.note(leaders::bounds(&*admin.client()?, &name))).await
     }
 
     fn read(
