@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochwright_log::{Offset, Topics, connect};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use rdkafka::admin::{AdminOptions, NewTopic, TopicReplication};
+use rdkafka::admin::{AdminOptions, NewPartitions, NewTopic, TopicReplication};
 use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::KafkaCluster;
@@ -47,4 +47,32 @@ async fn a_deposed_leader_does_not_confirm_where_a_topic_ends() {
     let _ = timeout(Duration::from_secs(12), await_end()).await;
     others.into_iter().for_each(|node| cluster.signal(node, SIGCONT));
     timeout(LONG, await_end()).await.expect("the brokers never agree again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn an_entity_keeps_its_partition_when_partitions_are_added() {
+    let cluster = KafkaCluster::start().await;
+    let mut prepared = NewTopic::new("test-events-prepared", 3, TopicReplication::Fixed(3));
+    prepared.config = vec![("min.insync.replicas", "2"), ("flush.messages", "1")];
+    cluster.admin().create_topics([&prepared], &AdminOptions::new()).await.unwrap();
+    for topic in ["new", "prepared"] {
+        let used_by_a_new_worker = async || {
+            let topics = connect(&cluster.address("test")).await.unwrap().topics();
+            let ends = publish(&*topics, topic, &[message(4, 1)]).await;
+            ends.iter().position(|end| *end > 0)
+        };
+        let before = used_by_a_new_worker().await;
+        let name = format!("test-events-{topic}");
+        let (more, admin) = ([NewPartitions::new(&name, 7)], cluster.admin());
+        admin.create_partitions(&more, &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+        let topics = connect(&cluster.address("test")).await.unwrap().topics();
+        let added = async {
+            while !topics.confirmed_bounds(topic).await.is_ok_and(|bounds| bounds.len() == 7) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(LONG, added).await.unwrap();
+        assert_eq!(used_by_a_new_worker().await, before, "{topic}");
+    }
 }

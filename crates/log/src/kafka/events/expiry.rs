@@ -115,7 +115,7 @@ impl KafkaTopics {
         self.admin.note(described)?.remove(0).map_err(LogError::unavailable)
     }
 
-    async fn config(&self, name: &str) -> Result<ConfigResource, LogError> {
+    pub(super) async fn config(&self, name: &str) -> Result<ConfigResource, LogError> {
         self.admin.note(describe(&*self.admin.client()?, ResourceSpecifier::Topic(name)).await)
     }
 
@@ -129,7 +129,7 @@ impl KafkaTopics {
         self.alter(name, config, &topic_settings(DEFAULT_RETENTION)).await
     }
 
-    async fn alter(
+    pub(super) async fn alter(
         &self,
         name: &str,
         config: &ConfigResource,

@@ -6,6 +6,7 @@
 
 pub(super) mod expiry;
 mod leaders;
+pub(super) mod partitions;
 mod publisher;
 mod reader;
 mod requests;
@@ -89,7 +90,11 @@ impl Topics for KafkaTopics {
         let is_busy = idle.as_ref().is_some_and(|it| it.1.elapsed() < TUNING.kafka.quiet_topic);
         let publisher = match idle {
             Some((publisher, _)) => publisher,
-            None => Publisher::start(&self.brokers, &self.admin, self.kafka_name(topic)).await?,
+            None => {
+                let name = self.kafka_name(topic);
+                let partitions = self.partitions_in_use(&name).await?;
+                Publisher::start(&self.brokers, name, partitions.into()).await?
+            }
         };
         if !is_busy {
             self.take_back(&self.kafka_name(topic)).await?;

@@ -14,11 +14,10 @@ use rdkafka::{ClientContext, Message as _};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::kafka::admin::Admin;
 use crate::kafka::background_drop::BackgroundDrop;
 use crate::kafka::brokers::Brokers;
+use crate::kafka::leader_search;
 use crate::kafka::settings::{self, LoggingContext};
-use crate::kafka::{leader_search, topics};
 use crate::tuning::TUNING;
 use crate::{LogError, Message, Offset};
 
@@ -29,13 +28,11 @@ pub(super) struct Publisher {
 }
 
 impl Publisher {
-    /// Creates the topic if it is new, and refuses one that could lose an event.
     pub(super) async fn start(
         brokers: &Brokers,
-        admin: &Admin,
         topic: String,
+        partitions: usize,
     ) -> Result<Self, LogError> {
-        let partitions = topics::prepare_events(admin, &topic).await?.into();
         let config = settings::event_producer(brokers);
         let start = move || {
             let producer: ThreadedProducer<_> =
