@@ -21,8 +21,14 @@ gateway compares with the log's record when a request begins, and when an open s
 and `a_stream_that_reconnects_to_its_log_goes_on_only_in_the_same_topic`. A cursor is nine characters longer for each partition. A request with a cursor reads one record of each partition first,
 and `/v1/topics` reads the last ones, which took 50 to 110 ms on Kafka.
 
-**Still open.** A record that has been dropped or is damaged cannot be compared, so then only the offsets and the incarnation are checked. For a dropped one that matters only if the topic starts exactly at the cursor.
-`a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped` shows it, and is expected to fail.
+**A third fix.** A record that was dropped or damaged could not be compared, and the cursor was then believed. Now the embedded log keeps the hash of each topic's last dropped record, and a cursor
+whose record is damaged gets 503 until the log is repaired. That costs its reader the later events for that time, unless it removes the hashes from its cursor. The embedded log has one more request, and one more file for each topic.
+The tests are `a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped`, `a_cursor_is_not_believed_while_damage_hides_its_last_event` and `a_topic_remembers_the_last_event_that_it_has_dropped`.
+
+**Still open.** Kafka keeps nothing of a dropped record. So a cursor is believed if all brokers went back to an older copy, and each partition in which it is ahead of that copy has since been dropped exactly up to it.
+Its reader gets 200 in place of 410, and is not told of events that it has missed. Refusing all such cursors would expire every reader of a quiet topic. The hashes would need a place that goes back with the brokers, such as a topic of their own. That has not been tried.
+The same holds on the embedded log for a record that was dropped by an earlier build, while it was damaged, or while the disk was full.
+`a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events` shows it, and is expected to fail.
 
 **Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
 `purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.

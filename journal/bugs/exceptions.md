@@ -17,7 +17,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | Some losses on a bundled replica's disk leave no trace. | **Known issue.** [L10](L10.md) to [L13](L13.md) narrowed it to a loss while one peer is behind and the other is away. |
 | A machine that is restored with its memory, or a mounted file system that is rolled back, is not noticed. | **Known issue.** |
 | An old copy of the log is not noticed if no running node saw the newer records. | **Removed** by [L7](L7.md), if the store or any worker's folder knows of them. The rest is **unavoidable**: nothing is left that differs from a cluster which never got those calls. |
-| A file of the same name from another embedded log is not noticed. | **Removed** by [L7](L7.md) for new logs. A **known issue** between two logs of format 1. |
+| A file of the same name from another embedded log is not noticed. | **Removed** by [L7](L7.md). It is **unavoidable** for files that were mixed up while an earlier build had them, since nothing in those names their log. |
 | There is no recovery if the replay of a committed epoch always crashes. | **Unavoidable** for a system that logs calls. The call cannot be skipped, since it was confirmed, and only a run gives its effects. [H33](H33.md) has the argument. |
 | A restored cluster's positions are only above the backup's, if the restoring machine's clock is behind. | **Unavoidable.** A backup cannot know what the original did later, so only a clock can bound that. |
 
@@ -55,7 +55,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | If most clocks jump ahead, IDs expire early. | **Unavoidable.** After a stop, that looks the same as time that has passed. [W9](W9.md) fixed the case of a minority of clocks. |
 | A timer is late if more are due than the cluster can run. | **Unavoidable.** [B3](B3.md), [B4](B4.md) and [B6](B6.md) fixed late timers that did not have this excuse. |
 | A timer is late while its topic is blocked. | **Unavoidable** while the log refuses the topic, since the timer could run only by losing its event or by keeping events without a bound. Our own limit of 256 topics is a **known issue** ([B5](B5.md)). |
-| An entity's events have no order across a change of a Kafka topic's number of partitions. | **Known issue.** |
+| An entity's events have no order across a change of a Kafka topic's number of partitions. | **Removed** by [W24](W24.md). |
 
 ## Purging
 

@@ -15,7 +15,6 @@ class Bug:
 BUGS = [
     Bug("L10", "broker-loses-its-tail-without-a-trace.py"),
     Bug("L13", "osd-goes-back-without-a-trace.py"),
-    Bug("L7", "logs-of-format-1-take-each-others-files.py"),
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("H7", "leaving-worker-fails-in-a-move-that-does-not-fit.py"),
     Bug("H1", "stuck-workers-are-found-one-by-one.py", is_intermittent=True),

@@ -23,7 +23,9 @@ use futures::{future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
-pub use topics::{DEFAULT_RETENTION, MAX_PUBLISH_BYTES, Message, TopicRecords, Topics};
+pub use topics::{
+    DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, TopicRecords, Topics, digest,
+};
 
 /// The position of a record in its stream. Offsets start at 0 and have no gaps.
 pub type Offset = u64;

@@ -31,6 +31,13 @@ pub struct Message {
 /// Records of a topic, each with the number of its partition.
 pub type TopicRecords = Vec<(usize, Record)>;
 
+/// A short hash of a record.
+pub type Digest = u32;
+
+pub fn digest(record: &[u8]) -> Digest {
+    xxhash_rust::xxh3::xxh3_64(record) as Digest
+}
+
 /// A topic has one or more partitions. Each is an ordered sequence with one record for each message.
 ///
 /// A topic's name has only ASCII letters, digits, `.`, `_` and `-`, and starts with a letter or a digit.
@@ -64,6 +71,17 @@ pub trait Topics: Send + Sync {
         topic: &str,
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>>;
+
+    /// The digest of the record just before a partition's `first`, if the log has kept it. Kafka keeps
+    /// nothing of a dropped record.
+    async fn last_dropped(
+        &self,
+        _topic: &str,
+        _partition: usize,
+        _first: Offset,
+    ) -> Result<Option<Digest>, LogError> {
+        Ok(None)
+    }
 
     /// Tells the cluster's time since 1970, from which later messages take their age.
     fn set_time(&self, _now: Duration) {}

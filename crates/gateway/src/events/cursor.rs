@@ -7,7 +7,7 @@ use std::io::Write;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
-use epochwright_log::Offset;
+use epochwright_log::{Digest, Offset, digest};
 use hyper::StatusCode;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,7 +31,11 @@ pub(super) struct Mark(NonZeroU32);
 
 impl Mark {
     pub(super) fn of(record: &[u8]) -> Self {
-        Self(NonZeroU32::new(xxh3_64(record) as u32).unwrap_or(NonZeroU32::MIN))
+        Self::from_digest(digest(record))
+    }
+
+    pub(super) fn from_digest(digest: Digest) -> Self {
+        Self(NonZeroU32::new(digest).unwrap_or(NonZeroU32::MIN))
     }
 }
 
@@ -109,6 +113,11 @@ impl Cursor {
             self.at(partition).checked_sub(1).filter(|offset| kept.contains(offset))
         };
         bounds.iter().enumerate().map(marked).collect()
+    }
+
+    /// Whether its marked record is the last that this partition has dropped.
+    pub(super) fn marks_last_dropped(&self, partition: usize, kept: &Range<Offset>) -> bool {
+        self.mark(partition).is_some() && self.at(partition) == kept.start
     }
 
     /// Fails if the log has another record in the place of the marked one.

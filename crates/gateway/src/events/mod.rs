@@ -214,11 +214,32 @@ async fn check_marks(
     cursor: &Cursor,
     bounds: &[Range<Offset>],
 ) -> Result<(), Refusal> {
-    let found = read_marks(topics, topic, bounds, cursor.marked(bounds)).await?;
-    (0..).zip(found).try_for_each(|(partition, found)| cursor.check_mark(partition, found))
+    check_dropped_marks(topics, topic, cursor, bounds).await?;
+    let marked = cursor.marked(bounds);
+    let found = read_marks(topics, topic, bounds, marked.clone()).await?;
+    (0..).zip(&found).try_for_each(|(partition, found)| cursor.check_mark(partition, *found))?;
+    let is_unread = marked.iter().zip(found).any(|(at, found)| at.is_some() && found.is_none());
+    if is_unread { Err(DAMAGED) } else { Ok(()) }
 }
 
-/// For each partition, the mark of the record at its `wanted` offset, if it has one.
+/// The same for those records that have been dropped, as far as the log remembers them.
+async fn check_dropped_marks(
+    topics: &dyn Topics,
+    topic: &str,
+    cursor: &Cursor,
+    bounds: &[Range<Offset>],
+) -> Result<(), Refusal> {
+    for (partition, kept) in bounds.iter().enumerate() {
+        if cursor.marks_last_dropped(partition, kept) {
+            let digest = topics.last_dropped(topic, partition, kept.start).await;
+            cursor
+                .check_mark(partition, digest.map_err(|_| UNAVAILABLE)?.map(Mark::from_digest))?;
+        }
+    }
+    Ok(())
+}
+
+/// For each partition, the mark of the record at its `wanted` offset, unless damage hides it.
 async fn read_marks(
     topics: &dyn Topics,
     topic: &str,
@@ -237,7 +258,6 @@ async fn read_marks(
         while wanted.iter().any(Option::is_some) {
             let records = match batches.next().await {
                 Some(Ok(records)) => records,
-                // A damaged record must not stop a reader that is already past it.
                 Some(Err(LogError::Corrupt(_))) => break,
                 _ => return Err(UNAVAILABLE),
             };
@@ -260,6 +280,13 @@ const UNAVAILABLE: Refusal = Refusal::fixed(
     StatusCode::SERVICE_UNAVAILABLE,
     "unavailable",
     "the log does not have this topic's events ready; ask again",
+);
+
+const DAMAGED: Refusal = Refusal::fixed(
+    StatusCode::SERVICE_UNAVAILABLE,
+    "unavailable",
+    "this cursor cannot be checked, because the topic is damaged there; repair the log, or remove \
+     each `.` and its eight digits from the cursor to go on unchecked",
 );
 
 /// Says which cluster and which log a cursor is of. A new cluster or a restore may use new Kafka topics

@@ -198,6 +198,8 @@ impl Reader {
         if self.cursor.is_beyond(&bounds) {
             return Err(io::Error::other("the topic ends before events that it has given"));
         }
+        let checked = super::check_dropped_marks(&*self.topics, &self.topic, &self.cursor, &bounds);
+        checked.await.map_err(|refusal| io::Error::other(refusal.message))?;
         let marked = self.cursor.marked(&bounds);
         Ok(self.open(&bounds, &marked, failures))
     }

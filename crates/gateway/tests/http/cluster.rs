@@ -18,7 +18,8 @@ use epochwright_engine::{
 use epochwright_gateway::{Access, serve};
 use epochwright_link::Links;
 use epochwright_log::{
-    Log, LogError, MAX_RECORD_BYTES, Message, Offset, Record, Stream, TopicRecords, Topics,
+    Digest, Log, LogError, MAX_RECORD_BYTES, Message, Offset, Record, Stream, TopicRecords, Topics,
+    digest,
 };
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
@@ -82,6 +83,10 @@ pub(crate) struct State {
     pub(crate) incarnation: u64,
     /// Whether the next record of it that is read breaks its reader instead.
     pub(crate) fails_a_read: bool,
+    /// The offset of a record of it that fails its checksum.
+    pub(crate) damaged_event: Option<Offset>,
+    /// Whether, like Kafka, it keeps nothing of a dropped record.
+    pub(crate) forgets_dropped_events: bool,
     /// That of the next view.
     pub(crate) secret: u128,
     /// The end that a deposed broker gives for it.
@@ -380,6 +385,9 @@ impl Topics for Cluster {
                 cluster.change(|state| state.fails_a_read = false);
                 return Err(LogError::Unavailable("the log has restarted".into()));
             }
+            if cluster.state().damaged_event == Some(offset) {
+                return Err(LogError::Corrupt("scripted".into()));
+            }
             let first = cluster.state().first_event;
             if offset < first {
                 return Err(LogError::Trimmed { wanted: offset, first });
@@ -388,6 +396,17 @@ impl Topics for Cluster {
             Ok(Some((vec![(0, Record { offset, bytes })], (cluster, offset + 1))))
         };
         stream::try_unfold((self.clone(), from[0]), next).boxed()
+    }
+
+    async fn last_dropped(
+        &self,
+        _: &str,
+        _: usize,
+        first: Offset,
+    ) -> Result<Option<Digest>, LogError> {
+        let State { events, forgets_dropped_events, .. } = &*self.state();
+        let last = events[..first as usize].last().filter(|_| !forgets_dropped_events);
+        Ok(last.map(|record| digest(record)))
     }
 
     async fn names(&self) -> Result<Vec<String>, LogError> {

@@ -214,11 +214,21 @@ async fn a_cursor_expires_when_its_topic_is_put_back_from_an_older_copy() {
     assert_eq!(values(client, &format!("{ALL}&after={}", cursor(1))).await, [10, 11, 12, 13]);
 }
 
+#[tokio::test]
+async fn a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped() {
+    drop_the_place_of_a_lost_event(false).await;
+}
+
 /// A known issue: see journal/bugs/W7.md.
 #[tokio::test]
 #[should_panic = "a cursor of the lost events was accepted"]
-async fn a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped() {
+async fn a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events() {
+    drop_the_place_of_a_lost_event(true).await;
+}
+
+async fn drop_the_place_of_a_lost_event(is_forgotten: bool) {
     let (cluster, gateway) = Cluster::start().await;
+    cluster.change(|state| state.forgets_dropped_events = is_forgotten);
     let client = Client::new(gateway);
     publish(&cluster, 0..4);
     let cursor = client.get(ALL).await.lines()[3]["cursor"].as_str().unwrap().to_owned();
@@ -229,6 +239,20 @@ async fn a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped(
     let status = client.get(&format!("{ALL}&after={cursor}")).await.status;
     assert!(matches!(status, 200 | 410), "{status}");
     assert_eq!(status, 410, "a cursor of the lost events was accepted");
+}
+
+#[tokio::test]
+async fn a_cursor_is_not_believed_while_damage_hides_its_last_event() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    let cursor = client.get(ALL).await.lines()[3]["cursor"].as_str().unwrap().to_owned();
+
+    cluster.change(|state| (_, state.damaged_event) = (state.events.drain(2..).count(), Some(3)));
+    publish(&cluster, 10..14);
+    assert_eq!(client.get(&format!("{ALL}&after={cursor}")).await.status, 503);
+    let (unchecked, _) = cursor.split_once('.').unwrap();
+    assert_eq!(values(client, &format!("{ALL}&after={unchecked}")).await, [12, 13]);
 }
 
 #[tokio::test]

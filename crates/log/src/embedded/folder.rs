@@ -9,17 +9,20 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::frame;
 use super::log_path::LogPath;
 use super::stream_files::StreamFiles;
+use super::{frame, upgrade};
 use crate::Stream;
 
 /// The format of every file in the folder. It is stored in a file of its own, whose layout never
 /// changes.
 const FORMAT: u8 = 2;
 
-/// It differs only in that its files are not bound to the file `nonce`. A log keeps its format.
+/// It differs only in that its files are not bound to the file `nonce`. Such a log is upgraded.
 const UNBOUND_FORMAT: u8 = 1;
+
+/// That of a log during its upgrade, so that an earlier build does not take it for a damaged one.
+const HALF_BOUND_FORMAT: u8 = 101;
 
 /// The values that are fixed when a log is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,16 +50,16 @@ impl Folder {
         let is_new = !identity_path.try_exists()?;
         let format_path = path.child("format");
         let format = if is_new { load_or_save(&format_path, FORMAT) } else { load(&format_path) }?;
-        if ![UNBOUND_FORMAT, FORMAT].contains(&format) {
+        if ![UNBOUND_FORMAT, HALF_BOUND_FORMAT, FORMAT].contains(&format) {
             let problem = format!("it has format {format}, and this version reads format {FORMAT}");
             return Err(io::Error::new(ErrorKind::InvalidData, problem));
         }
-        let path = match (format, is_new) {
-            (UNBOUND_FORMAT, _) => path,
-            (_, true) => path.of_log(load_or_save(&path.child("nonce"), rand::random())?),
-            (_, false) => path.of_log(load(&path.child("nonce"))?),
-        };
+        let nonce_path = path.child("nonce");
         if is_new {
+            let path = match format {
+                FORMAT => path.of_log(load_or_save(&nonce_path, rand::random())?),
+                _ => path.clone(),
+            };
             for stream in Stream::all(shards) {
                 StreamFiles::create(&path.child(&stream.to_string()))?;
             }
@@ -67,7 +70,10 @@ impl Folder {
             // The last server may have died before it had synced the identity's name.
             sync_parent(&identity_path)?;
         }
-        Ok(Folder { path, identity: load(&identity_path)?, _lock })
+        if format != FORMAT {
+            upgrade_format(&path, format)?;
+        }
+        Ok(Folder { path: path.of_log(load(&nonce_path)?), identity: load(&identity_path)?, _lock })
     }
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
@@ -83,6 +89,23 @@ impl Folder {
     pub(super) fn topics(&self) -> LogPath {
         self.path.child("topics")
     }
+}
+
+/// Takes a log from format 1 to the present one.
+fn upgrade_format(root: &LogPath, format: u8) -> io::Result<()> {
+    let Identity { nonce, shards } = load(&root.child("identity"))?;
+    let streams = Vec::from_iter(Stream::all(shards).map(|it| root.child(&it.to_string())));
+    if format == UNBOUND_FORMAT {
+        // Damage is reported first, while a copy of the damaged file would still be accepted.
+        streams.iter().try_for_each(|stream| StreamFiles::recover(stream.clone()).map(drop))?;
+    }
+    save(&root.child("format"), &HALF_BOUND_FORMAT)?;
+    // All copies of one log get the same nonce.
+    save(&root.child("nonce"), &nonce)?;
+    for path in streams.into_iter().chain([root.child("clock"), root.child("topics")]) {
+        upgrade::bind(&path, nonce)?;
+    }
+    save(&root.child("format"), &FORMAT)
 }
 
 struct Lock(File);

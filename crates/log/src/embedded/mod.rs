@@ -24,6 +24,7 @@ mod server;
 mod stale_copy;
 mod stream_files;
 mod topics;
+mod upgrade;
 mod wire;
 mod writer;
 

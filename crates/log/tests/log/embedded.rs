@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use epochwright_log::embedded::Server;
-use epochwright_log::{LogError, Stream, connect};
+use epochwright_log::{LogError, Stream, connect, digest};
 use futures::StreamExt;
 use tempfile::{TempDir, tempdir};
 
@@ -129,6 +129,73 @@ async fn a_stream_of_another_log_is_refused() {
     for name in ["control/00000000000000000000.segment", "control/extent"] {
         fs::copy(theirs.path().join(name), ours.path().join(name)).unwrap();
         assert!(start_error(&ours).await.contains(&format!("{name} is damaged")));
+    }
+}
+
+/// A stopped log with this record in its control stream and in a topic, as format 1 stored it.
+async fn log_of_format_1(number: u32) -> TempDir {
+    let dir = log_with([numbered(number.into())]).await;
+    let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
+    let log = connect(&server.address()).await.unwrap();
+    topics::publish(&*log.topics(), "a", &[topics::message(number, 1)]).await;
+    server.stop().await;
+    let nonce: u64 =
+        postcard::from_bytes(&fs::read(dir.path().join("nonce")).unwrap()[16..]).unwrap();
+    for file in bound_files(&dir) {
+        let mut contents = fs::read(&file).unwrap();
+        contents.iter_mut().zip((nonce as u32).to_be_bytes()).for_each(|(it, mask)| *it ^= mask);
+        fs::write(file, contents).unwrap();
+    }
+    fs::remove_file(dir.path().join("nonce")).unwrap();
+    let format = 0x490b6ff5_00000001_00000000_00000000_u128.to_be_bytes();
+    fs::write(dir.path().join("format"), [&format[..], &[1]].concat()).unwrap();
+    dir
+}
+
+fn bound_files(dir: &TempDir) -> Vec<PathBuf> {
+    let folders = ["control", "shard-0", "topics/a"].map(|name| dir.path().join(name));
+    let files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+    files.map(|file| file.unwrap().path()).collect()
+}
+
+/// The incarnation of its topic, unless that is refused.
+async fn open_and_check(dir: &TempDir, number: u64) -> Result<Option<u64>, LogError> {
+    let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
+    let log = connect(&server.address()).await.unwrap();
+    assert_eq!(read(&*log, Stream::Control, 0, 1).await[0].bytes, numbered(number));
+    let incarnation = log.topics().incarnation("a").await;
+    server.stop().await;
+    incarnation
+}
+
+#[tokio::test]
+async fn logs_of_format_1_refuse_each_others_files_once_they_have_been_opened() {
+    let (ours, opened) = (log_of_format_1(0).await, log_of_format_1(1).await);
+    open_and_check(&ours, 0).await.unwrap();
+    open_and_check(&opened, 1).await.unwrap();
+    for theirs in [opened, log_of_format_1(2).await] {
+        for file in ["topics/a/extent", "topics/a/00000000000000000000.segment"] {
+            fs::copy(theirs.path().join(file), ours.path().join(file)).unwrap();
+        }
+        assert!(matches!(open_and_check(&ours, 0).await, Err(LogError::Corrupt(_))));
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_from_format_1_goes_on_after_a_crash() {
+    let dir = log_of_format_1(0).await;
+    let unbound = Vec::from_iter(bound_files(&dir).into_iter().map(|it| (fs::read(&it), it)));
+    let incarnation = open_and_check(&dir, 0).await.unwrap();
+    for done in 0..=unbound.len() {
+        // The format that an upgrade has until its last step.
+        let mut format = [&[0, 0, 0, 0, 0, 0, 0, 1][..], &[0; 8], &[101]].concat();
+        let checksum = crc_fast::crc32_iso_hdlc(&format[4..]) ^ crc_fast::crc32_iso_hdlc(b"format");
+        format[..4].copy_from_slice(&checksum.to_be_bytes());
+        fs::write(dir.path().join("format"), format).unwrap();
+        for (contents, file) in &unbound[done..] {
+            fs::write(file, contents.as_ref().unwrap()).unwrap();
+        }
+        assert_eq!(open_and_check(&dir, 0).await, Ok(incarnation));
     }
 }
 
@@ -260,4 +327,19 @@ async fn a_topic_that_is_still_empty_keeps_its_incarnation_too() {
         server.stop().await;
     }
     assert_eq!(incarnations[0], incarnations[1]);
+}
+
+#[tokio::test]
+async fn a_topic_remembers_the_last_event_that_it_has_dropped() {
+    let (dir, messages) = (tempdir().unwrap(), [0, 1, 2].map(|n| topics::message(n, 1)));
+    for first in 1..=3 {
+        let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
+        let log = connect(&server.address()).await.unwrap().topics();
+        topics::publish(&*log, "a", &messages).await;
+        let before = |first: u64| Some(digest(&messages[first.checked_sub(1)? as usize].value));
+        assert_eq!(log.last_dropped("a", 0, first - 1).await, Ok(before(first - 1)));
+        log.trim("a", &[first]).await.unwrap();
+        assert_eq!(log.last_dropped("a", 0, first).await, Ok(before(first)));
+        server.stop().await;
+    }
 }

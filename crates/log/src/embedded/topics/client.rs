@@ -17,7 +17,7 @@ use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::wire::{self, Bounds, Incoming, Outgoing, Remote, Request};
 use crate::tuning::TUNING;
-use crate::{LogError, Message, Offset, TopicRecords, Topics};
+use crate::{Digest, LogError, Message, Offset, TopicRecords, Topics};
 
 pub(in crate::embedded) struct TopicClient {
     server: Remote,
@@ -88,6 +88,16 @@ impl Topics for TopicClient {
             }))
         };
         stream::once(connect).try_flatten().boxed()
+    }
+
+    async fn last_dropped(
+        &self,
+        topic: &str,
+        _: usize,
+        first: Offset,
+    ) -> Result<Option<Digest>, LogError> {
+        let Some(offset) = first.checked_sub(1) else { return Ok(None) };
+        ask(&self.server, &self.request(TopicRequest::LastDropped(topic.into(), offset))).await
     }
 
     async fn names(&self) -> Result<Vec<String>, LogError> {

@@ -5,6 +5,7 @@
 //! nobody uses, so that threads and open files do not grow with the number of topics ever used.
 
 mod client;
+mod last_dropped;
 mod retention;
 mod server;
 
@@ -29,4 +30,6 @@ pub(super) enum TopicRequest {
     Trim(String, Offset),
     /// Answered with a number, if it exists.
     Incarnation(String),
+    /// Answered with the digest of the dropped record at this offset, if that is known.
+    LastDropped(String, Offset),
 }

@@ -10,9 +10,8 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
-use super::TopicRequest;
 use super::retention::{self, Ages, RunningTime};
-use crate::LogError;
+use super::{TopicRequest, last_dropped};
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::log_path::LogPath;
 use crate::embedded::server::send_records;
@@ -20,6 +19,7 @@ use crate::embedded::stream_files::StreamFiles;
 use crate::embedded::wire::{Bounds, Incoming, Outgoing};
 use crate::embedded::writer::Writer;
 use crate::tuning::TUNING;
+use crate::{LogError, Offset};
 
 pub(in crate::embedded) type Threads = Arc<Mutex<Vec<thread::JoinHandle<()>>>>;
 
@@ -28,6 +28,8 @@ pub(in crate::embedded) struct TopicServer {
     slots: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Slot>>>>,
     /// Those of all writers, for the server to join when it stops.
     threads: Threads,
+    /// Held from the note of a last dropped record until its trim.
+    erasing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -40,7 +42,7 @@ struct Slot {
 
 impl TopicServer {
     pub(in crate::embedded) fn new(folder: Arc<Folder>, threads: Threads) -> Self {
-        Self { folder, slots: Mutex::default(), threads }
+        Self { folder, slots: Mutex::default(), threads, erasing: Default::default() }
     }
 
     /// Serves one connection. An error is for the client, if it is still there.
@@ -71,8 +73,15 @@ impl TopicServer {
                 outgoing.answer(Ok(writer.map(|it| it.confirmed.borrow().bounds()))).await
             }
             TopicRequest::Trim(topic, first) => {
-                let writer = self.existing(&topic).await?.ok_or_else(missing)?;
-                outgoing.answer(writer.erase(first).await).await
+                self.existing(&topic).await?.ok_or_else(missing)?;
+                outgoing.answer(self.erase(&topic, first).await).await
+            }
+            TopicRequest::LastDropped(topic, offset) => {
+                let path = self.path(&topic)?;
+                let found = spawn_blocking(move || last_dropped::find(&path, offset)).await;
+                outgoing
+                    .answer(found.map_err(LogError::unavailable)?.map_err(LogError::unavailable))
+                    .await
             }
             TopicRequest::Incarnation(topic) => {
                 let exists = self.existing(&topic).await?.is_some();
@@ -130,10 +139,21 @@ impl TopicServer {
         };
         let (first, saved) = spawn_blocking(note).await.map_err(LogError::unavailable)?;
         if let Some(first) = first {
-            let writer = self.writer(topic, &mut *slot.lock().await).await?;
-            writer.erase(first).await?;
+            self.erase(topic, first).await?;
         }
         saved.map_err(LogError::unavailable)
+    }
+
+    async fn erase(&self, topic: &str, first: Offset) -> Result<(), LogError> {
+        let _turn = self.erasing.lock().await;
+        let writer = self.writer(topic, &mut *self.slot(topic).lock().await).await?;
+        let (path, source) = (self.path(topic)?, writer.clone());
+        let noted = spawn_blocking(move || last_dropped::note(&path, &source, first)).await;
+        // A full disk takes no note, and is the one that most needs its trim.
+        if let Err(error) = noted.map_err(LogError::unavailable)? {
+            tracing::warn!(topic, %error, "cannot note the last event that is dropped");
+        }
+        writer.erase(first).await
     }
 
     /// Ends the topic's thread and closes its files, unless a client has used it since the last call.
