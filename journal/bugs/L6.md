@@ -10,7 +10,12 @@
 
 **Cost.** Each cut that announces a checkpoint grows by the shapes, which is about 40 bytes for each member of a record or an enum. The format is unchanged: a shape is recorded as a field that no application can have. Renaming a stored member of a numeric or untagged enum, or of a `NamedTuple`, now needs an alias or a conversion.
 
-**Still open.** A checkpoint of an earlier release has no shapes, and nothing else knows the old types. So an upgrade straight from it is checked by its values alone. The first checkpoint of this release records them, so install the release with the application's types unchanged, and change those afterwards.
-`testing/known-bugs/upgrade-without-shapes-misreads-an-enum.py` shows it.
+**A second fix.** A checkpoint of commit 3d6868b has no shapes, and nothing else knows the old types, so an upgrade straight from it was checked by its values alone. Now every field records a shape, if only the empty one.
+Where there is none, a value is refused by name if the new type adds to its meaning: an enum that is not stored by name, positions, a default that stands in for a member, a tag, a sign, or a key that may be a time.
+Unchanged code is exempt. Python recognizes it by also working out its hash as that commit did. Changed code can declare `same_types_as` for that one version.
+The tests are `test_a_checkpoint_without_shapes_is_not_misread` and `a_checkpoint_without_shapes_is_taken_over_only_where_it_needs_none`.
+It costs about 20 bytes for each plain field in a cut that announces a checkpoint, and that declaration for some harmless upgrades from the old commit.
+
+**Limits.** A declaration is believed. Without the old shape, nothing shows that a member which was never stored, because it had its default, has been removed from its record.
 
 **Attacked.** An independent check renumbered the tags of a Python union, and a stored `Paid` was read as `Cancelled`. That is now refused, as [L5](L5.md) describes.

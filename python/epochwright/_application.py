@@ -15,7 +15,10 @@ log = logging.getLogger("epochwright")
 
 
 def application(
-    entities: Iterable[type[Entity]], version: str, dropped: Iterable[str] = ()
+    entities: Iterable[type[Entity]],
+    version: str,
+    dropped: Iterable[str] = (),
+    same_types_as: Iterable[str] = (),
 ) -> _native.Application:
     by_name: dict[str, type[Entity]] = {}
     for entity in entities:
@@ -39,7 +42,9 @@ def application(
     schema = to_json(
         _schema_of([by_name[name] for name in sorted(by_name)], _schema.names(dropped))
     )
-    return _native.Application(version, natives, fields, schema, description, _explain, _report)
+    return _native.Application(
+        version, [*same_types_as], natives, fields, schema, description, _explain, _report
+    )
 
 
 def is_entity_type(thing: object) -> bool:

@@ -18,7 +18,7 @@ import msgspec
 from . import _ambient, _native, _output
 from ._application import application, is_entity_type, log
 from ._entity import Entity
-from ._fingerprint import fingerprint
+from ._fingerprint import fingerprints
 from ._sources import Sources
 
 #: So that the order of a set, and local time, are the same on every worker.
@@ -129,9 +129,13 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
         sources.complete(entities)
     imported = [module for name, module in sys.modules.items() if name not in before]
     release = getattr(module, "__version__", "0")
-    code = fingerprint(sources, imported, entities)
-    version = f"{release}+{sys.implementation.cache_tag}.{code}"
-    return application(entities, version, getattr(module, "__dropped__", ())), version
+    version, early_version = (
+        f"{release}+{sys.implementation.cache_tag}.{code}"
+        for code in fingerprints(sources, imported, entities)
+    )
+    same_types_as = [early_version, getattr(module, "__same_types_as__", "")]
+    dropped = getattr(module, "__dropped__", ())
+    return application(entities, version, dropped, same_types_as), version
 
 
 def _check_in_another_process(version: str, command: list[str]) -> None:

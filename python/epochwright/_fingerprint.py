@@ -26,19 +26,24 @@ _MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
 _READS_OWN_TEXT = re.compile(rb"\b__doc__\b|^\s*(import|from)\b.*\b(traceback|inspect)\b", re.M)
 
 
-def fingerprint(
+def fingerprints(
     sources: Sources, imported: Iterable[ModuleType], entities: Sequence[type[Entity]]
-) -> str:
-    """Ignores where the files are, and their layout, comments and docstrings if it can."""
+) -> tuple[str, str]:
+    """Ignores where the files are, and their layout, comments and docstrings if it can.
+
+    The second hash covers less, as in the builds that recorded no shapes. If a checkpoint's version
+    has it, the code is unchanged, and so are the types.
+    """
     modules = {
         it for it in imported if _file(it).is_file() and sources.owns(it.__name__, _file(it))
     }
-    parts = [f"optimize = {sys.flags.optimize}"] if sys.flags.optimize else []
+    own = [f"optimize = {sys.flags.optimize}"] if sys.flags.optimize else []
     is_reflective = any(_READS_OWN_TEXT.search(it.code) for it in sources.modules.values())
     for name, source in sources.modules.items():
         text = repr(source.code) if is_reflective else _essence(source.code)
-        parts.append(("" if source.path == sources.main else name) + text)
-    parts += [f"{n}{_essence(code)}" for n, code in enumerate(sources.files.values())]
+        own.append(("" if source.path == sources.main else name) + text)
+    own += [f"{n}{_essence(code)}" for n, code in enumerate(sources.files.values())]
+    parts = []
     for entity in entities:
         declare(entity)
         classes = list(entity.__mro__)
@@ -65,6 +70,11 @@ def fingerprint(
             parts.append(_essence(code := file.read_bytes()))
             if file.suffix == ".py":
                 files += _imported_from_own_package(ast.parse(code), file)
+    early = [_essence(source.code) for source in sources.modules.values()]
+    return _hash(parts + own), _hash(parts + early)
+
+
+def _hash(parts: list[str]) -> str:
     return hashlib.blake2b("\n".join(sorted(parts)).encode(), digest_size=8).hexdigest()
 
 

@@ -103,6 +103,7 @@ class Application:
     def __init__(
         self,
         version: str,
+        same_types_as: list[str],
         functions: list[Function],
         fields: dict[str, tuple[list[Field], list[MapField], dict[int, str]]],
         schema: bytes,

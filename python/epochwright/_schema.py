@@ -84,8 +84,8 @@ def _old_type(conversion: Conversion) -> Any:
 def shapes(
     hint: Any, conversions: Sequence[Conversion], key_parts: Sequence[type] = ()
 ) -> list[str]:
-    """The shape of each type that a field has had, oldest first."""
-    return [shape(it, key_parts) for it in (*map(_old_type, conversions), hint)]
+    """The shape of each type that a field has had, oldest first. `[]` is that of a plain type."""
+    return [shape(it, key_parts) or "[]" for it in (*map(_old_type, conversions), hint)]
 
 
 def refuse_lost_parts(stored: bytes, value: Any, shape: str = "") -> None:

@@ -32,6 +32,7 @@ type TypeFields = (Vec<Py<Field>>, Vec<Py<MapField>>, BTreeMap<u32, String>);
 
 pub(crate) struct Functions {
     version: String,
+    same_types_as: Vec<String>,
     schema: Vec<TypeSchema>,
     description: Description,
     /// These three are indexed by function ID.
@@ -51,8 +52,10 @@ pub(crate) struct Functions {
 #[pymethods]
 impl Application {
     #[new]
+    #[allow(clippy::too_many_arguments)]
     fn new(
         version: String,
+        same_types_as: Vec<String>,
         functions: Vec<Py<Function>>,
         fields: BTreeMap<String, TypeFields>,
         schema: &[u8],
@@ -66,6 +69,7 @@ impl Application {
         let addresses = functions.iter().map(|function| function.as_ptr().addr());
         Ok(Self(Arc::new(Functions {
             version,
+            same_types_as,
             schema: serde_json::from_slice(schema).map_err(bad_json)?,
             description: serde_json::from_slice(description).map_err(bad_json)?,
             identities: functions.iter().map(|function| function.get().identity.clone()).collect(),
@@ -163,6 +167,10 @@ impl epochwright_engine::Application for Functions {
 
     fn shape(&self, entity: &str, id: FieldId) -> &str {
         self.fields.get(entity).and_then(|(.., shapes)| shapes.get(&id.0)).map_or("", |it| it)
+    }
+
+    fn same_types_as(&self) -> &[String] {
+        &self.same_types_as
     }
 
     fn check_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<(), String> {

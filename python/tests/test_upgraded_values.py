@@ -196,6 +196,36 @@ def test_an_enum_is_remembered_through_a_drop_and_renumbered_by_a_conversion(
         assert thing.show() == "<T.PAID: 3>"
 
 
+#: With this, an application writes the checkpoints of the builds that recorded no shapes.
+WITHOUT_SHAPES = "\nimport epochwright._schema\nepochwright._schema.shapes = lambda *_: ['']\n"
+
+
+def test_a_checkpoint_without_shapes_is_not_misread(tmp_path: Path) -> None:
+    files = Files(tmp_path)
+    tagged = "class T(Value, tag={}): n: int\nclass Other(Value, tag={}): n: int"
+    cases = [(it[0], it[1], it[2], it[4][0]) for it in CASES[:7]]
+    cases.append((tagged.format(1, 2), "T(0)", "T | Other", tagged.format(2, 1)))
+
+    def numbered(text: str, number: int) -> str:
+        return re.sub(r"\b(T|Thing)\b", rf"\g<1>{number}", text)
+
+    first = "".join(numbered(source(*it[:3], False), n) for n, it in enumerate(cases))
+    with (
+        up(files.make(first + WITHOUT_SHAPES), files.data) as cluster,
+        Client(cluster.gateways) as client,
+    ):
+        for number in range(len(cases)):
+            client.entity(f"thing{number}", "a").write()
+        for number, (_, value, hint, harmful) in enumerate(cases):
+            others = [f"thing{other}" for other in range(len(cases)) if other != number]
+            changed = numbered(source(harmful, value, hint, False), number)
+            refusal = files.upgrade(f"{changed}\n__dropped__ = {others}", "--check")
+            assert f"`thing{number}/a`: its field `it` could be misread" in refusal, harmful
+        assert "could be misread" in (refusal := files.upgrade(first))
+        assert not files.upgrade(first + re.findall('__same_types_as__ = "\\w+"', refusal)[0])
+        assert client.entity("thing0", "a").show() == "<T0.PAID: 2>"
+
+
 def test_a_key_of_a_sorted_map_does_not_turn_into_a_time(tmp_path: Path) -> None:
     files, first = Files(tmp_path), source("from datetime import datetime", "7", "int", True)
     with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:

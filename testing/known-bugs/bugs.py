@@ -30,7 +30,6 @@ BUGS = [
     Bug("H33", "damaged-value-stops-a-replay.py", is_intermittent=True),
     Bug("H38", "one-worker-replays-for-many.py"),
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
-    Bug("L6", "upgrade-without-shapes-misreads-an-enum.py"),
     Bug("L8", "damaged-snapshot-goes-unnoticed.py"),
     Bug("W2", "call-without-a-trace-is-not-set-aside.py"),
     Bug("W5", "edited-data-file-stops-a-recovery.py", is_intermittent=True),

@@ -43,6 +43,7 @@ pub struct Application {
     types: Vec<(TypeId, u16)>,
     schema: Vec<TypeSchema>,
     shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
+    same_types_as: Vec<String>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     exports: Vec<(&'static str, Export)>,
     /// These two are indexed by function ID.
@@ -60,6 +61,7 @@ impl Application {
             types: Vec::new(),
             schema: Vec::new(),
             shapes: BTreeMap::new(),
+            same_types_as: Vec::new(),
             field_checks: Vec::new(),
             exports: Vec::new(),
             functions: Vec::new(),
@@ -102,6 +104,14 @@ impl Application {
             application.declare(TypeSchema::dropped(stored));
             application.with_code(stored, 0)
         })
+    }
+
+    /// Declares that every stored type is as it was in an earlier version, whose build did not record
+    /// its types. The upgrade that is refused without this names the `version`.
+    #[must_use]
+    pub fn same_types_as(mut self, version: &str) -> Self {
+        self.same_types_as.push(version.into());
+        self.with_code(version, 0)
     }
 
     /// Adds a type to the schema. A live type whose stored name is also dropped gets the next free
@@ -185,6 +195,10 @@ impl epochwright_engine::Application for Application {
 
     fn shape(&self, entity: &str, field: FieldId) -> &str {
         self.shapes.get(entity).and_then(|shapes| shapes.get(&field)).map_or("", |shape| shape)
+    }
+
+    fn same_types_as(&self) -> &[String] {
+        &self.same_types_as
     }
 
     fn check_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<(), String> {

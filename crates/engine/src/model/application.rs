@@ -63,6 +63,12 @@ pub trait Application: Send + Sync {
         ""
     }
 
+    /// Earlier versions whose stored types it has, each as its text or as its [hash](version_hash) in
+    /// 16 hexadecimal digits. That stands in for the shapes which they did not record.
+    fn same_types_as(&self) -> &[String] {
+        &[]
+    }
+
     /// Returns which field cannot take all of `value`, and why. The ID is one of those in the schema.
     fn check_field(&self, _entity: &str, _field: FieldId, _value: &[u8]) -> Result<(), String> {
         Ok(())

@@ -52,6 +52,15 @@ impl SchemaHistory {
         self.versions.last().copied()
     }
 
+    /// Whether `application` is known to have the stored types of the version that took the checkpoint.
+    pub(crate) fn has_same_types(&self, application: &dyn Application) -> bool {
+        let others = application.same_types_as().iter().map(String::as_str);
+        self.last_version().is_some_and(|last| {
+            let is_last = |it| version_hash(it) == last || it == format!("{last:016x}");
+            others.chain([application.version()]).any(is_last)
+        })
+    }
+
     pub(crate) fn has_run(&self, application: &dyn Application) -> bool {
         self.versions.contains(&version_hash(application.version()))
     }

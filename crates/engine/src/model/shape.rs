@@ -7,10 +7,14 @@
 //! an upgrade reads every stored value by both descriptions.
 //!
 //! The last version's shape is enough: when that version took over, all the stored values had the same
-//! meaning for it as for the one before.
+//! meaning for it as for the one before. Early builds recorded no shapes. A value of theirs is taken over
+//! only if it needs none, or if the new version [has the same types](crate::Application::same_types_as).
 
 use rmpv::Value;
 use serde::Deserialize;
+
+/// The types of a sorted map's key parts that are stored alike.
+const ALIKE: [&str; 2] = ["int", "datetime"];
 
 /// A type and all the types inside it, which refer to each other by their index. It is stored as JSON.
 #[derive(Default, Deserialize)]
@@ -125,6 +129,9 @@ fn is_described(value: &Value, described: &serde_json::Value) -> bool {
 }
 
 impl Shape {
+    /// That of a type whose stored bytes say all that there is.
+    pub const PLAIN: &str = "[]";
+
     /// The empty text says nothing about its type.
     pub fn parse(text: &str) -> Result<Self, String> {
         if text.is_empty() {
@@ -136,6 +143,64 @@ impl Shape {
     /// Fails if a type of the shape `new` would take a value of this shape for something else.
     pub(crate) fn check(&self, new: &Self, stored: &[u8]) -> Result<(), String> {
         Shapes { old: self, new }.check(&parse_stored(stored)?, Some(0), Some(0))
+    }
+
+    /// Fails if another type could have meant something else by `stored`, and this one would not notice.
+    pub(crate) fn check_unambiguous(&self, stored: &[u8]) -> Result<(), String> {
+        self.check_unambiguous_at(&parse_stored(stored)?, Some(0))
+    }
+
+    fn check_unambiguous_at(&self, stored: &Value, node: Option<usize>) -> Result<(), String> {
+        let Some(node) = self.node(node) else { return Ok(()) };
+        if let Some(ambiguity) = self.ambiguity(node, stored) {
+            return Err(ambiguity);
+        }
+        let record = node.record(stored);
+        match stored {
+            Value::Array(items) => (0..)
+                .zip(items)
+                .try_for_each(|(at, item)| self.check_unambiguous_at(item, node.item(record, at))),
+            Value::Map(entries) => entries.iter().try_for_each(|(key, value)| {
+                self.check_unambiguous_at(key, node.keys)?;
+                self.check_unambiguous_at(value, node.value(record, key))
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// What `node` adds to the meaning of `stored`, apart from the parts inside that.
+    fn ambiguity(&self, node: &Node, stored: &Value) -> Option<String> {
+        let spells = |value: &serde_json::Value, name: &str| {
+            value.as_str().is_some_and(|text| text.eq_ignore_ascii_case(name))
+        };
+        let mut members = node.names.iter().filter(|(_, value)| is_described(stored, value));
+        let is_named = members.clone().any(|(name, value)| spells(value, name));
+        let is_flags = node.is_flag && stored.as_u64().is_some_and(|bits| bits != 0);
+        let title_at = |at: &usize| self.node(Some(*at))?.title.as_ref();
+        let has_titles = node.positions.windows(2).any(|it| title_at(&it[0]) != title_at(&it[1]));
+        let record = node.record(stored);
+        let tag = record.and_then(|it| Some((&it.tag.as_ref()?.1, it.title.as_ref()?)));
+        let absent = record.map(|it| it.absent(stored)).unwrap_or_default();
+        let has_default = |it: &&Member| it.default.is_some();
+
+        Some(if let Some(part) = node.key_parts.iter().find(|it| ALIKE.contains(&&it[..])) {
+            format!("a key's `{part}` is stored as a number")
+        } else if is_flags || members.next().is_some() && !is_named {
+            "a member of an enum is not stored by its name".into()
+        } else if !node.untagged.is_empty() && !stored.is_nil() {
+            "an enum is stored without a tag".into()
+        } else if node.is_signed.is_some() && has_top_bit(stored) {
+            "a number is stored without its sign".into()
+        } else if record.is_some_and(|it| it.is_positional) || stored.is_array() && has_titles {
+            "its parts are stored by position".into()
+        } else if let Some((_, title)) =
+            tag.filter(|(tag, title)| node.records.len() > 1 && !spells(tag, title))
+        {
+            format!("the tag of `{title}` is not its name")
+        } else {
+            let name = &absent.into_iter().find(has_default)?.name;
+            format!("its part `{name}` is not stored, and is read as its default")
+        })
     }
 
     /// Puts back the members that the encoding of a value has left out for having their defaults, and
@@ -291,9 +356,8 @@ impl Node {
         {
             return Err(format!("an untagged enum has `{is}` in the place of its variant `{was}`"));
         }
-        let has_top_bit = matches!(stored, Value::Binary(bytes) if bytes.first() >= Some(&0x80));
         match self.is_signed.zip(new.is_signed) {
-            Some((was, is)) if was != is && has_top_bit => {
+            Some((was, is)) if was != is && has_top_bit(stored) => {
                 Err("a number would change its sign".into())
             }
             _ => Ok(()),
@@ -348,6 +412,10 @@ impl Node {
         }
         Ok(())
     }
+}
+
+fn has_top_bit(stored: &Value) -> bool {
+    matches!(stored, Value::Binary(bytes) if bytes.first() >= Some(&0x80))
 }
 
 fn member_of<'a>(record: &'a Value, name: &str) -> Option<&'a Value> {

@@ -50,8 +50,21 @@ struct StoredField {
     reader: Reader,
     /// All the IDs of its field, by the number of conversions.
     ids: Vec<FieldId>,
-    /// The shape that they have, and the one that they would be read by, unless those are the same.
-    shapes: Option<(Shape, Shape)>,
+    meaning: Meaning,
+}
+
+/// How to tell that a value means to the new type what it meant to the old one.
+enum Meaning {
+    Same,
+    Compared {
+        old: Shape,
+        new: Shape,
+    },
+    /// The checkpoint, which the version with this hash took, has no shape for it.
+    Unrecorded {
+        version: u64,
+        new: Shape,
+    },
 }
 
 /// The type that reads stored data now, if any, or why none can.
@@ -63,11 +76,10 @@ impl SchemaCheck {
 
     /// For a checkpoint with this `history`.
     pub fn new(application: Arc<dyn Application>, history: &SchemaHistory) -> Self {
-        let is_return = history.has_run(&*application);
         let by_type = history
             .types
             .iter()
-            .map(|old| (Catalog::tag(&old.stored), StoredType::new(old, &*application, is_return)));
+            .map(|old| (Catalog::tag(&old.stored), StoredType::new(old, &*application, history)));
         Self { by_type: by_type.collect(), application }
     }
 
@@ -192,12 +204,13 @@ impl SchemaCheck {
 }
 
 impl StoredType {
-    fn new(old_type: &TypeSchema, application: &dyn Application, is_return: bool) -> Self {
+    fn new(old_type: &TypeSchema, application: &dyn Application, history: &SchemaHistory) -> Self {
+        let is_return = history.has_run(application);
         let new_type = successor("type", old_type, application.schema(), is_return);
         let mut by_id = BTreeMap::new();
         for old in fields(&old_type.parts) {
             for (conversions, id) in old.ids().enumerate() {
-                let mut shapes = None;
+                let mut meaning = Meaning::Same;
                 let reader = new_type.clone().and_then(|new_type| {
                     let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
                     let Some(new) = successor("field", old, parts, is_return)? else {
@@ -205,14 +218,11 @@ impl StoredType {
                     };
                     check_conversions(old, new, id, is_return)?;
                     let was = shapes_of(&old_type.parts, old).get(conversions);
-                    let is = application.shape(name, id);
-                    if let Some(was) = was.filter(|was| !was.is_empty() && *was != is) {
-                        shapes = Some((Shape::parse(was)?, Shape::parse(is)?));
-                    }
+                    meaning = Meaning::new(was, application.shape(name, id), application, history)?;
                     Ok(Some(name.clone()))
                 });
                 let (name, ids) = (old.name.clone(), old.ids().collect());
-                by_id.insert(id, StoredField { name, reader, ids, shapes });
+                by_id.insert(id, StoredField { name, reader, ids, meaning });
             }
         }
         let reader = new_type.map(|new| new.map(|new| new.name.clone()));
@@ -220,16 +230,47 @@ impl StoredType {
     }
 }
 
+impl Meaning {
+    fn new(
+        was: Option<&String>,
+        is: &str,
+        application: &dyn Application,
+        history: &SchemaHistory,
+    ) -> Result<Self, String> {
+        Ok(match was.filter(|was| !was.is_empty()) {
+            Some(was) if was == is || was == Shape::PLAIN => Self::Same,
+            Some(was) => Self::Compared { old: Shape::parse(was)?, new: Shape::parse(is)? },
+            None if ["", Shape::PLAIN].contains(&is) => Self::Same,
+            None if history.has_same_types(application) => Self::Same,
+            None => {
+                let version = history.last_version().unwrap_or_default();
+                Self::Unrecorded { version, new: Shape::parse(is)? }
+            }
+        })
+    }
+}
+
 impl StoredField {
     fn check_meaning(&self, value: &[u8]) -> Result<(), String> {
-        let Some((old, new)) = &self.shapes else { return Ok(()) };
-        old.check(new, value).map_err(|problem| {
-            format!(
-                "its field `{}` would be misread ({problem}). Give it its old type back, or a \
-                 conversion from that type",
-                self.name
-            )
-        })
+        let name = &self.name;
+        match &self.meaning {
+            Meaning::Same => Ok(()),
+            Meaning::Compared { old, new } => old.check(new, value).map_err(|problem| {
+                format!(
+                    "its field `{name}` would be misread ({problem}). Give it its old type back, or \
+                     a conversion from that type"
+                )
+            }),
+            Meaning::Unrecorded { version, new } => new.check_unambiguous(value).map_err(|problem| {
+                format!(
+                    "its field `{name}` could be misread ({problem}), since the build that stored \
+                     it did not record its type. Run the application unchanged on this release \
+                     first. Or, if every stored type is as it was, declare that with \
+                     `.same_types_as(\"{version:016x}\")` in Rust, or \
+                     `__same_types_as__ = \"{version:016x}\"` in Python"
+                )
+            }),
+        }
     }
 }
 

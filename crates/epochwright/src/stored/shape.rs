@@ -1,4 +1,4 @@
-//! The [`Shape`](epochwright_engine::Shape) of a Rust type, from its JSON Schema.
+//! The [`Shape`] of a Rust type, from its JSON Schema.
 //!
 //! Serde usually stores the names of members and of variants. A shape has the exceptions: the default of
 //! each member that a stored value may lack, enums that are stored untagged or as another type, the types
@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use epochwright_engine::Shape;
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
 use serde_json::{Map, Value, json};
 
-/// `describe` gives the type's schema. The result is empty if the type has none of those.
+/// `describe` gives the type's schema. The result is [`Shape::PLAIN`] if the type has none of those.
 pub fn shape(describe: impl FnOnce(&mut SchemaGenerator) -> Value) -> String {
     let mut generator = SchemaSettings::default()
         .with(|it| it.untagged_enum_variant_titles = true)
@@ -23,7 +24,7 @@ pub fn shape(describe: impl FnOnce(&mut SchemaGenerator) -> Value) -> String {
     if nodes.all.iter().all(|node| node["variants"].is_null()) {
         nodes.all.iter_mut().filter_map(Value::as_object_mut).for_each(|it| _ = it.remove("forms"));
     }
-    if nodes.has_any { Value::from(nodes.all).to_string() } else { String::new() }
+    if nodes.has_any { Value::from(nodes.all).to_string() } else { Shape::PLAIN.into() }
 }
 
 struct Nodes<'a> {
