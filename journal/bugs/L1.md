@@ -11,7 +11,7 @@ Python process could hang when it freed a client.
 process, as the Python client already did. A forked Python process leaves an inherited client's threads and sockets alone.
 
 **Test.** `crates/client/tests/fork.rs`, `python/tests/test_client_processes.py` and `clients/typescript/test/scripted.test.ts`. The
-gateway's own IDs have no test, since nothing forks a gateway.
+gateway's own IDs have `made_ids_are_random_in_every_digit`, but no test across a fork, since nothing forks a gateway.
 
 **Cost.** Two system calls for each call of the Rust or Python client, and one for each call that reaches a gateway without an ID.
 

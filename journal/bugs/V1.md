@@ -16,12 +16,16 @@ a stranger who has over four unread is cut off at the next request. A stranger's
 pauses for 30 s must connect again, which our clients do by themselves. Each connection wakes once a second, and each response costs one
 more allocation.
 
-**A second fix.** Connections that have shown no token share 32 MiB for long headers, and on a full port they are closed after 2 s. The tests are in `http/strangers.rs`.
+**A second fix.** Connections that have shown no token share 32 MiB for long headers. The tests are in `http/strangers.rs`.
 While that budget is used up, a first request with over 8 KiB of headers has to wait.
 
-**Still open.** A flood of new connections can still delay others, since a gateway cannot tell a stranger from a client before the first request. It sees a client read only when the client's system
-makes room, so a reader of a backlog that takes 4 KiB a second or less may be cut off, and must go on from its cursor.
-`testing/known-bugs/very-slow-reader-is-cut-off.py` shows the case of the reader. `flood-of-connections-delays-a-client.py` shows the flood, at a gateway with room for 256 connections: a call waited 21 s behind 1,500 silent ones.
+**A third fix.** A call waited 21 s behind 1,500 silent connections, at a gateway with room for 256, because a full port stopped accepting and cleared itself only every 3 s. Now each further connection replaces the oldest one that has shown no token,
+once that has had 250 ms, also in its TLS handshake. A reader of 1 KiB a second was cut off, because its system reports progress only every 128 KiB. Now up to 16 connections at once get 135 s instead of 30, if the response has begun to move.
+The tests are `a_flood_of_silent_connections_does_not_keep_a_client_waiting` and `a_few_very_slow_readers_get_more_time_but_not_for_ever`.
+On a full port, a client whose handshake and first request take over 250 ms may be closed, which means `retry`. Sixteen readers that have stopped may keep their places for 105 s longer.
+
+**Limits.** Until its system makes room, a slow reader sends the same packets as one that has stopped. So every deadline cuts off some reader, and without one a stopped reader would keep its place for ever. One that is cut off loses nothing, and goes on from its cursor.
+A flood is cleared at four times the port's size each second, which is 80,000 connections by default.
 
 **Attacked.** An independent check tried 2,000 connections with 350 KB of unfinished headers each, which took 1.1 GiB, and now take 230 MiB. It also found that the deadline cut off healthy readers: Linux reports
 progress only after over a megabyte, so one that read 32 KiB a second lost its stream. Sockets now queue only 16 KiB of unsent bytes (`a_slow_reader_that_keeps_reading_is_not_cut_off`), and one that reads 8 KiB a second

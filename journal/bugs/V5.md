@@ -7,15 +7,18 @@ other client then got `retry`.
 four unfinished bodies with the budget for those.
 
 **Fix.** No rejection repeats an ID of over 1 KiB. The Rust and Python clients reject a bad ID themselves, since they match replies by ID.
-Once three quarters of either budget are in use, a body or a response that has waited for its client for 2 s is given up.
+Once most of either budget is in use, a body or a response that has waited for its client for 2 s is given up.
 
 **Test.** `a_rejection_repeats_no_long_id`, `unread_rejections_do_not_keep_other_clients_out` and
 `bodies_that_never_end_do_not_keep_other_clients_out` in `crates/gateway/tests/http/unread.rs`.
 
 **Cost.** An honest but slow client gets `retry`, or a closed connection, while a gateway is that full.
 
-**Still open.** A client with a token can get others `retry` for as long as it keeps sending hundreds of megabytes every few seconds. That is an overload, which ends when the client stops or
-its token is revoked. Memory stays bounded, and tokens are not promised shares of their own.
-`testing/known-bugs/large-requests-crowd-out-others.py` shows it.
+**A second fix.** A client that kept sending hundreds of megabytes got others `retry`, because a full budget refused whoever came next. Now a body is refused once its size and what its token holds come to four times what is free.
+So the heaviest is refused first, and one token leaves a fifth of the room to the others. A batch's size counts against the backlog's bytes in the same way.
+The tests are `a_heavy_client_leaves_room_for_smaller_requests_and_for_other_tokens` and `large_batches_leave_room_in_the_backlog_for_a_small_call`.
+The budget for bodies has grown from 256 to 320 MiB, so that one token keeps what it had. A gateway takes three of the largest batches at once, where it took four.
+
+**Limits.** Many small calls are an ordinary overload, which is shed by function and key, and not by token.
 
 **Attacked.** An independent check tried to find, by reading the code, a way to hold one without sending on, and found none.

@@ -82,6 +82,6 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 |---|---|
 | The Compose file and the Helm chart have never run on real Docker or Kubernetes. | **Known issue.** |
 | The bundled Kafka and Ceph are not secured. | **Not yet examined.** They are meant for tests, as [the security policy](../../SECURITY.md) says. |
-| A gateway has no limits for each client. | **Known issue.** [V1](V1.md), [V5](V5.md) and [V7](V7.md) bounded what slow clients and strangers can hold, but a flood still delays others. |
+| A gateway has no limits for each client. | **Removed** by [V1](V1.md), [V5](V5.md) and [V7](V7.md) for strangers, slow clients and large requests. A token's small calls and its connections have no share of their own: too many are an overload. |
 | Python's check of arguments has no time limit. | **Removed** by [V6](V6.md) for the runtime's own part. For the application's code in it, a **known issue**. |
 | A client can choose members that collide in a set which a Python function builds itself. | **Known issue.** |

@@ -33,9 +33,6 @@ BUGS = [
     Bug("L8", "damaged-snapshot-goes-unnoticed.py"),
     Bug("W2", "call-without-a-trace-is-not-set-aside.py"),
     Bug("W5", "edited-data-file-stops-a-recovery.py", is_intermittent=True),
-    Bug("V1", "flood-of-connections-delays-a-client.py"),
-    Bug("V1", "very-slow-reader-is-cut-off.py"),
-    Bug("V5", "large-requests-crowd-out-others.py", is_intermittent=True),
     Bug("V6", "slow-check-of-an-argument-stops-a-gateway.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
 ]

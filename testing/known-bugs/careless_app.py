@@ -1,4 +1,4 @@
-"""The application of the scripts for W2, V1, V6 and B2."""
+"""The application of the scripts for W2, V6 and B2."""
 import re
 import signal
 from dataclasses import dataclass

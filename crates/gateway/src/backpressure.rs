@@ -4,9 +4,11 @@
 //! are still in the log after their clients gave up. Its limit is large, so that bursts and pauses
 //! only cost time. In an overload the [`Throttle`] refuses calls before they are accepted.
 //!
-//! If the backlog is below its limit, a whole request is accepted, so the largest batch always
-//! fits.
+//! If the backlog is below its limit of calls, a whole request is accepted, so the largest batch
+//! always fits. Bytes go by Choudhury and Hahne's dynamic threshold: the less is free, the less one
+//! request or one token may take. So heavy clients are refused while there is still room for others.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -19,12 +21,17 @@ use crate::throttle::Throttle;
 use crate::tuning::TUNING;
 
 /// A count of calls or bytes that are held for clients.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Budget(Arc<AtomicUsize>);
 
 impl Budget {
     pub(crate) fn used(&self) -> usize {
         self.0.load(Relaxed)
+    }
+
+    /// Whether a client that wants `claim` in all may take more, under this `limit`.
+    pub(crate) fn has_room(&self, claim: usize, limit: usize) -> bool {
+        self.used() + claim / TUNING.backlog.share_of_free < limit
     }
 
     pub(crate) fn charge(&self, amount: usize) -> Charge {
@@ -72,6 +79,8 @@ pub(crate) struct Backpressure {
     pub(crate) backlog_bytes: Budget,
     /// The memory of request bodies that have not been validated yet.
     pub(crate) arriving_bytes: Budget,
+    /// Each token's part of that, by its hash.
+    arriving_by_token: Mutex<BTreeMap<Option<[u8; 32]>, Budget>>,
     /// The memory of replies that clients have not read yet.
     pub(crate) unread_bytes: Budget,
     pub(crate) throttle: Throttle,
@@ -89,6 +98,7 @@ impl Backpressure {
             backlog_reads: Budget::default(),
             backlog_bytes: Budget::default(),
             arriving_bytes: Budget::default(),
+            arriving_by_token: Mutex::default(),
             unread_bytes: Budget::default(),
             throttle: Throttle::new(now),
             out_of_memory: AtomicBool::new(false),
@@ -113,6 +123,14 @@ impl Backpressure {
         }
         let alive = self.answered_within(TUNING.links.silence_timeout);
         Err(if alive { Refusal::OVERLOADED } else { Refusal::UNAVAILABLE })
+    }
+
+    pub(crate) fn arriving_from(&self, token: Option<blake3::Hash>) -> Budget {
+        let (mut all, token) = (self.arriving_by_token.lock(), token.map(Into::into));
+        if !all.contains_key(&token) {
+            all.retain(|_, budget| Arc::strong_count(&budget.0) > 1);
+        }
+        all.entry(token).or_default().clone()
     }
 
     pub(crate) fn takes_reads(&self) -> bool {

@@ -63,6 +63,11 @@ pub(crate) struct HttpTuning {
     pub(crate) body_timeout: Duration,
     /// How long a client may take to read the next part of a response, for the same reason.
     pub(crate) part_timeout: Duration,
+    /// The same for a client that has taken a part already. Linux makes room in steps of about 128 KiB,
+    /// so this is enough for one that reads 1 KiB a second.
+    pub(crate) extended_part_timeout: Duration,
+    /// How many connections may be in such an extension at once.
+    pub(crate) max_extensions: usize,
     /// The size of such a part, so that reading a byte now and then does not count.
     pub(crate) part_bytes: usize,
     /// How long a body or a response may wait for its client in all, while others need the room.
@@ -78,6 +83,9 @@ pub(crate) struct HttpTuning {
     pub(crate) uncounted_stranger_bytes: usize,
     /// Bounds the memory of what all such connections of a port have sent beyond that.
     pub(crate) stranger_bytes: usize,
+    /// How long such a connection keeps its place on a full port. A client's request is usually there
+    /// at once, and a flood is cleared by a whole port's worth in each such time.
+    pub(crate) stranger_grace: Duration,
     /// How long a refusal waits for the rest of the refused body, so that the client sees the
     /// response and not a reset.
     pub(crate) discard_wait: Duration,
@@ -124,6 +132,9 @@ pub(crate) struct BacklogTuning {
     pub(crate) bytes: usize,
     /// Bounds the memory of request bodies that are still arriving.
     pub(crate) arriving_bytes: usize,
+    /// A request and its token may take this many times what is still free of such a bound. So one
+    /// token can fill four fifths, and the heaviest is refused first.
+    pub(crate) share_of_free: usize,
     /// Bounds the memory of replies that clients have not read.
     pub(crate) unread_bytes: usize,
     /// Once half of `unread_bytes` is in use, a longer result or error is replaced by `retry`.
@@ -252,6 +263,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_timeout: Duration::from_secs(60),
         body_timeout: Duration::from_secs(30),
         part_timeout: Duration::from_secs(30),
+        extended_part_timeout: Duration::from_secs(135),
+        max_extensions: 16,
         part_bytes: 16 << 10,
         timeout_when_short: Duration::from_secs(2),
         delivery_check_interval: Duration::from_secs(1),
@@ -259,6 +272,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         uncounted_responses: 4,
         uncounted_stranger_bytes: 8 << 10,
         stranger_bytes: 32 << 20,
+        stranger_grace: Duration::from_millis(250),
         discard_wait: Duration::from_millis(250),
         body_reserve_factor: 32,
         usual_calls: 16,
@@ -279,7 +293,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         calls_near_deadline: 1000,
         reads: 200_000,
         bytes: 256 << 20,
-        arriving_bytes: 256 << 20,
+        arriving_bytes: 320 << 20,
+        share_of_free: 4,
         unread_bytes: 512 << 20,
         small_result_bytes: 1 << 10,
         queued_submissions: 4096,

@@ -271,3 +271,21 @@ pub(crate) fn salvage_id(line: &[u8]) -> Option<String> {
     let _ = serde_json::Deserializer::from_slice(line).deserialize_map(Finder(&mut id));
     id
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::make_id;
+
+    /// A counter or a clock would leave some digits constant.
+    #[test]
+    fn made_ids_are_random_in_every_digit() {
+        let make = || Vec::from_iter((0..2000).map(|_| make_id()));
+        let ids = [std::thread::spawn(make).join().unwrap(), make()].concat();
+        assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len());
+        for at in 0..32 {
+            assert_eq!(BTreeSet::from_iter(ids.iter().map(|id| id.as_bytes()[at])).len(), 16);
+        }
+    }
+}

@@ -131,7 +131,7 @@ impl Access {
     }
 }
 
-fn token_hash(headers: &HeaderMap) -> Option<blake3::Hash> {
+pub(super) fn token_hash(headers: &HeaderMap) -> Option<blake3::Hash> {
     const SCHEME: &[u8] = b"Bearer ";
     (headers.get(AUTHORIZATION))
         .and_then(|header| header.as_bytes().split_at_checked(SCHEME.len()))

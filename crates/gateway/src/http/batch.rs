@@ -14,7 +14,7 @@ use memchr::memmem::Finder;
 
 use super::response::{Frames, NDJSON, Response, streamed, whole};
 use super::{Frontend, body, routes};
-use crate::backpressure::{Backpressure, Charge};
+use crate::backpressure::Charge;
 use crate::caller::Caller;
 use crate::limits;
 use crate::outcome::Refusal;
@@ -33,7 +33,8 @@ impl Frontend {
     ) -> Result<Response, Refusal> {
         let received = Instant::now();
         self.backpressure.check()?;
-        let body = body::receive(body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
+        let body =
+            body::receive(head, body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
         let (caller, parent) = (&self.access.check_again(head, caller)?, &routes::parent(head));
         let lines: Vec<_> = split_lines(&body.bytes).take(limits::BATCH_LINES + 1).collect();
         let count = lines.len();
@@ -55,10 +56,13 @@ impl Frontend {
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), &self.backpressure);
             let (calls, reads) = self.validate_some(&mut rest, parent, &mut validator, &mut client);
-            self.submit_some(false, true, calls, client, &mut admitted, received).await;
+            let backlog = &self.backpressure.backlog_bytes;
+            let fits = backlog.has_room(body.bytes.len(), TUNING.backlog.bytes);
+            self.submit_some(false, fits, calls, client, &mut admitted, received).await;
             if reads.len() > 0 {
                 let client = ReplyWriter::new(sender.clone(), &self.backpressure);
-                self.submit_some(true, takes_reads, reads, client, &mut admitted, received).await;
+                let fits = fits && takes_reads;
+                self.submit_some(true, fits, reads, client, &mut admitted, received).await;
             }
             if !rest.is_empty() {
                 tokio::task::yield_now().await;
@@ -106,7 +110,7 @@ impl Frontend {
     async fn submit_some(
         &self,
         are_reads: bool,
-        has_room: bool,
+        fits: bool,
         calls: Calls,
         client: ReplyWriter,
         admitted: &mut Charge,
@@ -115,8 +119,7 @@ impl Frontend {
         if calls.len() == 0 {
             return;
         }
-        let Backpressure { backlog_reads, backlog_bytes, .. } = &*self.backpressure;
-        let fits = has_room && backlog_bytes.used() < TUNING.backlog.bytes;
+        let backlog_reads = &self.backpressure.backlog_reads;
         let mut submission = Submission::new(calls, client, admitted, &self.backpressure);
         submission.received = received;
         if fits {

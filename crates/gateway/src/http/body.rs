@@ -3,19 +3,22 @@
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use hyper::http::request::Parts;
 use tokio::time::{sleep, timeout};
 
-use crate::backpressure::{Backpressure, Charge, is_nearly};
+use super::access::token_hash;
+use crate::backpressure::{Backpressure, Charge};
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
 
 pub(super) struct Received {
     pub(super) bytes: Bytes,
-    _memory: Option<Charge>,
+    _memory: Option<[Charge; 2]>,
 }
 
 /// Reads all of `body`, which may have at most `most` bytes. `what` names it in errors.
 pub(super) async fn receive(
+    head: &Parts,
     body: &mut Incoming,
     what: &str,
     most: usize,
@@ -26,7 +29,7 @@ pub(super) async fn receive(
         return Err(too_large());
     }
     let read = async {
-        let (mut pieces, mut length, mut memory) = (Vec::new(), 0, None);
+        let (mut pieces, mut length, mut memory, mut own) = (Vec::new(), 0, None, None);
         while let Some(frame) = body.frame().await {
             // Nothing has been run, but a broken connection always means `retry`.
             let Ok(piece) = frame.map_err(|_| Refusal::BODY_INCOMPLETE)?.into_data() else { break };
@@ -39,15 +42,19 @@ pub(super) async fn receive(
             if pieces.is_empty() && body.is_end_stream() {
                 return Ok(Received { bytes: piece, _memory: None });
             }
-            if backpressure.arriving_bytes.used() >= TUNING.backlog.arriving_bytes {
+            let promised = length + body.size_hint().lower() as usize;
+            let all = &backpressure.arriving_bytes;
+            let own =
+                own.get_or_insert_with(|| backpressure.arriving_from(token_hash(&head.headers)));
+            if !all.has_room(own.used() + promised, TUNING.backlog.arriving_bytes) {
                 return Err(Refusal::OVERLOADED);
             }
             if pieces.is_empty() {
-                let promised = piece.len() + body.size_hint().lower() as usize;
                 pieces.reserve(promised.min(piece.len() * TUNING.http.body_reserve_factor));
             }
             pieces.extend_from_slice(&piece);
-            memory.get_or_insert_with(|| backpressure.arriving_bytes.charge(0)).set(length);
+            let charges = memory.get_or_insert_with(|| [all.charge(0), own.charge(0)]);
+            charges.iter_mut().for_each(|charge| charge.set(length));
         }
         Ok(Received { bytes: pieces.into(), _memory: memory })
     };
@@ -63,7 +70,7 @@ async fn overdue(backpressure: &Backpressure) {
     let mut waited = TUNING.http.timeout_when_short;
     sleep(waited).await;
     while waited < TUNING.http.body_timeout
-        && !is_nearly(backpressure.arriving_bytes.used(), TUNING.backlog.arriving_bytes)
+        && backpressure.arriving_bytes.used() < TUNING.backlog.arriving_bytes / 2
     {
         sleep(TUNING.http.delivery_check_interval).await;
         waited += TUNING.http.delivery_check_interval;

@@ -7,6 +7,10 @@
 //!
 //! A client has plenty of time, unless the port is short of room. Then those who keep it waiting make
 //! way for the others. Time is counted in checks, so a pause of this process is blamed on no client.
+//!
+//! A client's system makes room in large steps, and between two of them a very slow reader looks just
+//! like one that has stopped. So a few connections at a time get an extension, which bounds what
+//! stopped ones can hold.
 
 use std::io;
 use std::pin::Pin;
@@ -40,6 +44,8 @@ struct State {
     responses: Slab<Progress>,
     /// Their number, as a part of the port's.
     charge: Charge,
+    /// One of the port's `extensions`, while a response needs it.
+    extension: Option<Charge>,
     /// Whether a request has begun or a stream has moved since this was last cleared.
     is_active: bool,
 }
@@ -52,6 +58,8 @@ struct Progress {
     part: (usize, Duration),
     /// The time for which the client has kept this response waiting in all.
     waited: Duration,
+    /// The bytes written in all.
+    taken: usize,
 }
 
 impl State {
@@ -63,7 +71,8 @@ impl State {
 
 impl Deliveries {
     pub(super) fn new(of_port: &Budget) -> Self {
-        let state = State { responses: Slab::new(), charge: of_port.charge(0), is_active: false };
+        let (responses, charge) = (Slab::new(), of_port.charge(0));
+        let state = State { responses, charge, extension: None, is_active: false };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -87,14 +96,26 @@ impl Deliveries {
     }
 
     /// Counts one more interval against each response that waits, and returns whether any is overdue.
-    pub(super) fn check(&self, is_short_of_room: impl Fn() -> bool) -> bool {
-        let (mut state, mut is_overdue) = (self.0.lock(), false);
+    pub(super) fn check(&self, extensions: &Budget, is_short_of_room: impl Fn() -> bool) -> bool {
+        let (mut state, mut is_late, mut is_overdue) = (self.0.lock(), false, false);
         for (_, response) in state.responses.iter_mut().filter(|(_, it)| it.unwritten > 0) {
             response.part.1 += TUNING.http.delivery_check_interval;
             response.waited += TUNING.http.delivery_check_interval;
-            is_overdue |= response.part.1 > TUNING.http.part_timeout
+            let most = match response.taken >= TUNING.http.part_bytes {
+                true => TUNING.http.extended_part_timeout,
+                false => TUNING.http.part_timeout,
+            };
+            is_late |= response.part.1 > TUNING.http.part_timeout;
+            is_overdue |= response.part.1 > most
                 || (response.waited > TUNING.http.timeout_when_short && is_short_of_room());
         }
+        if !is_late {
+            state.extension = None;
+        } else if state.extension.is_none() {
+            is_overdue |= extensions.used() >= TUNING.http.max_extensions;
+            state.extension = Some(extensions.charge(1));
+        }
+        state.is_active |= is_late;
         is_overdue
     }
 }
@@ -169,6 +190,7 @@ impl Buf for FollowedBytes {
         response.part.0 += count;
         let is_whole_part = response.part.0 >= TUNING.http.part_bytes;
         *is_active |= is_whole_part;
+        response.taken += count;
         if is_whole_part || response.unwritten == 0 {
             response.part = Default::default();
         }

@@ -14,7 +14,7 @@ mod strangers;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,7 +37,7 @@ pub use metrics_port::serve_metrics;
 
 use self::delivery::Deliveries;
 use self::response::Response;
-use self::strangers::Visitor;
+use self::strangers::{Strangers, Visitor};
 use crate::backpressure::{Backpressure, Budget};
 use crate::console::Console;
 use crate::events::Events;
@@ -88,51 +88,70 @@ pub(crate) fn max_connections() -> usize {
 #[derive(Default)]
 struct Port {
     unread_responses: Budget,
+    /// The connections whose clients get more than the usual time to read.
+    extensions: Budget,
     /// The bytes that are held for connections which have shown no token.
     stranger_bytes: Budget,
-    /// Whether it has as many connections as it takes.
-    is_full: AtomicBool,
+    strangers: Strangers,
 }
 
 /// Accepts connections and assigns them to the threads in turn.
 pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Handler>)]) {
-    let (mut connections, most) = (JoinSet::new(), max_connections());
-    let (mut turn, port) = (0, Arc::new(Port::default()));
+    accept_at_most(max_connections(), listener, threads).await;
+}
+
+/// On a full port, each further connection takes the place of the oldest stranger, or waits for one.
+async fn accept_at_most(
+    most: usize,
+    listener: TcpListener,
+    threads: &[(Handle, Arc<impl Handler>)],
+) {
+    let (mut connections, mut turn, port) = (JoinSet::new(), 0, Arc::new(Port::default()));
     loop {
-        port.is_full.store(connections.len() >= most, Ordering::Relaxed);
-        tokio::select! {
-            Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < most => {
-                match accepted.and_then(|(socket, _)| socket.into_std()) {
-                    Ok(socket) => {
-                        turn = (turn + 1) % threads.len();
-                        let (thread, frontend) = &threads[turn];
-                        let serving = serve_connection(socket, frontend.clone(), port.clone());
-                        connections.spawn_on(serving, thread);
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a connection; see `ulimit -n`");
-                        sleep(TUNING.links.redial_pause).await;
-                    }
-                }
+        let accepted = tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => continue,
+            accepted = listener.accept() => accepted.and_then(|(socket, _)| socket.into_std()),
+        };
+        let socket = match accepted {
+            Ok(socket) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; see `ulimit -n`");
+                sleep(TUNING.links.redial_pause).await;
+                continue;
             }
+        };
+        while connections.len() >= most {
+            let wait = port.strangers.dismiss_oldest();
+            let _ = timeout(wait, connections.join_next()).await;
         }
+        turn = (turn + 1) % threads.len();
+        let (thread, frontend) = &threads[turn];
+        let (visitor, dismissed) = Visitor::new(port.clone());
+        let serving = serve_connection(socket, frontend.clone(), port.clone(), visitor);
+        let until_dismissed = async move {
+            tokio::select! {
+                biased;
+                () = serving => {}
+                Ok(()) = dismissed => {}
+            }
+        };
+        connections.spawn_on(until_dismissed, thread);
     }
 }
 
 /// Serves one connection. It is closed once a response is overdue, or once no request has begun and no
-/// stream has moved for a long time, which covers headers that never finish. On a full port, one
-/// that has shown no token has only a short time.
+/// stream has moved for a long time, which covers headers that never finish.
 async fn serve_connection(
     socket: std::net::TcpStream,
     frontend: Arc<impl Handler>,
     port: Arc<Port>,
+    visitor: Visitor,
 ) {
     delivery::report_small_steps(&socket);
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
     let (deliveries, unwelcome) = (Deliveries::new(&port.unread_responses), Notify::new());
-    let visitor = Visitor::new(port.clone());
     let is_crowded = || port.unread_responses.used() >= TUNING.http.max_unread_responses;
     let service = service_fn(|request: Request<Incoming>| {
         visitor.begin_request(|| frontend.access().is_stranger(request.headers()));
@@ -165,17 +184,14 @@ async fn serve_connection(
     builder.http2().max_concurrent_streams(TUNING.http.streams_per_connection);
     let socket = TokioIo::new(visitor.meter(socket));
     let mut connection = pin!(builder.serve_connection(socket, service));
-    let (mut age, mut idle) = (Duration::ZERO, Duration::ZERO);
+    let mut idle = Duration::ZERO;
     while idle < TUNING.http.idle_timeout {
         tokio::select! {
             _ = &mut connection => return,
             () = unwelcome.notified() => return,
             () = sleep(TUNING.http.delivery_check_interval) => {}
         }
-        age += TUNING.http.delivery_check_interval;
-        if deliveries.check(|| is_crowded() || frontend.is_short_of_memory())
-            || visitor.must_make_way(age)
-        {
+        if deliveries.check(&port.extensions, || is_crowded() || frontend.is_short_of_memory()) {
             return;
         }
         idle += TUNING.http.delivery_check_interval;

@@ -232,7 +232,8 @@ impl Frontend {
         let entity = &decode("the entity type", entity)?;
         let key = &decode("the key", key)?;
         let function = &decode("the function", function)?;
-        let body = body::receive(body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
+        let body =
+            body::receive(head, body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
         let caller = &self.access.check_again(head, caller)?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 

@@ -1,17 +1,21 @@
 //! Limits connections that have not yet made a request with a token, or any request if none is needed.
 //!
 //! hyper keeps up to 400 KB of unfinished headers for each connection. Strangers share a small budget
-//! for that, and are not read while it is used up. On a full port they also give up their places.
+//! for that, and are not read while it is used up. On a full port they also give up their places,
+//! oldest first, so a flood of them cannot keep a client waiting in the listen backlog.
 
+use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::Port;
 use crate::backpressure::Charge;
@@ -20,10 +24,31 @@ use crate::tuning::TUNING;
 /// hyper holds no more than this, however long a body that is being discarded.
 const BUFFER_BYTES: usize = 512 << 10;
 
+/// The strangers of one port.
+#[derive(Default)]
+pub(super) struct Strangers {
+    next_number: AtomicU64,
+    /// When each was accepted, and how to close it.
+    by_number: Mutex<BTreeMap<u64, (Instant, oneshot::Sender<()>)>>,
+}
+
+impl Strangers {
+    /// Closes the oldest, unless it has had no time to show a token. Returns when to try again.
+    pub(super) fn dismiss_oldest(&self) -> Duration {
+        let (mut all, grace) = (self.by_number.lock(), TUNING.http.stranger_grace);
+        let Some(oldest) = all.first_entry() else { return grace };
+        let left = grace.saturating_sub(oldest.get().0.elapsed());
+        if !left.is_zero() {
+            return left;
+        }
+        let _ = oldest.remove().1.send(());
+        grace
+    }
+}
+
 /// The other end of one connection.
 #[derive(Clone)]
 pub(super) struct Visitor {
-    port: Arc<Port>,
     /// `None` once it has shown a token.
     stranger: Arc<Mutex<Option<Stranger>>>,
 }
@@ -34,12 +59,25 @@ struct Stranger {
     /// The most that this has been, since a buffer does not shrink.
     peak: usize,
     charge: Charge,
+    port: Arc<Port>,
+    number: u64,
+}
+
+impl Drop for Stranger {
+    fn drop(&mut self) {
+        self.port.strangers.by_number.lock().remove(&self.number);
+    }
 }
 
 impl Visitor {
-    pub(super) fn new(port: Arc<Port>) -> Self {
-        let stranger = Stranger { read: 0, peak: 0, charge: port.stranger_bytes.charge(0) };
-        Self { port, stranger: Arc::new(Mutex::new(Some(stranger))) }
+    /// The receiver gets a message if the connection must give up its place.
+    pub(super) fn new(port: Arc<Port>) -> (Self, oneshot::Receiver<()>) {
+        let (dismiss, dismissed) = oneshot::channel();
+        let number = port.strangers.next_number.fetch_add(1, Ordering::Relaxed);
+        port.strangers.by_number.lock().insert(number, (Instant::now(), dismiss));
+        let charge = port.stranger_bytes.charge(0);
+        let stranger = Stranger { read: 0, peak: 0, charge, port, number };
+        (Self { stranger: Arc::new(Mutex::new(Some(stranger))) }, dismissed)
     }
 
     pub(super) fn begin_request(&self, has_no_token: impl Fn() -> bool) {
@@ -48,12 +86,6 @@ impl Visitor {
             Some(stranger) if has_no_token() => stranger.read = 0,
             _ => *stranger = None,
         }
-    }
-
-    pub(super) fn must_make_way(&self, age: Duration) -> bool {
-        age > TUNING.http.timeout_when_short
-            && self.stranger.lock().is_some()
-            && self.port.is_full.load(Ordering::Relaxed)
     }
 
     pub(super) fn meter<S>(&self, socket: S) -> Metered<S> {
@@ -77,7 +109,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         let Some(stranger) = &mut *stranger else { return socket.poll_read(context, buffer) };
         let uncounted = TUNING.http.uncounted_stranger_bytes;
         if stranger.read >= uncounted
-            && visitor.port.stranger_bytes.used() >= TUNING.http.stranger_bytes
+            && stranger.port.stranger_bytes.used() >= TUNING.http.stranger_bytes
         {
             // The connection is polled again at its next check.
             return Poll::Pending;
@@ -127,11 +159,12 @@ mod tests {
     use hyper::body::Incoming;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
+    use tokio::runtime::Handle;
     use tokio::time::timeout;
 
     use super::*;
     use crate::http::response::{Response, healthy};
-    use crate::http::{Access, Handler, serve_connection};
+    use crate::http::{Access, Handler, accept_at_most, serve_connection};
 
     impl Handler for Access {
         fn access(&self) -> &Access {
@@ -147,7 +180,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let socket = listener.accept().await.unwrap().0.into_std().unwrap();
-        tokio::spawn(serve_connection(socket, Arc::new(Access::default()), port.clone()));
+        let (visitor, _) = Visitor::new(port.clone());
+        tokio::spawn(serve_connection(socket, Arc::new(Access::default()), port.clone(), visitor));
         client
     }
 
@@ -160,18 +194,40 @@ mod tests {
         socket.read(&mut [0; 1000]).await.is_ok_and(|bytes| bytes > 0)
     }
 
+    async fn port_for(most: usize) -> std::net::SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let threads = [(Handle::current(), Arc::new(Access::default()))];
+        tokio::spawn(async move { accept_at_most(most, listener, &threads).await });
+        address
+    }
+
     #[tokio::test]
     async fn a_full_port_closes_only_the_connections_of_strangers() {
-        let port = Arc::new(Port::default());
-        let (mut known, mut stranger) = (connect(&port).await, connect(&port).await);
+        let address = port_for(2).await;
+        let connect = async || TcpStream::connect(address).await.unwrap();
+        let mut known = connect().await;
         ask(&mut known, 1).await;
         assert!(is_answered(&mut known).await);
+        let mut stranger = connect().await;
         stranger.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
-        port.is_full.store(true, Ordering::Relaxed);
+        let _waiting = connect().await;
         let answered = timeout(TUNING.http.idle_timeout / 2, is_answered(&mut stranger)).await;
         assert_eq!(answered, Ok(false));
         ask(&mut known, 1).await;
         assert!(is_answered(&mut known).await);
+    }
+
+    /// The flood is six times what the port takes.
+    #[tokio::test]
+    async fn a_flood_of_silent_connections_does_not_keep_a_client_waiting() {
+        let (address, mut flood) = (port_for(16).await, Vec::new());
+        for _ in 0..96 {
+            flood.push(TcpStream::connect(address).await.unwrap());
+        }
+        let mut client = TcpStream::connect(address).await.unwrap();
+        ask(&mut client, 1).await;
+        assert_eq!(timeout(Duration::from_secs(6), is_answered(&mut client)).await, Ok(true));
     }
 
     #[tokio::test]

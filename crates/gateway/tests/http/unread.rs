@@ -208,3 +208,79 @@ async fn bodies_that_never_end_do_not_keep_other_clients_out() {
     let soon = timeout(Duration::from_secs(15), eventually(is_taken)).await;
     soon.expect("the unfinished bodies locked the gateway");
 }
+
+/// Sends batches of this size that lack their last byte, until they would take 384 MiB.
+async fn crowd(gateway: SocketAddr, token: &str, bytes: usize) -> Vec<TcpStream> {
+    let head = format!(
+        "POST /v1/batch HTTP/1.1\r\nauthorization: Bearer {token}\r\ncontent-length: {bytes}\r\n\r\n"
+    );
+    let (start, mut unfinished) = ([head.as_bytes(), &vec![b' '; bytes - 1]].concat(), Vec::new());
+    for _ in 0..(384 << 20) / bytes {
+        let mut socket = TcpStream::connect(gateway).await.unwrap();
+        let _ = socket.write_all(&start).await;
+        unfinished.push(socket);
+    }
+    unfinished
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_heavy_client_leaves_room_for_smaller_requests_and_for_other_tokens() {
+    let _no_deadline_helps = hold_clock();
+    let security = SecurityArgs { credentials: None, insecure: Insecure { insecure: false } };
+    let tokens = Tokens { call: Some("heavy".into()), admin: Some("light".into()) };
+    for (heavy_bytes, token, bytes) in [(64 << 20, "heavy", 4 << 20), (2 << 20, "light", 16 << 20)]
+    {
+        let access = Access::new("127.0.0.1:1".parse().unwrap(), &security, &tokens).unwrap();
+        let gateway = gateway_without_log(access).await;
+        let _unfinished = crowd(gateway, "heavy", heavy_bytes).await;
+        let header = format!("Bearer {token}");
+        let headers = [("authorization", header.as_bytes())];
+        let sent =
+            Client::new(gateway).send("POST", "/v1/batch", &headers, " ".repeat(bytes)).await;
+        assert_eq!(sent.status, 200, "beside bodies of {heavy_bytes} bytes: {}", sent.text);
+    }
+}
+
+#[tokio::test]
+async fn large_batches_leave_room_in_the_backlog_for_a_small_call() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    cluster.change(|state| state.unread = (0..crate::cluster::SHARDS).collect());
+    let args = json!({"text": "a".repeat(500_000)});
+    let line = json!({"entity": "echo", "key": "k", "function": "say", "args": args});
+    let body = bytes::Bytes::from(format!("{line}\n").repeat(60));
+    for _ in 0..2 {
+        let five = (0..5).map(|_| client.begin("POST", "/v1/batch", &[], body.clone()));
+        futures::future::join_all(five).await;
+    }
+    assert!(client.metric("backlog_bytes").await < 253 << 20);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_few_very_slow_readers_get_more_time_but_not_for_ever() {
+    let (cluster, gateway) = Cluster::start().await;
+    let event = format!(r#"{{"position":[1,0],"value":"{}"}}"#, "a".repeat(50_000));
+    cluster.change(|state| state.events = vec![event.into(); 100]);
+    let (client, mut sockets) = (Client::new(gateway), Vec::new());
+    for _ in 0..20 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let mut socket = socket.connect(gateway).await.unwrap();
+        socket.write_all(b"GET /v1/events/tickets HTTP/1.1\r\n\r\n").await.unwrap();
+        socket.read_exact(&mut [0; 20_000]).await.unwrap();
+        sockets.push(socket);
+    }
+    // The sockets fill up in real time.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let _held = hold_clock();
+    for (seconds, readers) in [(90, 16), (150, 0)] {
+        tokio::time::pause();
+        for _ in 0..seconds {
+            tokio::task::yield_now().await;
+            advance(Duration::from_secs(1)).await;
+        }
+        tokio::time::resume();
+        eventually(async || client.metric("event_readers").await == readers).await;
+    }
+}
