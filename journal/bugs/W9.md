@@ -12,22 +12,35 @@ started cannot carry the time, so they take no input until they know it. If the 
 an object, and take the earlier of their own clock and the time that the store gives it. A clock that is behind the last cut does
 not count.
 
+The store may share the worker's wrong clock. So coordinators carry the time too, and show it in their answers to heartbeats. If
+one has outlived the workers, its time counts, and no wall clock does. Otherwise the coordinators' wall clocks are a third
+opinion, and the earliest of the three counts.
+
+Seed 27011707 showed another cause. A worker was paused in its first epoch, and then took its peers' old readings for fresh,
+because its own last step was. It stayed behind by the whole pause, and held the time back once half of the machines were absent.
+Readings now count as fresh only if the step before them is recent. And a worker that is behind, as after a suspension, follows a
+minority's cuts to within a second.
+
 **Test.** The tests in `crates/cluster/src/worker/epoch/clock.rs`, and `a_checkpoint_keeps_the_number_of_machines`. The simulator
 checks that a minority of clocks never moves the time ahead, also while it is alone in the view, and has a planted bug for that.
+`an_epoch_has_a_time_at_which_it_may_have_begun` runs that seed. `wrong_clock.rs`, in `testing/apps/rogue`, has real processes
+and a store that shares the wrong clock.
 
 **Cost.** After the loss of all workers of three or more machines, commits resume 10 s later if most machines stay away, and
 only once the store takes a write. A
 checkpoint's cut in such a cluster has one more field at its end; older cuts still load. The frames between workers have new
-fields.
+fields, and so has the answer to a heartbeat. After a full stop, a coordinator's clock that is behind can hold the time back, as
+the store's can.
 
-**Still open.** While most machines are absent, only two clocks are left, and nothing can outvote either. If the store's clock is
-behind by less than the outage, so is the cluster's time. If the store shares the wrong clock of the only machine that is back,
-that clock is believed. A jump of the remaining clocks while their workers run, as after a suspension, looks like the original
-fault, and is not followed until more machines return or the workers restart.
-In one of 24,000 mixed seeds, 27011707, an epoch's time was 0.2 s earlier than the simulator allows, in a run in which only one worker was left for a time. That is within the contract's 2 s, and is not traced.
-`an_epoch_has_a_time_at_which_it_may_have_begun` runs that seed, and is expected to fail.
-`one_machine_cannot_move_the_time_although_the_store_shares_its_clock` shows the case of a shared clock, and is expected to fail.
-`testing/known-bugs/store-shares-the-one-wrong-clock.py` shows the shared clock. The other two cases have no script.
+**Still open.** No system can keep all three promises if every process was stopped, and only one clock is in reach afterwards.
+Compare a stop of a year with right clocks, and a stop of a minute after which that clock is a year ahead. The processes see the
+same in both. The first needs the time to move by a year, the second forbids it, and commits must resume in both. We believe the
+clock, since a long stop is the common case, and a process cannot tell whether the store's clock is its own.
+`one_machine_cannot_move_the_time_although_the_store_shares_its_clock` and `testing/known-bugs/store-shares-the-one-wrong-clock.py`
+show it, and are expected to fail.
+Two clocks that differ are no better: either may be the wrong one. We take the earlier, since a time that is behind catches up when
+more machines return. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
+original fault. It is not followed until more machines return, or the workers and coordinators restart.
 
 **Attacked.** An independent check tried a stop of 12 hours, with right clocks, after which one machine of three came back. The
 first fix had caused a new bug there: calls committed with a time 12 hours behind, which would have lasted for an hour. It also

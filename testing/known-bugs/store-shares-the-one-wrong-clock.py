@@ -1,6 +1,6 @@
-"""W9: all three machines lose their workers. The first that returns also holds the store, and its clock is a year ahead.
+"""W9: all three machines stop. The first that returns also holds the store and the only coordinator, and its clock is a year ahead.
 
-No single clock may move the cluster's time by over 2 s. It needs `cc`, to give that worker and its files the wrong clock.
+No single clock may move the cluster's time by over 2 s. It needs `cc`, to give those processes and their files the wrong clock.
 """
 from by_hand import *
 
@@ -29,7 +29,10 @@ with Nodes(APP) as c:
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in c.workers().values():
             kill(pid, number)
-    c.run("worker-2", {"LD_PRELOAD": f"{c.dir}/clock.so"})
+    for name in ("coordinator-0", "coordinator-1"):
+        kill(c.nodes[name]["pid"])
+    for name in ("coordinator-0", "worker-2"):
+        c.run(name, {"LD_PRELOAD": f"{c.dir}/clock.so"})
     c.insist("alarm", "a", "look", patience=30)
     c.run("worker-0")
     c.run("worker-1")

@@ -32,7 +32,9 @@ pub use control::upgrade::{Upgrade, UpgradeRefusal};
 pub use control::view::{Member, View, ViewNumber};
 pub use epochwright_engine::version_hash;
 pub use exchange::{Frame, Hop, MessageBatch, Routes, StepId};
-pub use health::heartbeat::{Activity, Condition, Heartbeat, Load, ProbeReport, SelfCheck};
+pub use health::heartbeat::{
+    Activity, Condition, Heartbeat, HeartbeatAnswer, Load, ProbeReport, SelfCheck,
+};
 pub use health::liveness::{Liveness, ProgressCounter, Tick};
 pub use health::quarantine::{CrashKind, CrashReport, Quarantine, QuarantineDecisions};
 pub use health::strikes::ScreenedBatch;

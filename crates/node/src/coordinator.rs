@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
-use epochwright_cluster::{ControlRecord, Heartbeat};
+use epochwright_cluster::{ControlRecord, Heartbeat, HeartbeatAnswer};
 use epochwright_engine::Secret;
 use epochwright_link::{Links, SecurityArgs};
 use epochwright_local::up::{DEFAULT_PARTITIONS, partitions_parser};
@@ -133,7 +133,6 @@ async fn accept(shared: &Arc<Shared>, listener: TcpListener) {
     }
 }
 
-/// Answers each heartbeat with one byte, which says whether the worker should run a CPU probe.
 async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
     let Ok(link) = shared.links.accept(socket).await else { return };
     let mut frames = Framed::new(link, LengthDelimitedCodec::new());
@@ -144,15 +143,16 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };
         last = Some((heartbeat.member.incarnation, heartbeat.beat));
         let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);
-        let cpu_probe = {
+        let answer = {
             let mut coordinator = shared.coordinator.lock();
             coordinator.heartbeat(shared.started.elapsed(), heartbeat);
-            coordinator.wants_cpu_probes()
+            let clock = Some(coordinator.read_clock(crate::now(shared.started.into_std())));
+            HeartbeatAnswer { wants_cpu_probe: coordinator.wants_cpu_probes(), clock }
         };
         if tells_of_death {
             shared.death.notify_one();
         }
-        if frames.send(Bytes::from(vec![u8::from(cpu_probe)])).await.is_err() {
+        if frames.send(Bytes::from(answer.encode())).await.is_err() {
             break;
         }
     }

@@ -23,7 +23,17 @@ mod upgrade;
 mod webhook;
 mod worker;
 
+use std::time::{Instant, SystemTime};
+
+use epochwright_cluster::worker::Now;
+
 pub use cli::{main, main_with};
 pub use epochwright_gateway::canonical_arguments;
 pub use extension::{NoSubcommands, Subcommands};
 pub use heap::Allocator;
+
+/// Reads both of this process's clocks.
+fn now(origin: Instant) -> Now {
+    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { elapsed: origin.elapsed(), unix_micros: unix.as_micros() as u64 }
+}

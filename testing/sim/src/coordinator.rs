@@ -2,12 +2,15 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use epochwright_cluster::ControlRecord;
 use epochwright_cluster::coordinator::{Coordinator, Reason, Settings};
+use epochwright_cluster::worker::{CoordinatorClock, Now};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
+use crate::additions::TRUE_CLOCK;
 use crate::log::Stream;
 use crate::network::Node;
 use crate::scheduler::Scope;
@@ -49,6 +52,18 @@ impl World {
             former.scope.end();
         }
     }
+
+    /// The clocks of the coordinators that are running. Their wall clocks are right.
+    pub(crate) fn coordinator_clocks(&self) -> Vec<(CoordinatorClock, Duration)> {
+        let (all, now) = (self.coordinators.borrow(), self.true_now());
+        let running = all.values().filter(|it| !it.scope.has_ended() && !it.scope.is_paused());
+        running.map(|it| (it.coordinator.borrow_mut().read_clock(now), now.elapsed)).collect()
+    }
+
+    fn true_now(&self) -> Now {
+        let elapsed = self.scheduler.now();
+        Now { elapsed, unix_micros: TRUE_CLOCK + elapsed.as_micros() as u64 }
+    }
 }
 
 async fn listen(
@@ -59,7 +74,8 @@ async fn listen(
         let mut coordinator = me.coordinator.borrow_mut();
         match word {
             Received::Heartbeat(heartbeat) => {
-                coordinator.heartbeat(world.scheduler.now(), heartbeat)
+                coordinator.heartbeat(world.scheduler.now(), heartbeat);
+                coordinator.read_clock(world.true_now());
             }
             Received::Closed { incarnation, beat } => coordinator.disconnected(incarnation, beat),
         }

@@ -297,9 +297,8 @@ fn a_backlog_of_repeats_is_not_run_again_in_every_view() {
     assert_eq!(poison(101_202, false).failure, None);
 }
 
-/// A known issue: see journal/bugs/W9.md. The time is 0.2 s behind, which the contract allows.
+/// A worker is paused in its first epoch, and then finds its peers' old readings of their clocks.
 #[test]
-#[should_panic = "has the time"]
 fn an_epoch_has_a_time_at_which_it_may_have_begun() {
     assert_eq!(events(17_181_669_964, false).failure, None);
 }

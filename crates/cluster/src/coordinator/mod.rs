@@ -51,6 +51,7 @@ pub use self::proposal::{Fault, Proposal, Reason};
 use self::suspicion::Suspicions;
 use crate::health::awake::AwakeClock;
 use crate::tuning::TUNING;
+use crate::worker::{Clock, CoordinatorClock, Now};
 use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
 
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +70,7 @@ pub struct Settings {
 pub struct Coordinator {
     settings: Settings,
     clock: AwakeClock,
+    cluster_time: Clock,
     log: ControlLog,
     /// The part of the control log that must be read before acting.
     unread: Option<Range<u64>>,
@@ -104,6 +106,7 @@ impl Coordinator {
         Self {
             settings,
             clock,
+            cluster_time: Clock::default(),
             log: ControlLog::default(),
             unread: None,
             progressed: Duration::ZERO,
@@ -185,6 +188,13 @@ impl Coordinator {
 
     pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
         self.heartbeats.hear(self.clock.read(now), heartbeat);
+    }
+
+    /// Its clock, for workers that have lost the cluster's time. Call this with every heartbeat, so
+    /// that it keeps up with the cuts.
+    pub fn read_clock(&mut self, now: Now) -> CoordinatorClock {
+        self.cluster_time.follow(&self.log, now);
+        self.cluster_time.show(now)
     }
 
     /// The connection that brought heartbeat number `beat` has closed.

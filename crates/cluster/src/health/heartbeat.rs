@@ -5,6 +5,7 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, Malformed, PartitionId};
 use serde::{Deserialize, Serialize};
 
+use crate::worker::CoordinatorClock;
 use crate::{CheckpointPart, EngineState, Member, Position, StoreTest, ViewNumber, Wait};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,5 +123,23 @@ impl Heartbeat {
 
     pub(crate) fn report_on(&self, member: &Member) -> Option<&ProbeReport> {
         self.peers.iter().find(|peer| peer.incarnation == member.incarnation)
+    }
+}
+
+/// A coordinator's answer to a heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatAnswer {
+    pub wants_cpu_probe: bool,
+    pub clock: Option<CoordinatorClock>,
+}
+
+impl HeartbeatAnswer {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a vector takes any write")
+    }
+
+    /// Older coordinators send only the first field.
+    pub fn decode(frame: &[u8]) -> Self {
+        postcard::from_bytes(frame).unwrap_or(Self { wants_cpu_probe: frame == [1], clock: None })
     }
 }

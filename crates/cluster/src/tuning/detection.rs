@@ -70,7 +70,7 @@ pub struct Detection {
     /// A step or a ping that has waited this long is reported at once.
     pub(crate) stall: Duration,
     /// Older evidence is ignored.
-    pub(crate) fresh: Duration,
+    pub fresh: Duration,
     /// How soon a silent connection is replaced. TCP backs off for up to minutes during a network
     /// failure, while a new connection works as soon as it ends.
     pub reconnect: Duration,

@@ -78,6 +78,8 @@ pub enum Effect {
     InspectStore(Secret),
     /// Write an object, and ask the store when that was. It is tried once, and outlives the view.
     ReadStoreClock,
+    /// Tell the worker of the clocks in the coordinators' answers to its heartbeats.
+    ReadCoordinatorClocks,
     /// Check that the store has every object of this checkpoint.
     Audit {
         view: ViewNumber,

@@ -17,9 +17,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use epochwright_cluster::worker::CoordinatorClock;
 use epochwright_cluster::{
-    Activity, Condition, EngineState, Handshake, Liveness, Load, Member, ProgressCounter, Service,
-    TUNING, View,
+    Activity, Condition, EngineState, Handshake, HeartbeatAnswer, Liveness, Load, Member,
+    ProgressCounter, Service, TUNING, View,
 };
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, StreamExt};
@@ -50,6 +51,8 @@ struct Shared {
     was_member: AtomicBool,
     is_cut_off: AtomicBool,
     store_test_is_due: Notify,
+    /// By address, the last clock that each coordinator has shown, and when it arrived.
+    clocks: Mutex<BTreeMap<String, (CoordinatorClock, Instant)>>,
     /// The kernel's statistics of the engine's thread.
     schedstat: OnceLock<PathBuf>,
     /// The ping tasks, by the peer's incarnation.
@@ -76,6 +79,7 @@ impl HealthReporter {
             was_member: AtomicBool::new(false),
             is_cut_off: AtomicBool::new(false),
             store_test_is_due: Notify::new(),
+            clocks: Mutex::default(),
             schedstat: OnceLock::new(),
             pingers: Mutex::default(),
             pings: watch::Sender::default(),
@@ -129,6 +133,15 @@ impl HealthReporter {
 
     pub(crate) fn condition(&self) -> Condition {
         *self.shared.condition.lock()
+    }
+
+    /// The coordinators' clocks, each with the time from `origin` to its arrival.
+    pub(crate) fn coordinator_clocks(
+        &self,
+        origin: std::time::Instant,
+    ) -> Vec<(CoordinatorClock, Duration)> {
+        let clocks = self.shared.clocks.lock();
+        clocks.values().map(|(clock, at)| (*clock, at.into_std() - origin)).collect()
     }
 
     /// Whether neither the log nor any coordinator has answered for a while.
@@ -261,11 +274,18 @@ impl Shared {
         address: String,
         mut heartbeats: watch::Receiver<Bytes>,
     ) {
-        let mut connection = Connection::to(self.links.clone(), address, None);
+        let mut connection = Connection::to(self.links.clone(), address.clone(), None);
         while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
+            let sent = Instant::now();
             if let Ok((answer, round_trip)) = connection.request(heartbeat).await {
-                self.liveness.lock().coordinator_answered(round_trip, answer[..] == [1]);
+                let HeartbeatAnswer { wants_cpu_probe, clock } = HeartbeatAnswer::decode(&answer);
+                let arrived = Instant::now();
+                self.liveness.lock().coordinator_answered(round_trip, wants_cpu_probe);
+                // The clock in a late answer is behind.
+                if let Some(clock) = clock.filter(|_| arrived - sent <= TUNING.detection.fresh) {
+                    self.clocks.lock().insert(address.clone(), (clock, arrived));
+                }
             }
         }
     }

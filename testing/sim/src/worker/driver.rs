@@ -232,6 +232,9 @@ impl Driver {
                 self.store_tasks.close();
             }
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
+            Effect::ReadCoordinatorClocks => {
+                host.tell(Event::CoordinatorClocks(world.coordinator_clocks()));
+            }
             Effect::ReadStoreClock => {
                 let time = crate::additions::TRUE_CLOCK + world.scheduler.now().as_micros() as u64;
                 host.tell(Event::StoreClock(Some(time)));

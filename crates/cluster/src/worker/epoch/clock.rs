@@ -19,7 +19,9 @@
 //! A worker that has just started knows only the time of the last cut, and not how long ago that was. It
 //! is *sure* of the time once its own clock has agreed with the cuts, or a sure worker has told it. If
 //! machines are absent and no worker is sure, a long outage looks the same as a clock that is ahead. Input
-//! then waits a while for the other machines. After that the store's clock decides between the two.
+//! then waits a while for the other machines. After that other clocks decide between the two. Coordinators
+//! carry the time too, so one that has outlived the workers knows it. Otherwise the earliest of the
+//! worker's, the store's and the coordinators' clocks counts, since any of them may share a machine.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,8 +43,16 @@ pub(crate) struct Reading {
     is_sure: bool,
 }
 
-/// One worker's knowledge of the cluster's time. It outlives views.
-#[derive(Default)]
+/// What a coordinator takes the time to be, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorClock {
+    wall: u64,
+    /// The cluster's time, if the coordinator is sure of it.
+    carried: Option<u64>,
+}
+
+/// One process's knowledge of the cluster's time. It outlives views.
+#[derive(Debug, Default)]
 pub(crate) struct Clock {
     /// A time that the cluster had reached by this reading of the monotonic clock.
     anchor: Option<(u64, Duration)>,
@@ -55,12 +65,14 @@ pub(crate) struct Clock {
     unsure_since: Option<Duration>,
     is_in_doubt: bool,
     store: StoreClock,
+    /// Each with the reading of the monotonic clock at which it arrived.
+    coordinators: Vec<(CoordinatorClock, Duration)>,
     /// Since when the clocks of a view that lacks machines have agreed with the cluster's time.
     agrees_since: Option<Duration>,
 }
 
 /// The time that the store gives to an object that is written for the purpose.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 enum StoreClock {
     #[default]
     Unasked,
@@ -92,10 +104,14 @@ impl Clock {
             let drift = micros(now.elapsed - at) / TUNING.worker.clock_drift_divisor;
             time.saturating_add(drift) > self.carried(now)
         });
-        // Otherwise a minority's clocks could drag the time along, a little in each epoch.
+        // Otherwise a minority's clocks could drag the time along, a little in each epoch. They add at
+        // most the tolerance, so the rest of a difference is time that this process has missed.
         let is_trusted = 2 * present > usual || !self.is_sure;
+        let at_least = time.saturating_sub(micros(TUNING.worker.clock_tolerance));
         if stands_still || is_news && is_trusted {
             self.anchor = Some((time, now.elapsed));
+        } else if at_least > self.carried(now) {
+            self.anchor = Some((at_least, now.elapsed));
         }
         self.check(now);
     }
@@ -136,7 +152,7 @@ impl Clock {
                 let from_clock = (time as i64 - now.unix_micros as i64) / 1_000_000;
                 tracing::warn!(
                     seconds_from_this_clock = from_clock,
-                    "other machines are absent, so this one's clock and the store's set the time"
+                    "other machines are absent, so the coordinators' and the store's clocks help to set the time"
                 );
                 self.believe(time, now);
             }
@@ -144,14 +160,40 @@ impl Clock {
         Reading { worker, wall: now.unix_micros, carried: self.carried(now), is_sure: self.is_sure }
     }
 
-    /// The earlier of this machine's clock and the store's. One that is behind the last cut is wrong,
-    /// and does not count.
+    /// The time that the coordinators have carried, or else the earliest of this machine's clock, the
+    /// store's and theirs. One that is behind the last cut is wrong, and does not count.
     fn time_after_outage(&self, now: Now) -> Option<u64> {
+        let advance = |time: u64, at| time.saturating_add(micros(now.elapsed.saturating_sub(at)));
+        let (wall, carried) = (now.unix_micros, self.carried(now));
+        let theirs = |clock: fn(&CoordinatorClock) -> Option<u64>| {
+            let times =
+                self.coordinators.iter().filter_map(|(it, at)| Some(advance(clock(it)?, *at)));
+            median(times.filter(|time| *time >= carried || is_close(*time, carried)).collect())
+        };
+        let unless_close = |time| if is_close(wall, time) { wall } else { time };
+        if let Some(time) = theirs(|it| it.carried) {
+            return Some(unless_close(time));
+        }
         let StoreClock::Known { time, between } = self.store else { return None };
-        let [latest, earliest] = between.map(|at| time.saturating_add(micros(now.elapsed - at)));
-        let slack = micros(TUNING.worker.store_clock_step + TUNING.worker.clock_tolerance);
-        let (wall, carried, latest) = (now.unix_micros, self.carried(now), latest + slack);
-        Some(if latest < carried || (carried..=latest).contains(&wall) { wall } else { earliest })
+        let [latest, earliest] = between.map(|at| advance(time, at));
+        let latest =
+            latest + micros(TUNING.worker.store_clock_step + TUNING.worker.clock_tolerance);
+        let clocks = [
+            (wall >= carried).then_some(wall),
+            (latest >= carried && !(carried..=latest).contains(&wall)).then_some(earliest),
+            theirs(|it| Some(it.wall)).map(unless_close),
+        ];
+        Some(clocks.into_iter().flatten().min().unwrap_or(wall))
+    }
+
+    /// What a coordinator tells the workers.
+    pub(crate) fn show(&mut self, now: Now) -> CoordinatorClock {
+        self.check(now);
+        CoordinatorClock { wall: now.unix_micros, carried: self.is_sure.then(|| self.carried(now)) }
+    }
+
+    pub(crate) fn coordinators_answered(&mut self, clocks: Vec<(CoordinatorClock, Duration)>) {
+        self.coordinators = clocks;
     }
 
     /// Whether to ask for the store's clock now.
@@ -263,12 +305,15 @@ mod tests {
         last_cut: (Epoch, u64),
         /// By how much the store's clock is wrong, or nothing if it does not answer.
         store: Option<i64>,
+        /// Each with the error of its clock.
+        coordinators: Vec<(Clock, i64)>,
     }
 
     impl Cluster {
         fn new() -> Self {
+            let (clocks, coordinators) = (Default::default(), vec![(Clock::default(), 0)]);
             let mut cluster =
-                Self { clocks: Default::default(), second: 0, last_cut: (0, 0), store: Some(0) };
+                Self { clocks, second: 0, last_cut: (0, 0), store: Some(0), coordinators };
             cluster.run(3, |_| vec![0, 0, 0]);
             cluster
         }
@@ -295,7 +340,12 @@ mod tests {
                 is_in_doubt = self.clocks[0].is_in_doubt();
                 self.last_cut.0 += 1;
                 let stored = self.store.map(|error| self.now(error).unix_micros);
+                let mut coordinators = std::mem::take(&mut self.coordinators);
+                let shown = Vec::from_iter(coordinators.iter_mut().map(|(clock, error)| {
+                    (clock.show(self.now(*error)), Duration::from_secs(self.second))
+                }));
                 for (clock, now) in self.clocks.iter_mut().zip(nows) {
+                    clock.coordinators_answered(shown.clone());
                     if clock.asks_store(now) {
                         clock.store_answered(stored, now);
                     }
@@ -303,13 +353,22 @@ mod tests {
                     self.last_cut.1 = self.last_cut.1.max(time);
                     clock.take_cut(self.last_cut, [view.machines(), 3], now);
                 }
+                for (clock, error) in &mut coordinators {
+                    clock.take_cut(self.last_cut, [view.machines(), 3], self.now(*error));
+                }
+                self.coordinators = coordinators;
             }
             let error = (self.last_cut.1 / SECOND) as i64 - (START + self.second) as i64;
             (!is_in_doubt).then_some(error)
         }
 
-        /// Loses every worker, and starts the first again after `seconds`.
+        /// Loses every process, and starts the first machine's worker and coordinator after `seconds`.
         fn restart(&mut self, seconds: u64, error: i64) {
+            self.coordinators = vec![(Clock::default(), error)];
+            self.restart_workers(seconds, error);
+        }
+
+        fn restart_workers(&mut self, seconds: u64, error: i64) {
             (self.clocks, self.second) = (Default::default(), self.second + seconds);
             let now = self.now(error);
             self.clocks[0].take_cut(self.last_cut, [3, 3], now);
@@ -339,6 +398,14 @@ mod tests {
         clock.take_cut((1, 50 * SECOND), [3, 3], after(5));
         let Reading { carried, is_sure, .. } = clock.read(0, Some(Duration::ZERO), after(6));
         assert_eq!((carried, is_sure), (56 * SECOND, true));
+    }
+
+    #[test]
+    fn a_worker_that_was_suspended_catches_up_with_the_cuts_of_a_minority() {
+        let mut cluster = Cluster::new();
+        let woken = Now { elapsed: Duration::from_secs(cluster.second), ..cluster.now(3600) };
+        cluster.clocks[0].take_cut((99, woken.unix_micros), [1, 3], woken);
+        assert!(is_close(cluster.clocks[0].carried(woken), woken.unix_micros));
     }
 
     #[test]
@@ -378,7 +445,33 @@ mod tests {
         }
     }
 
-    /// A known issue: see journal/bugs/W9.md.
+    #[test]
+    fn a_coordinator_that_outlives_the_workers_knows_the_time_whatever_the_clocks_say() {
+        for wrong in [YEAR, 5, -5, -3600, -YEAR] {
+            for store in [Some(wrong), None] {
+                let mut cluster = Cluster { store, ..Cluster::new() };
+                cluster.coordinators[0].1 = wrong;
+                cluster.restart_workers(12 * 3600, wrong);
+                assert_eq!(cluster.run(15, |_| vec![wrong]), Some(0), "{wrong}");
+            }
+        }
+    }
+
+    #[test]
+    fn after_a_full_stop_any_right_clock_keeps_the_others_from_moving_the_time_ahead() {
+        for wrong in [YEAR, 5] {
+            for right in 1..8 {
+                let [worker, store, coordinator] =
+                    [1, 2, 4].map(|it| wrong * i64::from(right & it == 0));
+                let mut cluster = Cluster { store: Some(store), ..Cluster::new() };
+                cluster.restart(12 * 3600, worker);
+                cluster.coordinators[0].1 = coordinator;
+                assert_eq!(cluster.run(15, |_| vec![worker]), Some(0), "{wrong} {right:03b}");
+            }
+        }
+    }
+
+    /// A known issue: see journal/bugs/W9.md. The only coordinator shares that clock too.
     #[test]
     #[should_panic = "one machine moved the time"]
     fn one_machine_cannot_move_the_time_although_the_store_shares_its_clock() {

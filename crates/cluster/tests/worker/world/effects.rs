@@ -67,6 +67,7 @@ impl World {
                 self.tell(name, Event::Claimed(Err("it is another cluster's".into())));
             }
             Effect::ClaimStore(secret) => self.tell(name, Event::Claimed(Ok(secret))),
+            Effect::ReadCoordinatorClocks => {}
             Effect::ReadStoreClock => self.tell(name, Event::StoreClock(Some(self.millis))),
             Effect::InspectStore(_) => {
                 let newest = self.store.keys().map(|&(_, epoch, _)| epoch).max();

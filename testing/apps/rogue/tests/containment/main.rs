@@ -9,3 +9,4 @@ mod poison;
 mod reads;
 mod replays;
 mod rig;
+mod wrong_clock;

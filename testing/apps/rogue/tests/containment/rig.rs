@@ -27,8 +27,13 @@ pub(crate) struct Started(pub Child);
 
 impl Rig {
     pub(crate) fn start(workers: usize) -> Self {
+        Self::start_with(workers, &[])
+    }
+
+    pub(crate) fn start_with(workers: usize, more_options: &[&str]) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let options = ["--workers", &workers.to_string(), "--partitions", "8", "--no-restart"];
+        let options = [&options, more_options].concat();
         let cluster = Cluster::start(env!("CARGO_BIN_EXE_rogue"), dir.path(), &options).unwrap();
         Self { client: Client(cluster.manifest().gateways[0].clone()), cluster, dir }
     }
