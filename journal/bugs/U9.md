@@ -6,8 +6,10 @@
 
 **Fix.** `chaos` also counts the 30 s from the last fault or the end of a timed one, if enough of the cluster is left then, and does not heal the rest before that time is over. The memory test has its limit of 320 MiB again, with the larger load of 590c8f1. In four runs on a busy machine, a worker took at most 276 MiB.
 
+Mirrors are in the simulator's `--shared-reads` runs. They are often behind, short of room or dropped, and each answer must be exactly the bytes that were stored. Two planted bugs check that.
+
 **Test.** `commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down`, in `testing/chaos/src/injection.rs`, and `values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill`.
 
 **Cost.** None.
 
-**Still open.** Mirrors, and the fence for a slow Kafka controller, are in no simulation. The four tests that failed at a load average of over 100 have not been traced.
+**Still open.** The fence for a slow Kafka controller is in no simulation. The four tests that failed at a load average of over 100 have not been traced.

@@ -259,7 +259,7 @@ fn a_few_seeds_share_their_reads_of_the_store() {
 #[ignore = "slow: three hundred clusters"]
 fn three_hundred_more_seeds_share_their_reads_of_the_store() {
     let counts = share_reads(12..312);
-    for rarity in ["", ": lies noticed", ": not answered", ": refused"] {
+    for rarity in ["", ": lies noticed", ": not answered", ": refused", ": from a mirror"] {
         let rarity = format!("shared reads{rarity}");
         assert!(counts.get(&*rarity) >= Some(&20), "too few {rarity}: {counts:#?}");
     }

@@ -250,6 +250,9 @@ impl Driver {
                 let view = self.worker.condition().view;
                 world.clocks.borrow_mut().began.insert((view, epoch), at);
             }
+            Effect::Observe(Observation::Checkpoint(_)) if world.config.shares_reads => {
+                self.store_tasks.update_mirrors(host);
+            }
             Effect::Observe(Observation::Load(load)) => {
                 host.process.liveness.borrow_mut().set_load(load);
             }

@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 use self::driver::Driver;
 pub(crate) use self::monitor::BadCalls;
 use self::monitor::Observed;
-use self::shared_reads::SpanCache;
 pub use self::shared_reads::shared_reads;
+use self::shared_reads::{Mirrors, SpanCache};
 use crate::additions::TRUE_CLOCK;
 use crate::census::Traffic;
 use crate::log::Stream;
@@ -62,6 +62,7 @@ pub(crate) struct Process {
     pub(crate) traffic: RefCell<Traffic>,
     observed: Arc<Mutex<Observed>>,
     spans: SpanCache,
+    mirrors: Mirrors,
 }
 
 impl Process {
@@ -164,6 +165,7 @@ impl World {
             pressure: Cell::default(),
             observed: Arc::default(),
             spans: SpanCache::default(),
+            mirrors: Mirrors::default(),
             tasks: RefCell::default(),
             traffic: RefCell::default(),
         });

@@ -3,6 +3,8 @@
 //! A load that shares its reads may fail for any reason, and is then made directly. That would hide
 //! a mistake in the sharing itself. So the promise here is that a load finds no damage unless a reader
 //! has lied to it. The rest of the simulator checks that no lie gets into the state.
+//!
+//! Readers answer from their mirrors where they can. Those are often behind, short of room or dropped.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +17,7 @@ use bytes::Bytes;
 use epochwright_cluster::Checkpoint;
 use epochwright_engine::{Partition, PartitionId, WorkerIndex};
 use epochwright_snapshot::{
-    Error, LoadProgress, ObjectStore, SharedRead, SharedReaders, Snapshots,
+    Error, LoadProgress, Mirror, ObjectStore, Part, SharedRead, SharedReaders, Snapshots,
 };
 use futures::channel::{mpsc, oneshot};
 use futures::future::Shared;
@@ -45,6 +47,48 @@ type Span = Shared<oneshot::Receiver<Bytes>>;
 /// What a worker has read for others.
 #[derive(Default)]
 pub(super) struct SpanCache(RefCell<BTreeMap<(String, u64, u64), Span>>);
+
+/// A worker's mirrors of other workers' snapshots, by the owner's incarnation.
+#[derive(Default)]
+pub(super) struct Mirrors(RefCell<BTreeMap<u64, Mirror>>);
+
+/// Brings this worker's mirrors of some members up to the newest checkpoint. Updates may overlap, and
+/// outlive their view.
+pub(super) fn update_mirrors(host: &Host, snapshots: &Snapshots) {
+    let world = &host.world;
+    let Some(checkpoint) = world.log.borrow().control.checkpoint().cloned() else { return };
+    if world.one_in(30) {
+        host.process.mirrors.0.take();
+    }
+    for (owner, member) in (0..).zip(&checkpoint.view.members).filter(|_| world.one_in(2)) {
+        let (snapshots, checkpoint) = (snapshots.clone(), checkpoint.clone());
+        let (incarnation, max_bytes) = (member.incarnation, [300, 3000, u64::MAX][world.below(3)]);
+        host.spawn(&host.process.scope, async move |Host { process, .. }| {
+            let previous =
+                process.mirrors.0.borrow().get(&incarnation).cloned().unwrap_or_default();
+            if let Ok(mirror) = snapshots.mirror(&checkpoint, owner, &previous, max_bytes).await {
+                process.mirrors.0.borrow_mut().insert(incarnation, mirror);
+            }
+        });
+    }
+}
+
+/// A mirror's answer must be exactly what was stored, even if the object has been deleted since.
+fn from_mirror(Host { world, process }: &Host, read: &SharedRead) -> Option<Bytes> {
+    let answer = process.mirrors.0.borrow().values().find_map(|mirror| mirror.answer(read))?;
+    let object = world.objects.ever.lock().get(&read.object).cloned().unwrap_or_default();
+    let is_right = match &read.span {
+        Part::Last(_) => object.ends_with(&answer),
+        Part::Range(span) => {
+            answer == read.cut(&object.slice(span.start as usize..span.end as usize))
+        }
+    };
+    if !is_right {
+        world.fail(format!("a mirror has the wrong bytes for {read:?}"));
+    }
+    world.count("shared reads: from a mirror");
+    Some(answer)
+}
 
 /// Loads `share`, which is a part of `wanted`. Returns `None` if it must be loaded directly.
 pub(super) async fn load(
@@ -107,12 +151,12 @@ impl Connections {
             return;
         }
         let answered = world.scheduler.timeout(ANSWER_TIMEOUT, serve(&host, owner, read.clone()));
-        let Some(span) = answered.await.flatten() else {
+        let Some((span, bytes)) = answered.await.flatten() else {
             world.count("shared reads: not answered");
             self.broken.borrow_mut().insert(owner);
             return;
         };
-        let mut bytes = read.cut(&span).to_vec();
+        let mut bytes = bytes.to_vec();
         if !bytes.is_empty() && world.is_fault_period() && world.one_in(30) {
             self.has_lied.set(true);
             let at = world.below(bytes.len());
@@ -127,17 +171,24 @@ impl Connections {
     }
 }
 
-/// The span, from the worker that reads for `owner`. It is empty if the store did not give it.
-async fn serve(host: &Host, owner: WorkerIndex, read: SharedRead) -> Option<Bytes> {
+/// What the worker that reads for `owner` has of the span, and the wanted part. Both are empty if
+/// neither a mirror nor the store gave it.
+async fn serve(host: &Host, owner: WorkerIndex, read: SharedRead) -> Option<(Bytes, Bytes)> {
     let (world, me) = (Rc::clone(&host.world), host.process.node);
     let members = Vec::from_iter(world.log.borrow().control.view()?.members.iter().map(machine_of));
     let process = world.live_worker(members[usize::from(owner) % members.len()])?;
     let (reader, (answer, answered)) = (Host { world, process }, oneshot::channel());
     reader.spawn(&reader.process.scope, async move |reader| {
         reader.world.get_through(me, reader.process.node).await;
-        let span = cached_span(&reader, read).await.unwrap_or_default();
+        let found = match from_mirror(&reader, &read) {
+            Some(bytes) => (bytes.clone(), bytes),
+            None => {
+                let span = cached_span(&reader, read.clone()).await.unwrap_or_default();
+                (span.clone(), read.cut(&span))
+            }
+        };
         reader.world.get_through(reader.process.node, me).await;
-        answer.send(span).ok();
+        answer.send(found).ok();
     });
     answered.await.ok()
 }

@@ -119,6 +119,10 @@ impl StoreTasks {
         }
     }
 
+    pub(super) fn update_mirrors(&self, host: &Host) {
+        shared_reads::update_mirrors(host, &self.snapshots);
+    }
+
     pub(super) fn cancel_loads(&mut self) {
         self.loads.renew();
     }

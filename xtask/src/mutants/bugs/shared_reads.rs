@@ -15,6 +15,14 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("snapshot/src/sharing.rs", "start - span.start..end - span.start", "*start..*end")],
     },
     Mutant {
+        bug: "a mirror answers from the start of the span",
+        edits: &[("snapshot/src/mirror.rs", "(span.start + wanted.start,", "(span.start,")],
+    },
+    Mutant {
+        bug: "a mirror gives its manifest for any object",
+        edits: &[("snapshot/src/mirror.rs", "(*name == object)", "(*name == object || true)")],
+    },
+    Mutant {
         bug: "a part is asked of a span that holds only its start",
         edits: &[("snapshot/src/sharing.rs", "*end <= it.end", "*start < it.end")],
     },
