@@ -6,15 +6,15 @@
 
 **Fix.** A worker reports that an intent does not fit. A member does so as soon as it is short of memory, since calls are refused from then on. Coordinators never force such a move, so the leaving workers stay. A newcomer that is too small is left out of the plan. A member that is out of memory after a start or a failure is evicted if all others have over twice its memory.
 
+Only a finished preload shows that a move fits, so one that is not ready is never forced, however long it takes. If commits stop for 10 s during a `scale` to fewer workers, `up` starts those that have left again, and tells them to stop once they are back.
+
 **Test.** `a_move_that_does_not_fit_waits_for_more_memory`, `a_newcomer_that_is_too_small_stays_out_and_does_not_keep_others_out` and `a_member_that_is_out_of_memory_is_evicted_if_the_others_have_much_more`. `a_worker_that_was_told_to_stop_stays_until_the_others_have_room` has real workers, in the simulator.
+`a_slow_preload_does_not_end_in_a_move_that_may_not_fit` and `a_move_waits_until_it_is_ready_however_long_that_takes` have the slow preload. They replace two tests that expected the forced move. `a_leaving_worker_that_fails_is_started_again_if_the_rest_cannot_take_over` has real processes.
 
-**Cost.** Heartbeats have two more fields, in protocol 2. A worker that was told to stop may stay until it is killed. The preload is tried again every 30 s, and each attempt gets calls refused for a moment.
+**Cost.** Heartbeats have two more fields, in protocol 2. A worker that was told to stop may stay until it is killed. The preload is tried again every 30 s, and each attempt gets calls refused for a moment. A preload that is stuck holds up its move until that worker is stopped, while commits go on.
 
-**Still open.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. If a leaving worker then fails, the rest may be too few for the state until someone adds one.
-A move still goes ahead unchecked if its preload runs at under 32 MB/s for two minutes or more. A preload that is stuck must not keep workers for ever.
-`a_slow_preload_does_not_end_in_a_move_that_may_not_fit` shows the unchecked move, and is expected to fail.
-`testing/known-bugs/leaving-worker-fails-in-a-move-that-does-not-fit.py` shows the failure after `scale`. The slow preload has no script.
+**Limits.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. Without `up`, or with `--no-restart`, whoever stops the workers must start one again if the rest cannot hold the state.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
 Commits then resumed after 12.5 s. A move is also no longer forced before its preload could have filled the worker's memory. That keeps old objects in the store for longer, and `up` no longer shrinks a cluster whose move takes over 290 s.
-The tests are `a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an_hour` and `a_move_is_not_forced_before_its_preload_could_have_filled_the_memory`. The second, and the earlier test in the simulator, were seen to fail without their changes.
+The test is `a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an_hour`. The earlier test in the simulator was seen to fail without its change.

@@ -32,6 +32,7 @@ mod requests;
 pub mod restore;
 pub mod scale;
 mod security;
+mod shrink;
 mod supervisor;
 mod topology;
 mod tuning;

@@ -14,6 +14,7 @@ use crate::autoscaler::Autoscaler;
 use crate::readiness::Status;
 use crate::relaunch::Relaunch;
 use crate::requests::{Caller, Request, Requests};
+use crate::shrink::Shrink;
 use crate::supervisor::Supervisor;
 use crate::topology::WorkerFactory;
 use crate::tuning::TUNING;
@@ -27,6 +28,8 @@ pub(crate) struct WorkerManager<'a> {
     origin: Instant,
     last_reading: Instant,
     resizing: Option<Resizing>,
+    /// It outlasts `resizing`, since the workers that were told to stop go on waiting.
+    shrink: Option<Shrink>,
     /// The answer to an upgrade, delayed until `cluster.json` shows the new processes.
     upgraded: Option<(Caller, anyhow::Result<()>)>,
 }
@@ -56,6 +59,7 @@ impl<'a> WorkerManager<'a> {
             origin,
             last_reading,
             resizing,
+            shrink: None,
             upgraded: None,
         }
     }
@@ -63,6 +67,11 @@ impl<'a> WorkerManager<'a> {
     /// Call this only while `cluster.json` is up to date, because it may report success to a
     /// caller.
     pub(crate) fn poll(&mut self, supervisor: &mut Supervisor, interrupt: &Interrupt) {
+        if self.shrink.is_some()
+            && let Some(status) = self.reading()
+        {
+            self.shrink.take_if(|shrink| shrink.watch(&status, supervisor));
+        }
         if let Some((caller, outcome)) = self.upgraded.take() {
             caller.answer(&outcome);
         } else if let Some(mut resizing) = self.resizing.take() {
@@ -81,6 +90,8 @@ impl<'a> WorkerManager<'a> {
             match request {
                 Request::Scale(workers) => {
                     self.autoscaler.iter_mut().for_each(Autoscaler::reset);
+                    let from = supervisor.listed_workers();
+                    self.shrink = Shrink::between(from, workers.into()).filter(|_| self.restart);
                     self.begin(supervisor, workers, Some(caller));
                 }
                 Request::Upgrade(..) if !caller.is_connected() => {}
@@ -103,20 +114,26 @@ impl<'a> WorkerManager<'a> {
     }
 
     fn size_for_the_load(&mut self, supervisor: &Supervisor) -> Option<u16> {
-        let status = self.reading()?;
+        let status = self.autoscaler_reading()?;
         let workers = supervisor.workers(self.restart).len().max(1) as u16;
         self.autoscaler.as_mut()?.read(self.origin.elapsed(), workers, status.busy_workers)
     }
 
     fn size_to_go_back_to(&mut self) -> Option<u16> {
-        let status = self.reading()?;
+        let status = self.autoscaler_reading()?;
         self.autoscaler.as_mut()?.watch(self.origin.elapsed(), status.epoch)
     }
 
-    /// A gateway's status, if the autoscaler's next reading is due.
+    fn autoscaler_reading(&mut self) -> Option<Status> {
+        self.autoscaler.as_ref().filter(|_| self.shrink.is_none())?;
+        self.reading()
+    }
+
+    /// A gateway's status, if the next reading is due.
     fn reading(&mut self) -> Option<Status> {
-        let is_due = self.last_reading.elapsed() >= TUNING.autoscaler.reading_interval;
-        self.autoscaler.as_ref().filter(|_| is_due)?;
+        if self.last_reading.elapsed() < TUNING.autoscaler.reading_interval {
+            return None;
+        }
         self.last_reading = Instant::now();
         self.gateways.iter().find_map(|url| self.worker_factory.status_client().status(url))
     }
@@ -147,7 +164,8 @@ impl<'a> WorkerManager<'a> {
     /// Whether the partitions have moved. A worker that dies and will not be restarted is not
     /// waited for.
     fn has_moved(&self, resizing: &mut Resizing, supervisor: &Supervisor) -> bool {
-        if supervisor.is_anyone_leaving() {
+        if supervisor.is_anyone_leaving() || self.shrink.as_ref().is_some_and(|it| it.is_suspended)
+        {
             return false;
         }
         let expected = supervisor.workers(self.restart);

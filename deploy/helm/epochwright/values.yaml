@@ -36,7 +36,7 @@ workers:
   resources:
     requests: { cpu: "1", memory: 4Gi }
     limits: { memory: 4Gi }
-  # A worker that is told to stop waits for up to two minutes while others load its partitions.
+  # A worker that is told to stop waits while others load its partitions, and is killed after this long.
   terminationGracePeriodSeconds: 180
   nodeSelector: {}
   tolerations: []

@@ -3,6 +3,9 @@
 //! Coordinators need not agree. One that wants the same members as the current intent adopts it,
 //! whoever proposed it. One that wants all of its changes and more replaces it. Any other waits for
 //! the intent to happen or to expire.
+//!
+//! Only a finished preload shows that a view fits in memory, and will load in time. So a view that
+//! is not ready is never forced, however long that takes.
 
 use std::time::Duration;
 
@@ -21,8 +24,7 @@ pub(super) struct Moves {
 struct SeenIntent {
     intent: Intent,
     fingerprint: u64,
-    /// When it was first read, or when a worker last reported a reason not to force it.
-    first_read: Duration,
+    /// Since when it has been ready, and no worker has reported a reason not to force it.
     ready_since: Option<Duration>,
     last_read: Duration,
 }
@@ -31,15 +33,8 @@ impl Moves {
     pub(super) fn read(&mut self, now: Duration, intent: &Intent) {
         let fingerprint = intent.fingerprint();
         let same = self.seen(now).filter(|seen| seen.fingerprint == fingerprint);
-        let first_read = same.map_or(now, |seen| seen.first_read);
         let ready_since = same.and_then(|it| it.ready_since).or(intent.ready.then_some(now));
-        let seen = SeenIntent {
-            intent: intent.clone(),
-            fingerprint,
-            first_read,
-            ready_since,
-            last_read: now,
-        };
+        let seen = SeenIntent { intent: intent.clone(), fingerprint, ready_since, last_read: now };
         *self = Self { current: Some(seen), quiet_until: now };
     }
 
@@ -57,7 +52,7 @@ impl Moves {
         if let Some(seen) = &mut self.current
             && is_unsafe
         {
-            (seen.first_read, seen.ready_since) = (now, None);
+            seen.ready_since = None;
         }
         if now < self.quiet_until {
             return None;
@@ -81,19 +76,15 @@ impl Moves {
 impl SeenIntent {
     fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
-        let is_overdue =
-            self.ready_since.is_some_and(|since| now - since >= TUNING.views.ready_timeout);
+        let has_been_ready = |time| self.ready_since.is_some_and(|since| now - since >= time);
+        let is_overdue = has_been_ready(TUNING.views.ready_timeout);
         let is_prepared = |member: &Member| {
             health.any_worker(|worker| {
                 worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
             })
         };
-        let loading = view.members.iter().filter(|member| !is_prepared(member));
-        let memory =
-            loading.filter_map(|it| Some(health.lately(it)?.heartbeat.condition.state_bytes));
-        let timeout = TUNING.views.preload_timeout(memory.max().unwrap_or(0));
-        let has_waited =
-            (is_overdue && view.adds_to(health.members)) || now - self.first_read >= timeout;
+        let has_waited = (is_overdue && view.adds_to(health.members))
+            || has_been_ready(TUNING.views.intent_timeout);
         // Only worker 0 knows when another version can take over.
         if has_waited && view.version() == health.version {
             return Some(ControlRecord::View(view.clone()));

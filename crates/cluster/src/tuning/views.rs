@@ -43,11 +43,11 @@ pub struct Views {
     /// checkpoint is. Under overload no checkpoint is recent, and that is when more workers are
     /// needed most.
     pub(crate) ready_timeout: Duration,
-    /// After this long the view changes even if it is not prepared, since cleaning the store cannot
-    /// wait for ever. An upgrade is exempt: it reads every value, and lasts only as long as its command.
+    /// Any other view is appended once it has been ready for this long, unless it is an upgrade.
+    /// Cleaning the store waits at least as long for a preload, but cannot wait for ever.
     pub(crate) intent_timeout: Duration,
-    /// It waits longer for a worker whose memory a preload would not have filled by then, at this
-    /// many bytes a second. Until then that worker cannot know whether the move fits.
+    /// Cleaning waits longer for a worker whose memory a preload would not have filled by then, at this
+    /// many bytes a second.
     pub(crate) min_preload_rate: u64,
     pub(crate) max_intent_timeout: Duration,
     /// How often a command repeats its request for an upgrade or a drain, so that it does not
@@ -77,7 +77,7 @@ pub struct Views {
 }
 
 impl Views {
-    /// How long a move waits for a worker that has this much memory for state, which is about half
+    /// How long cleaning waits for a worker that has this much memory for state, which is about half
     /// of all its memory.
     pub(crate) fn preload_timeout(&self, state_bytes: u64) -> Duration {
         Duration::from_secs(state_bytes / self.min_preload_rate * 2)

@@ -294,10 +294,12 @@ fn a_move_is_planned_again_without_a_newcomer_that_died() {
 }
 
 #[test]
-fn a_move_that_is_never_ready_happens_all_the_same() {
+fn a_move_waits_until_it_is_ready_however_long_that_takes() {
     let mut rig = Rig::running(2);
     (rig.workers[0].preloads, rig.workers[1].leaving) = (false, true);
-    assert_eq!((rig.run(119_000), rig.run(2000), rig.members()), (0, 1, vec![0]));
+    assert_eq!(rig.run(3_700_000), 0);
+    rig.workers[0].preloads = true;
+    assert_eq!((rig.run(200), rig.members()), (1, vec![0]));
 }
 
 #[test]
@@ -507,22 +509,11 @@ fn a_spare_takes_over_from_a_last_member_that_takes_no_connections() {
     assert_eq!(rig.run(60_000), 0, "gateways reach this member");
 }
 
-/// A known issue: see journal/bugs/H7.md.
 #[test]
-#[should_panic = "the move went ahead unchecked"]
 fn a_slow_preload_does_not_end_in_a_move_that_may_not_fit() {
     let mut rig = Rig::running(2);
     (rig.workers[0].preloads, rig.workers[0].state_bytes) = (false, 4_000_000_000);
     rig.workers[1].leaving = true;
     rig.run(300_000);
     assert_eq!(rig.members(), [0, 1], "the move went ahead unchecked");
-}
-
-#[test]
-fn a_move_is_not_forced_before_its_preload_could_have_filled_the_memory() {
-    let mut rig = Rig::running(2);
-    (rig.workers[0].preloads, rig.workers[0].state_bytes) = (false, 4_000_000_000);
-    rig.workers[1].leaving = true;
-    assert_eq!(rig.run(245_000), 0);
-    assert_eq!((rig.run(10_000), rig.members()), (1, vec![0]));
 }

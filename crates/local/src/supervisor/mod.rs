@@ -62,6 +62,11 @@ impl Supervisor {
         self.nodes.iter().filter(listed).map(|node| node.process.clone()).collect()
     }
 
+    /// How many workers are meant to stay, or are still leaving.
+    pub(crate) fn listed_workers(&self) -> usize {
+        self.processes().iter().filter(|process| process.role == Role::Worker).count()
+    }
+
     /// The names of the workers that are meant to stay, oldest first.
     pub(crate) fn workers(&self, dead_too: bool) -> Vec<String> {
         let counts = |node: &&Node| node.is_serving_worker() && (dead_too || !node.is_dead());

@@ -94,6 +94,22 @@ fn a_sale_stays_right_when_either_side_of_a_move_crashes() {
 }
 
 #[test]
+fn a_leaving_worker_that_fails_is_started_again_if_the_rest_cannot_take_over() {
+    let (_dir, mut cluster) = start(&["--workers", "2"]);
+    cluster.freeze("worker-0").unwrap();
+    let mut scaling = cluster.scale(1).unwrap();
+    eventually("its end", || cluster.pid("worker-1").err());
+    let client = Client::of(&cluster, 0);
+    let has_committed =
+        || client.call_once("after", "wallet/ada/get", "").is_some_and(|it| it.status == 200);
+    eventually("a commit", || has_committed().then_some(()));
+
+    cluster.thaw("worker-0").unwrap();
+    assert!(scaling.wait().unwrap().success());
+    assert_eq!(cluster.reread().unwrap().with_role(Role::Worker).count(), 1);
+}
+
+#[test]
 fn the_last_worker_stops_when_told_to_though_nobody_takes_over() {
     let (_dir, cluster) = start(&["--workers", "1", "--no-restart"]);
     cluster.terminate("worker-0").unwrap();

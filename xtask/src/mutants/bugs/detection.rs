@@ -26,8 +26,8 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/coordinator/versions.rs", "commonest.filter(|_| allows_any)", "commonest.filter(|_| allows_any || true)")],
     },
     Mutant {
-        bug: "a coordinator forces the view of an upgrade whose preload is slow",
-        edits: &[("cluster/src/coordinator/moves.rs", " && view.version() == health.version", "")],
+        bug: "a coordinator forces a view whose preload is slow",
+        edits: &[("cluster/src/coordinator/moves.rs", "(self.intent.ready && fits) ||", "fits ||")],
     },
     Mutant {
         bug: "a stalled step does not hasten pings and heartbeats",
