@@ -166,6 +166,7 @@ impl Coordinator {
                 self.pending = None;
                 self.probation
                     .view_changed(now, view, is_live, |it| self.suspicions.has_stalled(it));
+                self.suspicions.view_changed(now, view);
             }
             ControlRecord::Cut(cut) => {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {

@@ -45,6 +45,15 @@ impl Fault {
     pub(super) fn lets_epochs_run(self) -> bool {
         matches!(self, Self::LostStore | Self::ManyLostStore | Self::Slow | Self::StuckSaving)
     }
+
+    /// Whether it is a stall during which nothing commits, and whose timing begins anew in each view.
+    pub(super) fn stops_commits(self) -> bool {
+        (Self::BlockedEngine..=Self::RecoveryWithoutStore).contains(&self)
+    }
+
+    pub(super) fn may_be_long_work(self) -> bool {
+        matches!(self, Self::EndlessStep | Self::StuckOnStore)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -48,7 +48,8 @@ pub(super) struct Stalls {
 
 /// An upload shows no progress. So a worker whose large writes hang looks like one that has the
 /// largest part while the store is slow for all. The first such worker is evicted. If its heirs are
-/// late too, then the store is slow, and they are spared while they pass their tests.
+/// late too, then the store may be slow. They are spared while they pass their tests, for as long as
+/// their parts would take at the rate at which the others have saved theirs.
 #[derive(Debug, Default)]
 pub(super) struct SlowSaves {
     /// By incarnation, since when each part has been late, and whether its worker passes its test.
@@ -71,6 +72,7 @@ impl SlowSaves {
         &mut self,
         now: Duration,
         health: &ClusterHealth<'_>,
+        heard: &Heard<'_>,
         late: &mut Vec<(usize, Duration)>,
     ) {
         let before = std::mem::take(&mut self.late);
@@ -89,12 +91,29 @@ impl SlowSaves {
             }
         }
         if let Some((_, evicted)) = self.spared.filter(|(until, _)| now < *until) {
+            let expected = expected_save_time(health, heard);
             late.retain(|(index, _)| {
                 let worker = health.members[*index].incarnation;
-                !self.late[&worker].1 || evicted == Some(worker)
+                let (since, passes) = self.late[&worker];
+                !passes || evicted == Some(worker) || now - since >= expected
             });
         }
     }
+}
+
+/// How long the unsaved parts of a checkpoint would take, one after another, if the largest saved
+/// part shows the store's rate. That is taken to have been as slow as any.
+fn expected_save_time(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Duration {
+    let in_view = heard.values().filter(|it| it.heartbeat.condition.view == health.number);
+    let parts =
+        Vec::from_iter(in_view.filter_map(|it| Some((it.heartbeat.condition.checkpoint?, it))));
+    let saved = || parts.iter().filter(|(part, _)| part.is_saved);
+    let Some(largest) = saved().map(|(part, _)| part.bytes).max() else { return Duration::MAX };
+    let slowest = saved().map(|(_, it)| it.save_time()).max().unwrap_or_default();
+    let unsaved =
+        parts.iter().filter(|(part, _)| !part.is_saved).map(|(part, _)| part.bytes as f64);
+    let seconds = slowest.as_secs_f64() * unsaved.sum::<f64>() / largest.max(1) as f64;
+    Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
 }
 
 impl Stalls {
@@ -126,7 +145,7 @@ impl Stalls {
         });
         let mut timed = BTreeMap::from_iter(timed);
         let mut late = unsaved(health, &heard);
-        self.slow_saves.spare(now, health, &mut late);
+        self.slow_saves.spare(now, health, &heard, &mut late);
         for (index, allowance) in late {
             let key = (health.members[index].incarnation, Fault::StuckSaving);
             timed.insert(key, (now + allowance).min(*before.get(&key).unwrap_or(&Duration::MAX)));

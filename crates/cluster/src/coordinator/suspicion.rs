@@ -16,6 +16,10 @@
 //!   evictions do not help. Checks with a factor of 1, such as silence, neither raise alarms nor
 //!   back off. Overlapping suspicions make one alarm. All alarms are forgotten once cuts have been
 //!   made for a while with no suspect.
+//!
+//! A stall stops all commits until its timeout, and the next recovery may meet another one. So the
+//! timeouts of stalls shrink with the time that earlier ones have taken since the last cut. They are
+//! at their shortest for a worker that has just returned from an eviction for the same stall.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,8 +27,8 @@ use std::time::Duration;
 use super::heartbeats::ClusterHealth;
 use super::stalls::Stalls;
 use super::{Fault, checks};
-use crate::Member;
 use crate::tuning::{TUNING, timeout};
+use crate::{Member, View};
 
 #[derive(Debug)]
 struct Alarm {
@@ -46,6 +50,10 @@ pub(super) struct Suspicions {
     calm: Duration,
     last_cut: Duration,
     pub(super) blame: Stalls,
+    /// For how long the stalls that ended in an eviction have stopped commits, since the last cut.
+    stalled_for: Duration,
+    /// The stalls that each worker was evicted for, and when it was last seen outside the view.
+    earlier_stalls: BTreeMap<(u64, Fault), Duration>,
     /// The start of each silence that may still end by itself. Entries are kept after an eviction.
     silences: BTreeMap<u64, Duration>,
     /// As of `examined`.
@@ -70,6 +78,12 @@ impl Suspicions {
         let stalled = self.blame.examine(now, health, &self.since);
         self.since = checks::run(now, health, &self.since);
         self.since.extend(stalled);
+        self.earlier_stalls.retain(|(worker, _), seen| {
+            if health.member(*worker).is_none() && health.was_heard_after(*worker, *seen) {
+                *seen = now;
+            }
+            now - *seen < TUNING.detection.calm
+        });
         self.measure_noise(now, health);
         self.raise_alarms(now, health);
 
@@ -83,8 +97,23 @@ impl Suspicions {
         evicted.iter().filter_map(|(it, fault)| Some((health.member(*it)?, *fault))).collect()
     }
 
+    /// Takes note of the stalls whose workers this view evicts.
+    pub(super) fn view_changed(&mut self, now: Duration, view: &View) {
+        let ended = self.suspects.extract_if(.., |(worker, fault), _| {
+            fault.stops_commits() && view.members.iter().all(|it| it.incarnation != *worker)
+        });
+        let mut longest = Duration::ZERO;
+        for (key @ (_, fault), since) in ended {
+            longest = longest.max(now.saturating_sub(since) + TUNING.detection.standstill);
+            if !fault.may_be_long_work() {
+                self.earlier_stalls.insert(key, now);
+            }
+        }
+        self.stalled_for += longest;
+    }
+
     pub(super) fn cut(&mut self, now: Duration) {
-        self.blame.last_cut = now;
+        (self.blame.last_cut, self.stalled_for) = (now, Duration::ZERO);
         self.calm += TUNING.detection.fresh.min(now - std::mem::replace(&mut self.last_cut, now));
         if self.calm >= TUNING.detection.calm {
             self.alarms.clear();
@@ -115,8 +144,17 @@ impl Suspicions {
 
     fn level(&self, now: Duration, key: (u64, Fault), alarms: usize) -> f32 {
         let Some(mut timeout) = timeout(key.1) else { return 1.0 };
+        if key.1.stops_commits() {
+            timeout.base = timeout.base.mul_f32(self.share_of_timeout(key));
+        }
         timeout.base = timeout.base.max(TUNING.detection.noise_factor * self.noise);
         now.saturating_sub(self.since[&key]).div_duration_f32(timeout.after(alarms))
+    }
+
+    fn share_of_timeout(&self, stall: (u64, Fault)) -> f32 {
+        let used = self.stalled_for.div_duration_f32(TUNING.detection.stall_budget);
+        let left = if self.earlier_stalls.contains_key(&stall) { 0.0 } else { 1.0 - used };
+        left.max(TUNING.detection.min_stall_share)
     }
 
     /// A worker's own alarms are ignored, or a worker with an intermittent fault would never be

@@ -138,6 +138,10 @@ pub struct Detection {
     pub(crate) stall_failures: usize,
     /// A stall that ends this soon after a worker has joined is a relapse.
     pub(crate) stall_relapse: Duration,
+    /// Once stalls have stopped commits for this long, the timeout of the next is at its shortest.
+    pub(crate) stall_budget: Duration,
+    /// That is this share of its usual length.
+    pub(crate) min_stall_share: f32,
 }
 
 const fn ms(millis: u64) -> Duration {
@@ -179,4 +183,6 @@ pub(super) const DETECTION: Detection = Detection {
     slow_store: ms(120_000),
     stall_failures: 3,
     stall_relapse: ms(60_000),
+    stall_budget: ms(16_000),
+    min_stall_share: 0.08,
 };

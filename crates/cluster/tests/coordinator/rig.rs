@@ -47,6 +47,7 @@ pub(crate) struct Worker {
     pub(crate) misses_checkpoint: bool,
     /// Whether it has saved its part of a checkpoint that is in flight.
     pub(crate) has_saved: Option<bool>,
+    pub(crate) part_bytes: u64,
     /// Nobody can connect to it, although its own connections work.
     pub(crate) drops_connections: bool,
     /// The newest view of another cluster, whose log it follows.
@@ -155,6 +156,7 @@ impl Rig {
             lacks_memory: false,
             misses_checkpoint: false,
             has_saved: None,
+            part_bytes: 0,
             state_bytes: 1 << 30,
             drops_connections: false,
             foreign_view: None,
@@ -239,7 +241,7 @@ impl Rig {
         let (lacks_memory, state_bytes) = (worker.lacks_memory && is_planned, worker.state_bytes);
         let misses_checkpoint = worker.misses_checkpoint;
         let condition = Condition { lacks_memory, state_bytes, misses_checkpoint, ..condition };
-        let part = |is_saved| CheckpointPart { epoch: 1, bytes: 0, is_saved };
+        let part = |is_saved| CheckpointPart { epoch: 1, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
         worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);

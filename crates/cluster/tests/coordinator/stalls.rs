@@ -15,6 +15,48 @@ fn an_engine_that_has_stopped_is_evicted_and_one_that_computes_gets_longer() {
     }
 }
 
+/// Returns the milliseconds until the next view.
+fn time_to_next_view(rig: &mut Rig) -> u64 {
+    (1..400).find(|_| rig.run(100) > 0).map_or(u64::MAX, |rounds| rounds * 100)
+}
+
+#[test]
+fn stalls_that_show_one_after_another_take_under_30_seconds_in_all() {
+    for stalls in
+        [vec![Blocked; 10], vec![Computing; 3], vec![Blocked, Computing, Blocked, Computing]]
+    {
+        let mut rig = Rig::running(12).quiet();
+        let mut total = 0;
+        for (worker, state) in stalls.iter().enumerate() {
+            rig.workers[worker].engine = *state;
+            total += time_to_next_view(&mut rig);
+            rig.kill(worker);
+        }
+        assert!(total < 28_000, "{stalls:?} took {total} ms");
+        assert_eq!(rig.members(), Vec::from_iter(stalls.len()..12));
+
+        rig.run(1000);
+        rig.workers[11].engine = Blocked;
+        assert_eq!(rig.run(6500), 0, "after a cut, a stall gets its full time again");
+    }
+}
+
+#[test]
+fn a_worker_that_returns_with_the_same_stall_goes_at_once() {
+    let mut rig = Rig::running(3).quiet();
+    for (healthy_for, expected) in
+        [(0, 7000..9000), (0, 0..2500), (5000, 0..2500), (11_000, 7000..9000)]
+    {
+        rig.run(healthy_for);
+        rig.workers[1].engine = Blocked;
+        let pause = time_to_next_view(&mut rig);
+        assert!(expected.contains(&pause), "{pause} ms, not {expected:?}");
+        rig.workers[1].engine = Responsive;
+        time_to_next_view(&mut rig);
+        assert_eq!(rig.members(), [0, 1, 2]);
+    }
+}
+
 #[test]
 fn a_step_that_runs_functions_may_take_any_time() {
     let mut rig = Rig::running(3);
@@ -79,9 +121,18 @@ fn hold_up_checkpoint(rig: &mut Rig, late: usize) {
     }
 }
 
+/// Four workers, of which the last two have much the largest parts.
+fn with_large_parts() -> Rig {
+    let mut rig = Rig::running(4);
+    for (worker, bytes) in rig.workers.iter_mut().zip([1000, 1000, 5_000_000, 5_000_000]) {
+        worker.part_bytes = bytes;
+    }
+    rig
+}
+
 #[test]
 fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() {
-    let mut rig = Rig::running(4);
+    let mut rig = with_large_parts();
     hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
@@ -96,17 +147,46 @@ fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() 
     assert_eq!((rig.run(130_000), rig.run(4000), rig.members()), (0, 1, vec![0, 1]));
 }
 
+#[test]
+fn a_store_that_is_slow_for_all_parts_does_not_evict_one_worker_after_another() {
+    let mut rig = Rig::running(4);
+    rig.workers.iter_mut().for_each(|worker| worker.part_bytes = 5_000_000);
+    hold_up_checkpoint(&mut rig, 3);
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
+    rig.kill(3);
+    // It takes the parts one at a time.
+    rig.workers.iter_mut().for_each(|worker| worker.has_saved = Some(false));
+    for worker in 0..3 {
+        assert_eq!(rig.run(25_000), 0);
+        rig.workers[worker].has_saved = Some(true);
+    }
+}
+
 /// A known issue: see journal/bugs/H2.md.
 #[test]
 #[should_panic = "the second worker stays"]
-fn a_second_worker_whose_large_writes_hang_goes_within_30_seconds() {
-    let mut rig = Rig::running(4);
+fn a_second_worker_whose_large_writes_hang_goes_although_it_has_much_the_largest_part() {
+    let mut rig = with_large_parts();
     hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
     hold_up_checkpoint(&mut rig, 2);
-    rig.run(30_000);
-    assert_eq!(rig.members(), [0, 1], "the second worker stays");
+    assert!(time_to_next_view(&mut rig) < 20_000, "the second worker stays");
+    assert_eq!(rig.members(), [0, 1]);
+}
+
+#[test]
+fn a_second_worker_whose_large_writes_hang_goes_within_30_seconds() {
+    let mut rig = Rig::running(4);
+    for (worker, bytes) in rig.workers.iter_mut().zip([1_000_000, 2_000_000, 5_000_000, 0]) {
+        worker.part_bytes = bytes;
+    }
+    hold_up_checkpoint(&mut rig, 3);
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
+    rig.kill(3);
+    hold_up_checkpoint(&mut rig, 2);
+    assert!(time_to_next_view(&mut rig) < 20_000, "the second worker stays");
+    assert_eq!(rig.members(), [0, 1]);
 }
 
 #[test]
