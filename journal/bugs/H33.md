@@ -1,4 +1,4 @@
-# H33: a damaged large value that a replay needs stops the cluster
+# H33: a damaged large value that a replay needs stopped the cluster
 
 **How it showed.** A call read a large value from memory and committed. All nodes crashed before the next checkpoint, and one bit of
 that value flipped in the store. Every worker then stopped in its replay, so calls for other entities did not commit either.
@@ -6,21 +6,24 @@ that value flipped in the store. Every worker then stopped in its replay, so cal
 **Cause.** The log has the call, and not what it wrote. A recovery gets those writes from a redo log, or else by running the call
 again, which needs the value. Here the redo logs were lost with the workers, and the store had the only other copy.
 
-**Fix.** None. No recovery can be right once that has happened:
+**Fix.** The value's bits must survive the damage, so every object now has Reed-Solomon parity: 10 pages for each 256, with a
+checksum of each page. It repairs any ten damaged pages in a MiB, and so any 4 KiB in a row, in segments and manifests alike. Every
+read that fails a checksum tries it, in a load, a fetch, a lookup, a compaction, an export or a backup. The repaired bytes must
+pass the same checksums. The owner's [scrub](L8.md) then stores the object again.
+
+**Test.** `a_replay_gets_through_a_flipped_bit_in_every_object` in `testing/apps/rogue/tests/containment/damage.rs`, and
+`crates/snapshot/tests/snapshots/repair.rs`. The tests that expect a refusal now spoil the parity too.
+
+**Cost.** Objects are 4% larger, and at least 5 KiB. Each block's checksum is computed once more when it is read. The format keeps
+its number, since the parity lies where earlier builds do not read. Their objects have none until compaction rewrites them. A
+backup has none either, and a restore adds it.
+
+**Limits.** If the object is gone, or is damaged beyond its parity, and the workers that had the value or a redo log are lost
+too, no recovery can be right:
 
 - The call's effects may depend on every bit of the value, and those bits no longer exist anywhere.
 - It cannot be skipped or given `retry`, since its client has been told that it committed.
 - It cannot wait by itself. Only a run shows which entities it wrote, so any later call may depend on it.
 
-It could only be prevented, by writing the value or the call's effects to the log before every such call is answered. That changes
-the commit protocol, and was not tried. Stopping with the object's name gives no wrong answer, and the cluster goes on once the
-object has been [put back from a backup](../../docs/operations/backup.md#repairing-the-store-from-a-backup).
-
-**Test.** `testing/known-bugs/damaged-value-stops-a-replay.py`, which is expected to fail.
-
-**Cost.** None.
-
-**Still open.** All of it. It takes damage to a value that a call has read since the last checkpoint, and a recovery that has no
-redo log for that call, as after the loss of all workers. Without a backup of the object, the cluster cannot start again.
-
-**Attacked.** An independent check ran the case again after the other fixes, and it still stops the cluster.
+A further copy, as in the log, would only move that limit. The workers stop with the object's name, and go on once it has been
+[put back from a backup](../../docs/operations/backup.md#repairing-the-store-from-a-backup).

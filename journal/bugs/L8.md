@@ -8,12 +8,17 @@
 and the object `cluster` is written again. If a recovery would need a lost object, the cluster drains and trims nothing until an audit passes. Memory may lack old replies, and the cluster then waits until their objects are put back.
 A worker whose compaction meets a damaged object saves those stacks again in the same way.
 
+An audit reads no segments, so damage that left an object's size as it was still went unnoticed. Now each owner scrubs its segments, round after round. It stores a damaged object again if [its parity](H33.md) can repair it.
+Otherwise it saves the affected stacks again from memory. If a load would need them, the cluster drains until that checkpoint is announced or the object is put back. An object in which any read has met damage is scrubbed next.
+
 **Test.** `what_the_store_loses_is_saved_again_from_memory`, `an_object_that_compaction_finds_damaged_is_saved_again_from_memory` and `a_loss_that_memory_cannot_make_good_stops_calls_until_it_is_put_back`, in `testing/apps/rogue/tests/containment/agreement.rs`.
+For the scrub, `damage_that_nobody_reads_is_repaired_or_saved_again` and `damage_that_memory_cannot_make_good_stops_calls_until_it_is_put_back` there, and `crates/snapshot/tests/snapshots/repair.rs`.
 The simulator raises false alarms, so that stacks of every kind are saved again under all its faults. It fails on any alarm that it did not raise.
 
 **Cost.** One more listing and one more read of each manifest for each trim, which is at most every 2 s. Two fields in the epoch status, in protocol 2. A compaction no longer asserts that its inputs are still in place.
+The scrub makes up to 20 requests and reads up to 8 MB a second in the whole cluster, also when it is idle.
 
-**Still open.** Calls are still confirmed for the few seconds until the next audit, since the store can lose an object just after any check. The log keeps those calls until an audit passes. An audit reads no segments, since that would be all of the state every 2 s. So damage that leaves an object's size as it was is found only when a compaction reads it. If memory cannot replace such an object, calls go on.
-`testing/known-bugs/damaged-snapshot-goes-unnoticed.py` shows such damage.
+**Limits.** The store can be damaged just after any check, and no check can read all of it at once. So calls are confirmed until the next audit, or until the scrub gets there: 5 s for a small state, and about four hours for 100 GB.
+Damage that is beyond the parity, and is followed by the loss of its owner within that time, needs a backup. Checking each object before a trim would not help, since it can be damaged afterwards. The scrub does not read the parity itself.
 
 **Attacked.** An independent check tried the tests above three times with all their clusters on one core, and they passed. It only read the audit, and found no way for an incomplete listing to raise a false alarm.

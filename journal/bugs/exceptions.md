@@ -19,6 +19,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | An old copy of the log is not noticed if no running node saw the newer records. | **Removed** by [L7](L7.md), if the store or any worker's folder knows of them. The rest is **unavoidable**: nothing is left that differs from a cluster which never got those calls. |
 | A file of the same name from another embedded log is not noticed. | **Removed** by [L7](L7.md). It is **unavoidable** for files that were mixed up while an earlier build had them, since nothing in those names their log. |
 | There is no recovery if the replay of a committed epoch always crashes. | **Unavoidable** for a system that logs calls. The call cannot be skipped, since it was confirmed, and only a run gives its effects. [H33](H33.md) has the argument. |
+| A damaged large value stops a recovery that must run a call which read it. | **Removed** by [H33](H33.md) for damage that parity repairs. The rest is **unavoidable**: no redundancy survives the loss of all of its copies. |
 | A restored cluster's positions are only above the backup's, if the restoring machine's clock is behind. | **Unavoidable.** A backup cannot know what the original did later, so only a clock can bound that. |
 
 ## Transactions, IDs and reads

@@ -209,6 +209,13 @@ pub(crate) struct StoreTuning {
     /// A compaction waits this long after it has met a damaged object, which the next job will meet
     /// again. It is about the time between minor compactions, so those do not fall behind.
     pub(crate) damage_pause: Duration,
+    /// The bytes per second that all workers' scrubs read together. That is little for a store that
+    /// shares its disks with the log, and covers 100 GB in under four hours.
+    pub(crate) scrub_rate: f64,
+    /// The least time between their requests, on average, since a store is often limited by those.
+    pub(crate) scrub_request_gap: Duration,
+    /// A small state is scrubbed only this often.
+    pub(crate) scrub_round_gap: Duration,
     /// A worker that has not seen worker 0's first snapshot for this long suspects another store.
     pub(crate) first_worker_wait: Duration,
 }
@@ -468,6 +475,9 @@ pub(crate) const TUNING: Tuning = Tuning {
         parallel_lookup_batches: 4,
         late_checkpoint: Duration::from_secs(1),
         damage_pause: Duration::from_secs(4),
+        scrub_rate: 8e6,
+        scrub_request_gap: Duration::from_millis(50),
+        scrub_round_gap: Duration::from_secs(5),
         first_worker_wait: Duration::from_secs(1),
     },
     shared_reads: SharedReadsTuning {

@@ -14,7 +14,7 @@ pub type StoredEntry = (Vec<u8>, Option<Vec<u8>>);
 pub fn decode_object(name: &str, bytes: &[u8]) -> Result<Vec<StoredEntry>, Error> {
     let Some(object) = ObjectName::parse(name) else { return Ok(Vec::new()) };
     let (mut entries, mut start, mut end) = (Vec::new(), 0, 0);
-    // It ends at the manifest, whose checksum is of another kind.
+    // It ends at the parity, or at the manifest, whose checksum is of another kind.
     while let Ok((body, rest)) = Framing::new(object).open(&bytes[end..], end as u64) {
         let (blocks, next) = (&bytes[start..end], bytes.len() - rest.len());
         end = next;

@@ -12,7 +12,15 @@ use crc_fast::{CrcAlgorithm, Digest};
 use crate::Error;
 use crate::name::ObjectName;
 
-const HEADER_BYTES: usize = 8;
+pub(crate) const HEADER_BYTES: usize = 8;
+
+/// A block that is read from the end of its object, without knowing its offset, uses this instead.
+pub(crate) const NO_OFFSET: u64 = u64::MAX;
+
+/// The length, with its header, that the block at the start of `bytes` claims to have.
+pub(crate) fn length_of_block(bytes: &[u8]) -> Option<u64> {
+    bytes.first_chunk().map(|length| u64::from(u32::from_le_bytes(*length)) + HEADER_BYTES as u64)
+}
 
 /// Writes and checks the blocks of one object.
 #[derive(Clone, Copy)]
@@ -51,6 +59,15 @@ impl Framing {
             (*checksum == self.checksum(body, offset)).then_some((body, rest))
         };
         split().ok_or_else(|| Error::corrupt(self.object, "a block fails its checksum"))
+    }
+
+    /// The length of the intact blocks that `bytes` begin with.
+    pub(crate) fn intact_bytes(&self, bytes: &[u8], offset: u64) -> u64 {
+        let mut intact = 0;
+        while let Ok((_, rest)) = self.open(&bytes[intact..], offset + intact as u64) {
+            intact = bytes.len() - rest.len();
+        }
+        intact as u64
     }
 
     fn checksum(&self, body: &[u8], offset: u64) -> [u8; 4] {

@@ -16,7 +16,7 @@ use crate::policy::{CompactionKind, Task};
 use crate::segment::{Segment, SegmentWriter};
 use crate::slice::{Slice, pack};
 use crate::value_index::ValueIndex;
-use crate::{Error, Tuning, Writer};
+use crate::{Error, Tuning, Writer, parity};
 
 /// One compaction job. Call [`step`](Self::step) until it is done, or drop it to abandon the rest.
 pub struct Compaction {
@@ -247,7 +247,12 @@ fn encode(
         object.end_segment(slice.stack);
     }
     let (object, segments) = object.finish();
-    Ok(Encoded { contents: Contents::of(&object), object: object.into(), segments })
+    let contents = Contents::of(&object);
+    Ok(Encoded {
+        contents,
+        object: parity::protect(name, object, contents.bytes, tuning),
+        segments,
+    })
 }
 
 /// Drops the tasks whose inputs have too little garbage. Counting it needs only the value indexes.

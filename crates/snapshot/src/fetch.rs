@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::block::Framing;
 use crate::name::ObjectName;
 use crate::{Error, Part, Snapshots};
 
@@ -20,6 +21,11 @@ impl Extent {
 
     pub(crate) fn contains(&self, inner: Extent) -> bool {
         self.object == inner.object && self.offset <= inner.offset && inner.end() <= self.end()
+    }
+
+    /// Whether `bytes`, which were read from this extent, are all its blocks and pass their checksums.
+    pub(crate) fn is_intact(&self, bytes: &[u8]) -> bool {
+        Framing::new(self.object).intact_bytes(bytes, self.offset) == self.bytes
     }
 
     /// Returns the part of `bytes` that `inner` covers. `bytes` must have been read from this
@@ -52,9 +58,17 @@ impl Snapshots {
         Ok(extents.iter().map(cut).collect())
     }
 
+    /// Reads whole blocks, and repairs them if need be. What is beyond repair is returned as it is,
+    /// because the caller may not need that block.
     pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes, Error> {
         let part = Part::Range(extent.offset..extent.end());
-        let bytes = self.store.get(&extent.object.to_string(), part).await?;
+        let mut bytes = self.store.get(&extent.object.to_string(), part).await?;
+        if !extent.is_intact(&bytes) {
+            self.suspects.lock().insert(extent.object);
+            if let Some(parity) = self.parity(extent.object).await? {
+                bytes = self.read_repaired(&parity, extent.offset..extent.end()).await?.into();
+            }
+        }
         if bytes.len() as u64 != extent.bytes {
             return Err(Error::corrupt(extent.object, "it is truncated"));
         }

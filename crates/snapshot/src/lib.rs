@@ -24,7 +24,8 @@
 //!   an announced checkpoint has dropped is never needed again, which is all that clean-up relies
 //!   on.
 //! - Every byte that is used has passed a checksum that also covers its object's name and its
-//!   offset. A missing or corrupt object is an error, never an empty partition.
+//!   offset. A missing or corrupt object is an error, never an empty partition. A read first tries
+//!   to repair damage with the object's `parity`, and each worker's `scrub` looks for it.
 //!
 //! Clocks, threads, retries and pacing are left to the caller, so that a simulator can run this
 //! crate on one thread. Only the `backend` module, which opens real stores, needs tokio.
@@ -48,10 +49,12 @@ mod memory;
 mod merge;
 mod mirror;
 mod name;
+mod parity;
 mod policy;
 mod progress;
 mod purge;
 mod reply_lookup;
+mod scrub;
 mod segment;
 mod select;
 mod sharing;
@@ -64,10 +67,12 @@ mod values;
 mod vouch;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 #[cfg(doc)]
 use epochwright_cluster::Checkpoint;
+use parking_lot::Mutex;
 
 pub use audit::{StoredEntry, decode_object};
 pub use backend::{OpenError, StoreAddress, TokioSpawner, open};
@@ -81,6 +86,7 @@ pub use memory::MemoryStore;
 pub use mirror::Mirror;
 pub use progress::LoadProgress;
 pub use purge::ReplacedObjects;
+pub use scrub::{Scrub, Scrubbed};
 pub use select::CheckpointReader;
 pub use sharing::{SharedRead, SharedReaders};
 pub use spawner::{InlineSpawner, Spawner};
@@ -96,11 +102,13 @@ pub struct Snapshots {
     spawner: Arc<dyn Spawner>,
     tuning: Tuning,
     value_indexes: value_index::ValueIndexes,
+    /// The objects in which a read has met damage, and which a [`Scrub`] checks first.
+    suspects: Arc<Mutex<BTreeSet<name::ObjectName>>>,
 }
 
 impl Snapshots {
     pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
-        Self { store, spawner, tuning, value_indexes: Default::default() }
+        Self { store, spawner, tuning, value_indexes: Default::default(), suspects: Arc::default() }
     }
 
     /// The same snapshots, through a wrapper around their store.

@@ -1,7 +1,7 @@
 //! The list of segments that make up one worker's partitions at one checkpoint.
 //!
 //! ```text
-//! checkpoint object = segment, ..., block of hashes, ..., block with the manifest, footer
+//! checkpoint object = segment, ..., block of hashes, ..., parity, block with the manifest, footer
 //! footer            = that block's length: u32, format: u8, "EWSN"
 //! ```
 //!
@@ -16,8 +16,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::block::Framing;
+use crate::block::{Framing, NO_OFFSET};
 use crate::name::{JobNumber, ObjectName};
+use crate::parity::Layout;
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
 
@@ -25,12 +26,8 @@ pub(crate) const FORMAT: u8 = 10;
 const MAGIC: [u8; 4] = *b"EWSN";
 const FOOTER_BYTES: usize = 9;
 
-/// A manifest is read from the end of its object without knowing its offset, so its checksum uses
-/// this value instead.
-const NO_OFFSET: u64 = u64::MAX;
-
 /// Far larger than any real object, but small enough that no sum of sizes overflows.
-const MAX_OBJECT_BYTES: u64 = 1 << 40;
+pub(crate) const MAX_OBJECT_BYTES: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StackId {
@@ -72,7 +69,7 @@ impl Contents {
 
 /// The end of a checkpoint's object.
 pub(crate) struct Tail {
-    /// The bytes just before the manifest.
+    /// The last bytes of the segments.
     pub segments: Bytes,
     /// With the footer.
     pub manifest: Bytes,
@@ -184,16 +181,19 @@ impl Snapshots {
         let guess = (owned.len() as u64 + 4) * self.tuning.manifest_bytes_per_partition;
 
         let mut tail = self.store.get(&name.to_string(), Part::Last(guess.max(min_bytes))).await?;
-        let needed = block_length(name, &tail)? + FOOTER_BYTES;
-        if tail.len() < needed {
+        if let Ok(needed) = length_with_footer(name, &tail)
+            && tail.len() < needed
+        {
             tail = self.store.get(&name.to_string(), Part::Last(needed as u64)).await?;
         }
-        let start = tail.len().checked_sub(needed);
-        let start = start.ok_or_else(|| Error::corrupt(name, "it is shorter than its manifest"))?;
-
-        let (body, _) = Framing::new(name).open(&tail[start..], NO_OFFSET)?;
-        let manifest: Manifest =
-            postcard::from_bytes(body).map_err(|error| Error::corrupt(name, error))?;
+        let mut decoded = decode(name, &tail);
+        if decoded.is_err()
+            && let Some(parity) = self.parity(name).await?
+        {
+            tail = self.read_repaired(&parity, parity.layout.segment_bytes..u64::MAX).await?.into();
+            decoded = decode(name, &tail);
+        }
+        let (manifest, start) = decoded?;
         if manifest.incarnation != incarnation(&checkpoint.view, worker) {
             return Err(Error::corrupt(name, "a copy of this cluster wrote it, with another log"));
         }
@@ -210,13 +210,27 @@ impl Snapshots {
         if !manifest.segments().all(is_placed) {
             return Err(Error::corrupt(name, "it names a segment outside its objects"));
         }
-        Ok((manifest, Tail { segments: tail.split_to(start), manifest: tail }))
+        let mut segments = tail.split_to(start);
+        let segment_bytes =
+            manifest.objects.get(&name).map_or(0, |it| it.bytes.min(MAX_OBJECT_BYTES));
+        Layout { segment_bytes, manifest_bytes: tail.len() as u64 }.strip(&mut segments);
+        Ok((manifest, Tail { segments, manifest: tail }))
     }
 }
 
-fn block_length(name: ObjectName, tail: &[u8]) -> Result<usize, Error> {
+/// The manifest that `tail` ends with, and where it begins.
+fn decode(name: ObjectName, tail: &[u8]) -> Result<(Manifest, usize), Error> {
+    let start = tail.len().checked_sub(length_with_footer(name, tail)?);
+    let start = start.ok_or_else(|| Error::corrupt(name, "it is shorter than its manifest"))?;
+    let (body, _) = Framing::new(name).open(&tail[start..], NO_OFFSET)?;
+    Ok((postcard::from_bytes(body).map_err(|error| Error::corrupt(name, error))?, start))
+}
+
+fn length_with_footer(name: ObjectName, tail: &[u8]) -> Result<usize, Error> {
     match tail.strip_suffix(&MAGIC) {
-        Some(&[.., a, b, c, d, FORMAT]) => Ok(u32::from_le_bytes([a, b, c, d]) as usize),
+        Some(&[.., a, b, c, d, FORMAT]) => {
+            Ok(u32::from_le_bytes([a, b, c, d]) as usize + FOOTER_BYTES)
+        }
         Some([.., format]) => Err(Error::corrupt(
             name,
             format_args!("it has format {format}, and this version reads format {FORMAT}"),

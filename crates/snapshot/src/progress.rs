@@ -30,7 +30,8 @@ impl LoadProgress {
     pub fn attempt(&self, snapshots: &Snapshots) -> Snapshots {
         let (inner, load, steps) = (snapshots.clone(), self.clone(), Arc::default());
         let attempt = Arc::new(Attempt { inner, load, steps });
-        Snapshots::new(attempt.clone(), attempt, snapshots.tuning)
+        let suspects = Arc::clone(&snapshots.suspects);
+        Snapshots { suspects, ..Snapshots::new(attempt.clone(), attempt, snapshots.tuning) }
     }
 
     fn step(&self, steps: &AtomicU64) {

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::block::Framing;
 use crate::fetch::Extent;
 use crate::segment::{IndexedBlock, Segment, block_bytes};
 use crate::{Error, Snapshots};
@@ -35,11 +34,7 @@ pub(crate) struct Piece {
 
 impl Piece {
     fn is_intact(&self) -> bool {
-        let (framing, mut bytes) = (Framing::new(self.extent.object), &self.bytes[..]);
-        while let Ok((_, rest)) = framing.open(bytes, self.extent.end() - bytes.len() as u64) {
-            bytes = rest;
-        }
-        bytes.is_empty()
+        self.extent.is_intact(&self.bytes)
     }
 }
 

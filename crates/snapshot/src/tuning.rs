@@ -52,6 +52,8 @@ pub struct Tuning {
     /// A mirror makes at most this many requests for segments after each checkpoint. It usually needs
     /// one or none. After a view change it needs dozens, and must not crowd the store.
     pub mirror_requests: usize,
+    /// Whether objects get parity. It adds 4% and at least 5 KiB, which would dwarf tiny objects.
+    pub writes_parity: bool,
 }
 
 impl Default for Tuning {
@@ -79,6 +81,7 @@ impl Tuning {
         usual_checkpoint_gap: Duration::from_millis(500),
         copied_slices: 16,
         mirror_requests: 4,
+        writes_parity: true,
     };
 
     /// For tests and simulation: a few hundred bytes of state reach every path.
@@ -87,6 +90,7 @@ impl Tuning {
         slice_bytes: 2048,
         minor_checkpoints: 2,
         fan_in: 2,
+        writes_parity: false,
         ..Self::DEFAULT
     };
 
@@ -110,6 +114,11 @@ impl Tuning {
     /// How much is read at once to bring a short large value with its neighbours.
     pub(crate) fn neighbourhood_bytes(&self) -> u64 {
         self.block_bytes * 4
+    }
+
+    /// How much a scrub reads at once. A checkpoint or an append may have to wait behind that.
+    pub(crate) fn scrub_bytes(&self) -> u64 {
+        self.slice_bytes / 16
     }
 
     /// Below this, a request costs more than its bytes.

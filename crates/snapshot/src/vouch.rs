@@ -58,7 +58,8 @@ impl Snapshots {
         let gone: Vec<_> = asked.buffered(self.tuning.parallel_requests).try_collect().await?;
         let gone = BTreeSet::from_iter(gone.into_iter().flatten());
 
-        let stacks = Vec::from_iter(manifests.values().flat_map(|it| it.stacks_in(&gone)));
+        let is_gone = |segment: &Segment| gone.contains(&segment.object);
+        let stacks = Vec::from_iter(manifests.values().flat_map(|it| it.stacks_with(is_gone)));
         let Some(first) = stacks.iter().min_by_key(|it| it.kind == kind::FIELD) else {
             return Ok(None);
         };
@@ -81,9 +82,9 @@ impl Snapshots {
 }
 
 impl Manifest {
-    fn stacks_in(&self, gone: &BTreeSet<ObjectName>) -> Vec<LostStack> {
+    pub(crate) fn stacks_with(&self, is_lost: impl Fn(&Segment) -> bool) -> Vec<LostStack> {
         Vec::from_iter(self.stacks().filter_map(|(id, stack)| {
-            let object = stack.iter().rfind(|it| gone.contains(&it.object))?.object.to_string();
+            let object = stack.iter().rfind(|it| is_lost(it))?.object.to_string();
             let bytes = stack.iter().map(Segment::bytes).sum();
             Some(LostStack { partition: id.partition, kind: id.kind, bytes, object })
         }))
@@ -96,7 +97,8 @@ impl Writer {
         let (Error::Missing { object } | Error::Corrupt { object, .. }) = damage else {
             return Vec::new();
         };
-        self.state.lock().manifest.stacks_in(&BTreeSet::from_iter(ObjectName::parse(object)))
+        let object = ObjectName::parse(object);
+        self.state.lock().manifest.stacks_with(|segment| Some(segment.object) == object)
     }
 
     /// Whether this worker's store has worker 0's snapshot of `epoch`, which shows that they share it.

@@ -13,7 +13,7 @@ use crate::name::{ObjectName, Origin};
 use crate::policy::Policy;
 use crate::reply_lookup::Cache;
 use crate::segment::{Entry, Segment, SegmentWriter};
-use crate::{Error, Snapshots};
+use crate::{Error, Snapshots, parity};
 
 /// Writes checkpoints and plans compactions. When the view ends, drop it and everything that came
 /// from it.
@@ -34,7 +34,7 @@ pub(crate) struct State {
     /// A lock for each partition, held while its value indexes are read.
     pub index_reads: BTreeMap<PartitionId, Arc<futures::lock::Mutex<()>>>,
     staged: Option<Epoch>,
-    stored: Option<Epoch>,
+    pub stored: Option<Epoch>,
 }
 
 /// A checkpoint's object, ready to be stored.
@@ -132,7 +132,8 @@ impl Writer {
         manifest.clear(&replaced);
         manifest.push(contents, &segments);
         manifest.append_to(name, &mut object);
-        Staged { writer: self, epoch, object: object.into(), contents, segments, replaced }
+        let object = parity::protect(name, object, contents.bytes, &self.snapshots.tuning);
+        Staged { writer: self, epoch, object, contents, segments, replaced }
     }
 }
 

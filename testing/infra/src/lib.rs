@@ -26,3 +26,12 @@ pub use lease::Lease;
 pub fn get(url: &str, timeout: Duration) -> reqwest::Result<String> {
     epochwright_local::http_client(timeout).get(url).send()?.error_for_status()?.text()
 }
+
+/// Makes a snapshot object's parity useless, so that any further damage to it is beyond repair.
+pub fn spoil_parity(object: &mut [u8]) {
+    for at in 0..object.len() {
+        if object[at..].starts_with(b"EWPARITY") {
+            object[at] = 0;
+        }
+    }
+}

@@ -107,6 +107,13 @@ pub enum Event {
         view: ViewNumber,
         stacks: Vec<LostStack>,
     },
+    /// What this worker's scrub has found beyond repair has changed. `stored` is the epoch of its
+    /// last stored snapshot.
+    Scrubbed {
+        view: ViewNumber,
+        stored: Epoch,
+        loss: Option<Loss>,
+    },
     /// This worker has stored its first snapshot of the view, and has waited in vain to see that of
     /// worker 0. `Saved` follows only if it does.
     FirstSnapshotUnseen {

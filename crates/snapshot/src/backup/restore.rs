@@ -17,7 +17,7 @@ use super::index::{self, stored_name};
 use super::{Backup, BackupError, Backups, Sizes, sizes};
 use crate::manifest::{Contents, Manifest};
 use crate::name::{ObjectName, without_put_number};
-use crate::{Error, Part, Snapshots, claim};
+use crate::{Error, Part, Snapshots, claim, parity};
 
 /// The object that holds the restored cluster's [`RestorePoint`], until its log does.
 const POINT: &str = "restore-point";
@@ -54,12 +54,15 @@ impl Backups {
         refuse_all_but(&present, &ours.collect())?;
 
         let is_missing = |(object, contents): &(ObjectName, Contents)| {
-            present.get(&object.to_string()) != Some(&contents.bytes)
+            present.get(&object.to_string()) < Some(&contents.bytes)
         };
-        let copy = async |object: ObjectName, contents| {
+        let copy = async |object: ObjectName, contents: Contents| {
             let read =
                 self.read_object(&*self.store, &stored_name(object, contents), contents).await;
             let bytes = read.map_err(|error| BackupError::reading(backup.name, error))?;
+            let tuning = target.tuning;
+            let protect = move || parity::protect(object, bytes.into(), contents.bytes, &tuning);
+            let bytes = self.spawner.run(protect).await;
             Ok(target.store.put(&object.to_string(), bytes).await?)
         };
         self.for_each_object(backup.objects().filter(is_missing), copy).await?;
@@ -88,7 +91,7 @@ impl Snapshots {
         let puts = stream::iter(manifests(backup, point)).map(async |(name, manifest)| {
             let mut bytes = Vec::new();
             manifest.append_to(name, &mut bytes);
-            self.store.put(&name.to_string(), bytes.into()).await
+            self.store.put(&name.to_string(), parity::protect(name, bytes, 0, &self.tuning)).await
         });
         puts.buffer_unordered(self.tuning.parallel_requests).try_collect().await
     }

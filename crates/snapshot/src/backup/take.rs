@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{PartitionId, kind};
 use parking_lot::Mutex;
@@ -127,7 +128,14 @@ impl Backups {
                     }
                 }
             }
-            let bytes = self.read_object(&*source.store, &object.to_string(), contents).await?;
+            let bytes = match self.read_object(&*source.store, &object.to_string(), contents).await
+            {
+                Err(damage @ Error::Corrupt { .. }) => {
+                    let data = source.repaired_data(object, contents).await?.ok_or(damage)?;
+                    Bytes::from(data).split_to(contents.bytes as usize)
+                }
+                bytes => bytes?,
+            };
             *new_bytes.lock() += contents.bytes;
             self.put(&name, bytes).await
         };
@@ -135,7 +143,7 @@ impl Backups {
         Ok(new_bytes.into_inner())
     }
 
-    pub(super) async fn put(&self, name: &str, bytes: bytes::Bytes) -> Result<(), BackupError> {
+    pub(super) async fn put(&self, name: &str, bytes: Bytes) -> Result<(), BackupError> {
         self.store.put(name, bytes).await.map_err(BackupError::unavailable)
     }
 

@@ -5,13 +5,13 @@ use epochwright_snapshot::Tuning;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, retry};
+use crate::cluster::{Cluster, NO_PARITY, retry};
 use crate::unreliable::Traffic;
 
 const SLICE_BYTES: u64 = 256 << 10;
 
 fn cluster(partitions: u32, workers: u16) -> Cluster {
-    let tuning = Tuning { slice_bytes: SLICE_BYTES, ..Tuning::default() };
+    let tuning = Tuning { slice_bytes: SLICE_BYTES, ..NO_PARITY };
     Cluster::new(tuning, Placement::even(partitions, workers))
 }
 

@@ -29,6 +29,9 @@ impl Sink for Map {
     }
 }
 
+/// For scaled-down tests, since the least size of parity does not scale, and for damage beyond repair.
+pub(crate) const NO_PARITY: Tuning = Tuning { writes_parity: false, ..Tuning::DEFAULT };
+
 pub(crate) struct Cluster {
     pub store: Arc<Unreliable>,
     pub snapshots: Snapshots,

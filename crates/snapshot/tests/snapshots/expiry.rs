@@ -5,7 +5,7 @@ use epochwright_snapshot::Tuning;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, retry};
+use crate::cluster::{Cluster, NO_PARITY, retry};
 
 const EACH_SECOND: u64 = 50;
 const LIFETIME: u64 = 100;
@@ -28,7 +28,7 @@ fn tick(cluster: &mut Cluster) {
 
 /// Takes a checkpoint each second. Also returns the peak size of the store.
 fn run(seconds: u64, lifetime: fn(u64) -> u64) -> (Cluster, u64) {
-    let tuning = Tuning { block_bytes: 1024, slice_bytes: 256 << 10, ..Tuning::default() };
+    let tuning = Tuning { block_bytes: 1024, slice_bytes: 256 << 10, ..NO_PARITY };
     let (mut cluster, mut most) = (Cluster::new(tuning, Placement::even(2, 2)), 0);
     for second in 0..seconds {
         for n in second * EACH_SECOND..(second + 1) * EACH_SECOND {

@@ -9,6 +9,7 @@ mod identity;
 mod mirror;
 mod model;
 mod purge;
+mod repair;
 mod reply_lookup;
 mod sharing;
 mod unreliable;

@@ -13,7 +13,7 @@ use futures::lock::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, Map};
+use crate::cluster::{Cluster, Map, NO_PARITY};
 use crate::unreliable::{Traffic, Unreliable};
 
 const NEW_OWNERS: u32 = 12;
@@ -49,7 +49,7 @@ impl Reader {
 
 /// Loads each partition of the only worker by itself, and counts the store's requests.
 fn divide(corrupt: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
-    let mut cluster = Cluster::new(Tuning::default(), Placement::even(NEW_OWNERS, 1));
+    let mut cluster = Cluster::new(NO_PARITY, Placement::even(NEW_OWNERS, 1));
     for round in 0..30_u8 {
         for partition in 0..NEW_OWNERS as usize {
             cluster.write(partition, vec![b'e', round % 20], Some(vec![round, partition as u8]));

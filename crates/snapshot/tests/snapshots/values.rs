@@ -8,7 +8,7 @@ use futures::executor::block_on;
 use std::sync::Arc;
 use std::sync::mpsc;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, NO_PARITY};
 
 /// An entity's key and a field's ID, behind a kind.
 fn key(kind: &str, entity: u32) -> Vec<u8> {
@@ -45,7 +45,7 @@ fn a_large_value_that_does_not_match_its_hash_is_refused() {
 
 #[test]
 fn a_damaged_value_does_not_harm_its_neighbours() {
-    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    let mut cluster = Cluster::new(NO_PARITY, Placement::even(1, 1));
     (0..5).for_each(|n| cluster.write(0, key("f", n.into()), Some(vec![n; 300])));
     cluster.checkpoint();
     cluster.flip_a_bit_in(&[2; 300]);

@@ -188,6 +188,7 @@ fn a_damaged_value_refuses_only_the_calls_that_read_it() {
         let at = sound.windows(6).position(|window| window == b"ada018")?;
         let mut bytes = sound.clone();
         bytes[at] ^= 1;
+        epochwright_infra::spoil_parity(&mut bytes);
         std::fs::write(&path, bytes).unwrap();
         Some((path, sound))
     }));

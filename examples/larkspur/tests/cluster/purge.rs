@@ -162,6 +162,7 @@ fn a_purge_fails_and_names_a_damaged_object() {
         let mut bytes = fs::read(&path).ok()?;
         let at = bytes.windows(text.len()).position(|window| window == text.as_bytes())?;
         bytes[at] ^= 1;
+        epochwright_infra::spoil_parity(&mut bytes);
         fs::write(&path, bytes).unwrap();
         Some(path.file_name()?.to_str()?.to_owned())
     }));

@@ -16,6 +16,7 @@ use nix::time::ClockId;
 #[entity]
 pub struct Rogue {
     count: i64,
+    text: String,
 }
 
 #[functions]
@@ -56,6 +57,14 @@ impl Rogue {
     pub fn gamble(&mut self) -> i64 {
         self.count = ClockId::CLOCK_MONOTONIC.now().unwrap().tv_nsec();
         self.count
+    }
+
+    pub fn keep(&mut self, text: String) {
+        self.text = text;
+    }
+
+    pub fn kept(&self) -> String {
+        self.text.clone()
     }
 }
 

@@ -5,7 +5,8 @@
 //!   predecessor's [`Witness`] covers the epochs since the last snapshot.
 //! - **The newest checkpoint is whole.** Worker 0 *audits* it before each trim. If objects are
 //!   gone, their owners save those stacks again from memory. If a recovery would need them, the
-//!   cluster drains and trims nothing until an audit passes.
+//!   cluster drains and trims nothing until an audit passes. An audit reads no segments, so each
+//!   owner also *scrubs* its own. Damage that is beyond repair is treated in the same way.
 //! - **The members share one store.** In a view's first checkpoint, a worker's part counts as saved
 //!   only once that worker can see worker 0's part. If it cannot, the cluster drains too. A new log
 //!   takes no input before its first checkpoint.
@@ -22,11 +23,11 @@ use crate::{ControlLog, ViewNumber};
 /// One partition's entries of one [kind](epochwright_engine::kind).
 pub(crate) type Stack = (PartitionId, u8);
 
-/// What an audit has found missing from a checkpoint.
+/// What an audit has found missing from a checkpoint, or a scrub has found beyond repair.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Loss {
     pub detail: String,
-    /// It is false if only large values are gone. Those fail only the calls that read them.
+    /// It is false if a load needs none of it, as with large values. Those fail only the calls that read them.
     pub stops_recovery: bool,
     /// The stacks that lack a segment. It is empty if a manifest is gone.
     pub stacks: Vec<LostStack>,
@@ -77,6 +78,8 @@ pub(crate) struct StoreWatch {
     unsaved: Vec<LostStack>,
     /// The same for this worker's own stacks in which it has met a damaged object.
     damaged: Vec<LostStack>,
+    /// The scrub in this view has found that no checkpoint before this epoch could be loaded.
+    whole_from: (ViewNumber, Epoch),
     needs_checkpoint: bool,
     /// Memory may lack a stack too. So it is saved once in each view for each object that it loses.
     saved_again: BTreeMap<Stack, (ViewNumber, String)>,
@@ -199,6 +202,27 @@ impl StoreWatch {
         self.damaged = self.untried(view, stacks);
     }
 
+    pub(crate) fn scrubbed(&mut self, view: ViewNumber, stored: Epoch, loss: Option<Loss>) {
+        let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
+        let was_stopping = self.whole_from == (view, Epoch::MAX);
+        if stops_recovery {
+            self.whole_from = (view, Epoch::MAX);
+            tracing::error!(
+                "no worker could recover from the store, so the cluster takes no calls until this \
+                 worker has saved its state again from memory or the object is put back. Do not \
+                 stop it meanwhile: {detail}"
+            );
+        } else if was_stopping {
+            self.whole_from = (view, stored);
+            tracing::info!(checkpoint = stored, "the store has a whole checkpoint again");
+        } else if !stacks.is_empty() {
+            tracing::error!(
+                "large values or old replies are lost, unless memory still has them: {detail}"
+            );
+        }
+        self.found_damage(view, stacks);
+    }
+
     fn untried(&self, view: ViewNumber, mut stacks: Vec<LostStack>) -> Vec<LostStack> {
         stacks.retain(|it| {
             let last = self.saved_again.get(&(it.partition, it.kind));
@@ -207,16 +231,17 @@ impl StoreWatch {
         stacks
     }
 
-    pub(crate) fn has_failed(&self) -> bool {
-        self.failed.is_some()
+    /// Whether this worker's audit or scrub has shown that a recovery would fail.
+    pub(crate) fn has_failed(cx: &Context) -> bool {
+        let (view, epoch) = cx.store.whole_from;
+        cx.store.failed.is_some() || (view == cx.history.view_number() && cx.history.base() < epoch)
     }
 
     /// Whether any member's audit has failed. All report that, since a coordinator may not hear the
     /// one that audits. Before the view's first checkpoint, input may have stopped for another reason.
     pub(crate) fn knows_of_loss(cx: &Context) -> bool {
         let saved_in = cx.history.checkpoint().map(|it| it.view.number);
-        cx.store.has_failed()
-            || (cx.store.stops_input && saved_in == Some(cx.history.view_number()))
+        Self::has_failed(cx) || (cx.store.stops_input && saved_in == Some(cx.history.view_number()))
     }
 
     pub(crate) fn wants_checkpoint(&self) -> bool {
@@ -227,6 +252,11 @@ impl StoreWatch {
     pub(crate) fn take_unsaved(&mut self, view: ViewNumber) -> Vec<Stack> {
         self.needs_checkpoint = false;
         take_some(&mut self.unsaved, view, &mut self.saved_again)
+    }
+
+    /// One of this worker's stacks that wait to be saved again.
+    pub(crate) fn next_damaged(&self) -> Option<Stack> {
+        self.damaged.last().map(|it| (it.partition, it.kind))
     }
 
     /// This worker's stacks that the checkpoint which is being taken must save again too.

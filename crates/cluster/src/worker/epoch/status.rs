@@ -34,7 +34,8 @@ pub(crate) struct EpochStatus {
     pub(crate) checkpoint: bool,
     /// From worker 0: drain from the next epoch on, so that another version can take over.
     pub(crate) hands_over: bool,
-    /// From worker 0: the partitions and kinds that this checkpoint must save again in full.
+    /// The partitions and kinds that this checkpoint must save again in full. Without a checkpoint,
+    /// they ask for one.
     pub(crate) lost: Vec<(PartitionId, u8)>,
     /// Some worker knows that the store would not do for a recovery, so the cluster drains.
     pub(crate) is_store_unsound: bool,

@@ -1,5 +1,5 @@
 //! A worker's operations on the snapshot store: loads, saves, cold reply lookups, large values,
-//! compaction and clean-up.
+//! compaction, scrubbing and clean-up.
 
 mod mirrors;
 mod pacer;
@@ -225,6 +225,7 @@ impl Storage {
                 tokio::try_join!(
                     saver.run(&writer, queued),
                     saver.look_up_replies(&writer, asked).map(Ok),
+                    saver.scrub(&writer).map(Ok),
                     fetching
                 )
             };

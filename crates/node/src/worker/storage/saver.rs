@@ -1,8 +1,8 @@
-//! Stores one view's snapshots and compacts them. It also looks up cold replies and large values in
+//! Stores one view's snapshots, compacts them and scrubs them. It also looks up cold replies and large values in
 //! them.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Event, Snapshot};
 use epochwright_cluster::{View, ViewNumber};
@@ -82,6 +82,40 @@ impl Saver {
             self.inbox.tell(Event::Fetched { view, key: wanted.key, found }).await;
         };
         stream::poll_fn(|cx| asked.poll_recv(cx)).for_each_concurrent(None, &fetch).await;
+    }
+
+    /// Checks this worker's segments round after round, at its share of the cluster's pace.
+    pub(super) async fn scrub(&self, writer: &Writer) {
+        let (tuning, workers) = (&TUNING.store, u32::from(self.view.placement.workers));
+        let (mut scrub, mut told) = (writer.scrub(rand::random::<u32>() as usize), None);
+        let (mut next_step, mut next_round) = (Instant::now(), Instant::now());
+        loop {
+            if next_step <= Instant::now() {
+                let step = scrub.step().await.unwrap_or_default();
+                let reading = Duration::from_secs_f64(step.bytes as f64 / tuning.scrub_rate);
+                next_step = Instant::now() + reading.max(tuning.scrub_request_gap) * workers;
+                if step.ends_round {
+                    next_step = next_step.max(next_round);
+                    next_round = next_step + tuning.scrub_round_gap;
+                }
+                if step.met_damage {
+                    self.metrics.found_damage();
+                }
+            }
+            let loss = scrub.loss();
+            let stacks = loss.iter().flat_map(|loss| &loss.stacks);
+            let stacks =
+                Vec::from_iter(stacks.map(|it| (it.partition, it.kind, it.object.clone())));
+            let news = loss.as_ref().map(|loss| (loss.stops_recovery, stacks));
+            if news != told {
+                told = news;
+                let (view, stored) = (self.view.number, writer.stored_epoch());
+                self.inbox.tell(Event::Scrubbed { view, stored, loss }).await;
+            }
+            // Calls may be waiting to hear that a checkpoint has ended the loss.
+            let pause = next_step.saturating_duration_since(Instant::now());
+            sleep(if told.is_some() { pause.min(self.retry.0) } else { pause }).await;
+        }
     }
 
     pub(super) async fn run(

@@ -1,11 +1,11 @@
 //! A cluster confirms nothing while its log and its store disagree.
 
 use std::fs;
-use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use epochwright_infra::spoil_parity;
 use serde_json::json;
 
 use crate::rig::{Rig, Started, eventually, line};
@@ -44,6 +44,31 @@ fn has_logged(rig: &Rig, words: &str) -> bool {
 
 fn is_refused(rig: &Rig, id: &str) -> bool {
     rig.client.attempt(&[line(id, "probe", "add", json!({}))]).is_none()
+}
+
+/// Changes a file in place, unless clean-up has deleted it.
+fn edit(path: &Path, change: impl FnOnce(&mut [u8])) {
+    let Ok(file) = fs::File::options().write(true).open(path) else { return };
+    let sound = fs::read(path).unwrap_or_default();
+    let mut bytes = sound.clone();
+    change(&mut bytes);
+    if bytes != sound {
+        file.write_all_at(&bytes, 0).unwrap();
+    }
+}
+
+/// Returns whether `from` was there.
+fn replace(bytes: &mut [u8], from: &[u8], to: &[u8]) -> bool {
+    let places = Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at..].starts_with(from)));
+    places.iter().for_each(|at| bytes[*at..][..to.len()].copy_from_slice(to));
+    !places.is_empty()
+}
+
+fn objects(rig: &Rig) -> Vec<PathBuf> {
+    let paths = fs::read_dir(rig.path("store")).unwrap().map(|it| it.unwrap().path());
+    let is_object =
+        |it: &PathBuf| it.extension().is_some_and(|it| it == "checkpoint" || it == "merged");
+    paths.filter(is_object).collect()
 }
 
 /// Moves every object to the folder `away`.
@@ -140,7 +165,10 @@ fn an_object_that_compaction_finds_damaged_is_saved_again_from_memory() {
         digits.is_some_and(|(_, digits)| digits.parse::<u64>().unwrap() >= epoch)
     };
     let object = objects.filter(is_later).min().unwrap();
-    fs::File::options().write(true).open(&object).unwrap().write_all(&[0xff; 32]).unwrap();
+    edit(&object, |bytes| {
+        bytes[..32].fill(0xff);
+        spoil_parity(bytes);
+    });
     eventually("clean-up to delete it", || {
         rig.await_checkpoint();
         (!object.exists()).then_some(())
@@ -150,6 +178,74 @@ fn an_object_that_compaction_finds_damaged_is_saved_again_from_memory() {
     let _worker = Started::by(&mut rig.command("worker-0"));
     assert_eq!(rig.client.call("first", "damaged", "add"), first);
     assert_eq!(rig.client.call("second", "damaged", "add")["result"], 2);
+}
+
+/// No call comes after the damage, so nothing but a scrub reads those objects.
+#[test]
+fn damage_that_nobody_reads_is_repaired_or_saved_again() {
+    for is_beyond_repair in [false, true] {
+        let rig = Rig::start(2);
+        let lines = |id: &str| {
+            let line =
+                |key| line(&format!("{id}-{key}"), &format!("victim{key}"), "add", json!({}));
+            Vec::from_iter((0..20).map(line))
+        };
+        let replies = rig.client.insist(&lines("first"));
+        rig.await_checkpoint();
+        // This is not the worker that audits, or that asks for checkpoints.
+        for path in objects(&rig).iter().filter(|it| it.to_string_lossy().contains("-w001-")) {
+            edit(path, |bytes| {
+                if let Some(at) = bytes.windows(6).position(|it| it == b"victim") {
+                    bytes[at] ^= 1;
+                    if is_beyond_repair {
+                        spoil_parity(bytes);
+                    }
+                }
+            });
+        }
+        let words = if is_beyond_repair { "a whole checkpoint again" } else { "has been repaired" };
+        eventually("a scrub", || has_logged(&rig, words).then_some(()));
+        rig.await_checkpoint();
+
+        let _workers = ["worker-0", "worker-1"].map(|name| {
+            rig.cluster.kill(name).unwrap();
+            Started::by(&mut rig.command(name))
+        });
+        assert_eq!(rig.client.insist(&lines("first")), replies);
+        assert!(rig.client.insist(&lines("second")).iter().all(|reply| reply["result"] == 2));
+    }
+}
+
+#[test]
+fn damage_that_memory_cannot_make_good_stops_calls_until_it_is_put_back() {
+    let rig = Rig::start(1);
+    let first = rig.client.call("first", "", "add");
+    rig.await_checkpoint();
+    rig.cluster.kill("worker-0").unwrap();
+    let worker = Started::by(&mut rig.command("worker-0"));
+    rig.await_checkpoint();
+    let sound = Vec::from_iter(objects(&rig).into_iter().map(|it| (fs::read(&it).ok(), it)));
+    for (_, path) in &sound {
+        // The manifest stays, so an audit passes.
+        edit(path, |bytes| {
+            let end = bytes.windows(8).rposition(|it| it == b"EWPARITY").unwrap_or(0);
+            bytes[..end].fill(0);
+        });
+    }
+    let mut ids = (0..).map(|number| format!("probe-{number}"));
+    eventually("a refusal with its reason", || {
+        let has_noticed = rig.log("worker-0").contains("no worker could recover");
+        (has_noticed && is_refused(&rig, &ids.next()?)).then_some(())
+    });
+    assert!(is_refused(&rig, "refused"));
+
+    for (bytes, path) in &sound {
+        bytes.iter().for_each(|sound| edit(path, |bytes| bytes.copy_from_slice(sound)));
+    }
+    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+    drop(worker);
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("first", "", "add"), first);
 }
 
 /// A worker that has loaded its partitions has only the hashes of their replies' IDs.
@@ -188,11 +284,11 @@ fn a_damaged_old_reply_fails_only_its_own_id() {
 
     let flip = |from: &[u8], to: &[u8]| {
         for path in fs::read_dir(rig.path("store")).unwrap().map(|it| it.unwrap().path()) {
-            let Ok(file) = fs::File::options().write(true).open(&path) else { continue };
-            let bytes = fs::read(&path).unwrap_or_default();
-            for (at, _) in bytes.windows(from.len()).enumerate().filter(|it| it.1 == from) {
-                file.write_all_at(to, at as u64).unwrap();
-            }
+            edit(&path, |bytes| {
+                if replace(bytes, from, to) {
+                    spoil_parity(bytes);
+                }
+            });
         }
     };
     flip(b"damaged-reply", b"DAMAGED-reply");

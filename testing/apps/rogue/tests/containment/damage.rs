@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use epochwright_infra::spoil_parity;
 use epochwright_local::Role;
 use serde_json::json;
 
@@ -15,10 +16,12 @@ fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
     paths.flat_map(within).filter(|path| path.extension().is_some_and(|e| e == extension)).collect()
 }
 
+/// Flips a bit beyond repair.
 fn flip(path: &Path, at: impl Fn(usize) -> usize) {
     let mut bytes = fs::read(path).unwrap();
     let at = at(bytes.len());
     bytes[at] ^= 1;
+    spoil_parity(&mut bytes);
     fs::write(path, bytes).unwrap();
 }
 
@@ -50,6 +53,31 @@ fn a_corrupt_torn_or_missing_object_is_named_and_can_be_put_back() {
     }
     let _worker = Started::by(&mut rig.command("worker-0"));
     assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+}
+
+/// The last call is not in a checkpoint, so its replay needs the large value.
+#[test]
+fn a_replay_gets_through_a_flipped_bit_in_every_object() {
+    let rig = Rig::start(1);
+    let text = String::from_iter((0..300).map(|number| format!("{number:x}-")));
+    rig.client.insist(&[line("keep", "", "keep", json!({"text": text}))]);
+    rig.await_checkpoint();
+    limit_files(rig.process("worker-0").pid, "0");
+    let read = rig.client.call("read", "", "kept");
+    assert_eq!(read["result"], text);
+    rig.cluster.kill("worker-0").unwrap();
+    rig.cluster.wipe("worker-0").unwrap();
+
+    for path in ["checkpoint", "merged"].iter().flat_map(|it| files(&rig.path("store"), it)) {
+        let mut bytes = fs::read(&path).unwrap();
+        let value = bytes.windows(text.len()).position(|it| it == text.as_bytes());
+        let at = value.unwrap_or(bytes.len() - 20);
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("other", "other", "add")["result"], 1);
+    assert_eq!(rig.client.call("read", "", "kept"), read);
 }
 
 #[test]
