@@ -16,8 +16,8 @@ over epochs. A write counts its entity's key. A long old value is kept for a rol
 `written_entries_count_their_entitys_key` in `crates/engine/tests/limits.rs`.
 
 **Cost.** One transaction can remove a million entries, and fewer if an entry's key and its entity's key together have over about
-100 bytes. A larger map must be emptied over several calls. An entity with more timers than that cannot be deleted until enough
-of them have run or been cancelled: see [H22](H22.md). Copies of maps changed, and with them the protocol. An unfinished log of an earlier build with a larger deletion after its last checkpoint
+100 bytes. A larger map must be emptied over several calls. For an entity's timers,
+see [H22](H22.md). Copies of maps changed, and with them the protocol. An unfinished log of an earlier build with a larger deletion after its last checkpoint
 cannot be replayed by this one.
 
 **Attacked.** An independent check tried to delete an entity with the million timers that the guide allows. That aborted, since the

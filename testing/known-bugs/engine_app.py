@@ -25,9 +25,9 @@ class Clock(Entity):
         for topic in topics:
             self.after(timedelta(0)).tick(topic)
 
-    def plan_next_week(self, count: int) -> None:
+    def plan_next_week(self, count: int, topic: str = "later") -> None:
         for _ in range(count):
-            self.after(timedelta(days=7)).tick("later")
+            self.after(timedelta(days=7)).tick(topic)
 
     @internal
     def tick(self, topic: str) -> None:

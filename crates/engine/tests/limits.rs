@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use epochwright_engine::kind::FIELD;
-use epochwright_engine::limits::{CALLS, ENTITY_BYTES, TOPICS, TRANSACTION_BYTES};
+use epochwright_engine::limits::{CALLS, ENTITY_BYTES, TIMERS, TOPICS, TRANSACTION_BYTES};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput, EpochReport,
     FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json, Lockstep,
@@ -62,6 +62,11 @@ fn long_key(number: usize) -> String {
     "k".repeat(8000) + &number.to_string()
 }
 
+/// The key of an entity that gets as many timers as it may have.
+fn full_key() -> String {
+    "k".repeat(80)
+}
+
 const BODIES: &[(&str, Body)] = &[
     ("text", |_, _, length| Ok("1".repeat(length))),
     ("write", |scope, _, length| {
@@ -101,6 +106,17 @@ const BODIES: &[(&str, Body)] = &[
         let (key, arguments) = ("root", &[b'1'; 40][..]);
         let call = Invocation { function: FunctionId(0), key, arguments, result_used: false };
         done((0..count).try_for_each(|_| scope.schedule(None, 1 << 40, call)))
+    }),
+    ("name", |scope, _, number| {
+        let (key, arguments) = ("root", &b"1"[..]);
+        let call = Invocation { function: FunctionId(0), key, arguments, result_used: false };
+        done(scope.schedule(Some(&number.to_string()), 1 << 40, call))
+    }),
+    ("name_in_full", |scope, call, number| {
+        done(call(scope, (&full_key(), "name", number), true).map(drop))
+    }),
+    ("remind_full", |scope, call, count| {
+        done(call(scope, (&full_key(), "remind", count), true).map(drop))
     }),
     ("count", |scope, _, _| Ok(scope.count_entries(MAP)?.to_string())),
     ("delete", |scope, _, _| {
@@ -385,10 +401,19 @@ fn removed_entries_count_towards_the_limit() {
 
 #[test]
 fn an_entity_with_a_million_timers_can_be_deleted() {
-    let (mut cluster, key) = (Cluster::new(2), "k".repeat(80));
+    let (mut cluster, key) = (Cluster::new(2), full_key());
     for _ in 0..10 {
         assert_eq!(cluster.call(&key, "remind", 100_000), "0");
     }
+    assert_eq!(cluster.call(&key, "remind", TIMERS - 1_000_000 - 1), "0");
+    assert_eq!(cluster.call(&key, "name", 1), "0");
+    // It may have no more than that, although a caller on another worker sees only some of them.
+    for caller in ["a", "b", "c", "d", "e", "f"] {
+        assert_eq!(cluster.call(caller, "name_in_full", 1), "0");
+        assert_eq!(cluster.call(caller, "name_in_full", 2), "too_many_timers");
+        assert_eq!(cluster.call(caller, "remind_full", 1), "too_many_timers");
+    }
+    assert_eq!(cluster.call(&key, "remind", 100_000), "too_many_timers");
     assert_eq!(cluster.call(&key, "delete", 0), "0");
     assert!(cluster.engines.engines.iter_mut().all(|engine| engine.next_timer().is_none()));
 }

@@ -42,6 +42,9 @@ pub const EVENT_BYTES: usize = 512 << 10;
 pub const TOPICS: usize = 256;
 /// How far ahead a timer may be: `bad_time`.
 pub const TIMER_DELAY: std::time::Duration = std::time::Duration::from_secs(3660 * 86_400);
+/// One entity's pending timers: `too_many_timers`. A timer without a name cannot be cancelled, so a
+/// deletion must be able to remove all of them, within [`TRANSACTION_BYTES`].
+pub const TIMERS: usize = 1_024_000;
 /// `bad_timer_name`, which an empty name gets too.
 pub const TIMER_NAME_BYTES: usize = u8::MAX as usize;
 /// A timer's arguments, as JSON: `timer_too_large`.

@@ -35,6 +35,10 @@ pub(crate) fn unnamed(due: u64, random: u64) -> Name {
     [UNNAMED].into_iter().chain(time_bytes(due)).chain(random.to_le_bytes()).collect()
 }
 
+pub(crate) fn is_unnamed(name: &[u8]) -> bool {
+    name.starts_with(&[UNNAMED])
+}
+
 fn time_bytes(time: u64) -> [u8; TIME_BYTES] {
     *time.to_be_bytes().last_chunk().expect("it is shorter")
 }

@@ -12,6 +12,7 @@ use super::limits;
 use crate::model::encoding::append;
 use crate::model::key::EntityKey;
 use crate::model::map::{Maps, Scan, SpanRequest, Spans};
+use crate::model::timer::{TIMERS, is_unnamed};
 use crate::tuning::TUNING;
 use crate::{Entries, FieldId, Span, Stop};
 
@@ -31,7 +32,8 @@ impl WorkingCopy {
         Ok(scan)
     }
 
-    /// Returns what it adds to the transaction's size.
+    /// Returns what it adds to the transaction's size. It is pending if an excerpt cannot tell whether
+    /// the entity has too many timers.
     pub(super) fn put_entry(
         &mut self,
         (entity, field): (&EntityKey, FieldId),
@@ -45,10 +47,18 @@ impl WorkingCopy {
             return Err(Stop::abort("entry_too_large", message));
         }
         self.has_removed |= value.is_none();
-        Ok(self.edit_maps(|maps| maps.put(field, key, value))
-            + entity.name().len()
-            + key.len()
-            + bytes)
+        let edit_bytes = self.edit_maps(|maps| maps.put(field, key, value));
+        if field == TIMERS && value.is_some() && self.row.maps().len(TIMERS) > limits::TIMERS {
+            let is_sure = self.uncounted_timers().next().is_none();
+            return Err(if is_sure { super::too_many_timers() } else { Stop::Pending });
+        }
+        Ok(edit_bytes + entity.name().len() + key.len() + bytes)
+    }
+
+    /// The timers that an excerpt may have counted once too often, since the owner may have had them.
+    /// One without a name is always new, and those come last.
+    pub(super) fn uncounted_timers(&self) -> impl Iterator<Item = &[u8]> {
+        self.row.maps().blind_writes(TIMERS).take_while(|name| !is_unnamed(name))
     }
 
     /// What removing all the entries of one map, or of every map, adds to the transaction's size.

@@ -112,10 +112,11 @@ impl Scope for Execution<'_, '_> {
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
         self.run.touches[self.current].accesses.give_up();
         let entity = self.run.touches.key(self.current).clone();
-        let bytes = self
-            .copy()
-            .put_entry((&entity, field), key, value)
-            .map_err(|abort| self.fail(abort))?;
+        let bytes = match self.copy().put_entry((&entity, field), key, value) {
+            Ok(bytes) => bytes,
+            Err(Stop::Pending) => return Err(self.ask_for_uncounted_timers()),
+            Err(abort) => return Err(self.fail(abort)),
+        };
         if self.runner.guesses.is_counted(field) {
             self.run.touches[self.current].map_reads.note_key(field, key);
         }

@@ -1,9 +1,10 @@
 //! How a timer's transaction begins: it reads its own entry, and calls its function if that is unchanged.
+//! Also how a run learns the number of an entity's timers.
 
 use super::Execution;
 use crate::model::timer::{CANCELLED, DueTimer, TIMERS, Timer};
 use crate::model::transaction::Transaction;
-use crate::run::{Catalog, RunMode, unknown_function};
+use crate::run::{Catalog, RunMode, TouchedEntity, unknown_function};
 use crate::{Invocation, Json, Span, Stop};
 
 impl Execution<'_, '_> {
@@ -32,6 +33,18 @@ impl Execution<'_, '_> {
         let invocation = Invocation { function, key, arguments, result_used: false };
         let other = target.map(|_| self.runner.catalog.entity(function, key.as_bytes()));
         self.enter(other.as_ref().unwrap_or(&transaction.root), invocation)
+    }
+
+    /// Stops a run whose excerpt cannot tell whether the running entity has too many timers.
+    pub(super) fn ask_for_uncounted_timers(&mut self) -> Stop {
+        self.runner.guesses.note_count(TIMERS);
+        let TouchedEntity { copy, map_reads, .. } = &mut self.run.touches[self.current];
+        // A function that swallows the stop may come here again and again.
+        if !std::mem::replace(&mut map_reads.has_gap, true) {
+            let names = copy.iter().flat_map(|copy| copy.uncounted_timers());
+            names.for_each(|name| map_reads.note_key(TIMERS, name));
+        }
+        self.keep(Stop::Pending)
     }
 
     /// Whether the root still has this timer, or `None` if this worker lacks that entry.
