@@ -13,8 +13,8 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 |---|---|
 | `--accept-replay-through` gives up the final replies since the last checkpoint. | **Unavoidable** for a system that logs calls. The first outcome of code that is not deterministic cannot be computed again. Without the option the workers stop, and no reply changes. |
 | A replica's disk counts as lost until its replacement has caught up. | **Unavoidable.** A write that two of three replicas confirmed has one copy until then, and a second loss can take that. |
-| Your own Kafka and S3 need a manual procedure when a disk is replaced. | **Known issue.** Only the bundled launchers compare disks. |
-| Some losses on a bundled replica's disk leave no trace. | **Known issue.** [L10](L10.md) to [L13](L13.md) narrowed it to a loss while one peer is behind and the other is away. |
+| Your own Kafka and S3 need a manual procedure when a disk is replaced. | **Unavoidable** for a client, and listed as a known issue. The replicas elect and truncate among themselves before any client can reach them, and a client sees only the result. It could keep the calls only by holding a replicated copy of its own. The cluster does not go on without them ([L7](L7.md), [L8](L8.md)), and [L10](L10.md) has a test. |
+| Some losses on a bundled replica's disk leave no trace. | **Known issue.** [L10](L10.md) to [L13](L13.md) narrowed it to a loss under a running replica, while one peer is behind and the other is away. |
 | A machine that is restored with its memory, or a mounted file system that is rolled back, is not noticed. | **Known issue.** |
 | An old copy of the log is not noticed if no running node saw the newer records. | **Removed** by [L7](L7.md), if the store or any worker's folder knows of them. The rest is **unavoidable**: nothing is left that differs from a cluster which never got those calls. |
 | A file of the same name from another embedded log is not noticed. | **Removed** by [L7](L7.md). It is **unavoidable** for files that were mixed up while an earlier build had them, since nothing in those names their log. |
@@ -41,7 +41,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | Starved machines take over 30 s. | **Unavoidable.** No time can be promised without CPU time. |
 | A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless fewer than a seventh of the busy workers are left. That is a **known issue**. |
 | A broker of your own Kafka with a slow disk slows or stops commits. | **Known issue.** |
-| A broker of your own Kafka that accepts no connections stops commits. | **Removed** by [H30](H30.md) without TLS and SASL. With them it is a **known issue**. |
+| A broker of your own Kafka that accepts no connections stops commits. | **Removed** by [H30](H30.md), if Kafka lets the nodes elect leaders. |
 | The watchdog does not help if only Epochwright's nodes cannot reach a broker. | **Removed** by [H30](H30.md). |
 | After a crash of all three brokers, your own Kafka may need all three. | **Known issue.** |
 | A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |

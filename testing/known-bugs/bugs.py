@@ -15,6 +15,9 @@ class Bug:
 BUGS = [
     Bug("L10", "broker-loses-its-tail-without-a-trace.py"),
     Bug("L13", "osd-goes-back-without-a-trace.py"),
+    Bug("L10", "own-kafka-trusts-an-old-disk.py"),
+    Bug("L13", "osd-goes-back-while-it-is-frozen.py"),
+    Bug("L7", "logs-of-format-1-take-each-others-files.py"),
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("H40", "readers-on-kafka-share-no-budget.py", is_intermittent=True),

@@ -17,7 +17,7 @@ use rdkafka::client::Client;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 
 use super::brokers::Brokers;
-use super::{TopicPartition, admin, unreachable};
+use super::{TopicPartition, admin, election};
 use crate::tuning::TUNING;
 
 /// The leading broker's ID for each partition of a topic.
@@ -92,7 +92,7 @@ impl LeaderCache {
         if !std::mem::replace(&mut self.0.lock().is_in_doubt, true) {
             let place = place.clone();
             thread::spawn(move || {
-                if let Err(error) = unreachable::move_leaders(&place.brokers, &place.topic) {
+                if let Err(error) = election::replace_unreachable(&place.brokers, &place.topic) {
                     tracing::debug!(topic = place.topic, "cannot move leaders: {error:#}");
                 }
                 thread::sleep(TUNING.kafka.request_timeout);

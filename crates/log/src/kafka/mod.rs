@@ -16,6 +16,7 @@ mod admin;
 mod appender;
 mod background_drop;
 mod brokers;
+mod election;
 mod events;
 mod leader_search;
 mod reader;
@@ -25,7 +26,7 @@ mod settings;
 #[cfg(test)]
 mod tests;
 mod topics;
-mod unreachable;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -32,11 +32,12 @@ pub(super) fn start(
 ) -> BoxStream<'static, Result<Record, LogError>> {
     let (mut feed, records) = Feed::open(stream, from);
     let work = move || {
-        let mut choice = ReplicaChoice::default();
+        let (mut choice, source) =
+            (ReplicaChoice::default(), (&*place.topic, Some(place.partition)));
         while !feed.is_abandoned() {
             match follow(&place, &choice.apply(&config), &admin, &mut feed, &choice) {
                 Ok(None) => {}
-                Ok(Some(error)) if choice.try_another(&place.brokers, feed.next()) => {
+                Ok(Some(error)) if choice.try_another(&place.brokers, source, feed.next()) => {
                     tracing::warn!(%stream, %error, "asking another replica");
                 }
                 Ok(Some(LogError::Unavailable(reason))) | Err(LogError::Unavailable(reason)) => {

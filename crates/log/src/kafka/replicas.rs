@@ -3,7 +3,7 @@
 //! Kafka repairs no record from its other replicas. But if the brokers have racks, and
 //! `replica.selector.class` is the rack-aware one, a leader sends each consumer to the in-sync replica
 //! in the rack that the consumer names. So a reader names each rack in turn. Other brokers serve the
-//! same record again.
+//! same record again, and the reader then has each replica in turn elected as the leader.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -13,16 +13,23 @@ use rdkafka::ClientConfig;
 use rdkafka::admin::ResourceSpecifier;
 
 use super::brokers::Brokers;
+use super::election::TriedLeaders;
 use super::{admin, settings};
 use crate::tuning::TUNING;
 use crate::{LogError, Offset};
 
 #[derive(Default)]
 pub(super) struct ReplicaChoice {
-    /// Where the reader last failed, and the racks that it has yet to ask for that record.
-    untried: Option<(Offset, Vec<String>)>,
+    search: Option<Search>,
     /// The rack in use, and since when.
     rack: Option<(String, Instant)>,
+}
+
+/// The search for an intact replica of one record.
+struct Search {
+    position: Offset,
+    untried_racks: Vec<String>,
+    leaders: TriedLeaders,
 }
 
 impl ReplicaChoice {
@@ -44,13 +51,26 @@ impl ReplicaChoice {
     }
 
     /// Chooses the next replica after a failure at `position`. Returns whether one was left. Blocks.
-    pub(super) fn try_another(&mut self, brokers: &Brokers, position: Offset) -> bool {
-        self.untried.take_if(|(failed_at, _)| *failed_at != position);
-        let (_, untried) =
-            self.untried.get_or_insert_with(|| (position, racks(brokers).unwrap_or_default()));
-        self.rack = untried.pop().map(|rack| (rack, Instant::now()));
-        self.untried.take_if(|_| self.rack.is_none());
-        self.rack.is_some()
+    pub(super) fn try_another(
+        &mut self,
+        brokers: &Brokers,
+        (topic, partition): (&str, Option<i32>),
+        position: Offset,
+    ) -> bool {
+        self.search.take_if(|search| search.position != position);
+        let search = self.search.get_or_insert_with(|| Search {
+            position,
+            untried_racks: racks(brokers).unwrap_or_default(),
+            leaders: TriedLeaders::default(),
+        });
+        self.rack = search.untried_racks.pop().map(|rack| (rack, Instant::now()));
+        if self.rack.is_none()
+            && let Err(error) = search.leaders.try_another(brokers, topic, partition)
+        {
+            tracing::warn!(topic, "cannot have another replica elected: {error:#}");
+            self.search = None;
+        }
+        self.search.is_some()
     }
 }
 

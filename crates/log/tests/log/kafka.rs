@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use epochwright_link::IssueArgs;
 use epochwright_log::{LogAddress, LogError, Stream, connect};
 use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
@@ -221,17 +222,21 @@ async fn partitions_leave_a_broker_that_only_clients_cannot_reach() {
     Traffic::start(&address).await.check(&address).await;
 }
 
-/// A known issue: see journal/bugs/H30.md. As above, but the second listener needs a password.
+/// As above, but the second listener needs TLS and a password.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
-#[should_panic = "streams stay with the unreachable broker"]
-async fn partitions_leave_a_broker_that_only_clients_with_sasl_cannot_reach() {
+async fn partitions_leave_a_broker_that_only_clients_with_tls_and_sasl_cannot_reach() {
     let (inner, outer) = (ALL.map(|_| free_address()), ALL.map(|_| free_address()));
     let folder = tempfile::tempdir().unwrap();
     let write = |name: &str, text: &str| {
         fs::write(folder.path().join(name), text).unwrap();
         folder.path().join(name)
     };
+    let hosts = Vec::from_iter(outer.iter().map(|it| it.split_once(':').unwrap().0.to_owned()));
+    let issue = IssueArgs { dir: folder.path().join("tls"), hosts, days: 2, renew: false };
+    let authority = issue.issue().unwrap().authority();
+    let read = |name| fs::read_to_string(authority.with_file_name(name)).unwrap();
+    let keys = write("keys.pem", &["gateway.key", "gateway.pem"].map(read).concat());
     let properties = ALL.map(|node| {
         let (host, port) = inner[node].split_once(':').unwrap();
         let controller = port.parse::<u16>().unwrap() + 1;
@@ -239,10 +244,11 @@ async fn partitions_leave_a_broker_that_only_clients_with_sasl_cannot_reach() {
         let advertised = if node == 0 { free_address() } else { outer[node].clone() };
         let settings = format!(
             "listeners={both},OUTER://{}\nadvertised.listeners={both},OUTER://{advertised}\n\
-             listener.security.protocol.map=CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,OUTER:SASL_PLAINTEXT\n\
+             listener.security.protocol.map=CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,OUTER:SASL_SSL\n\
+             ssl.keystore.type=PEM\nssl.keystore.location={}\n\
              sasl.enabled.mechanisms=PLAIN\nlistener.name.outer.plain.sasl.jaas.config=\
              org.apache.kafka.common.security.plain.PlainLoginModule required user_sales=\"hush\";\n",
-            outer[node]
+            outer[node], keys.display()
         );
         write(&node.to_string(), &settings)
     });
@@ -250,9 +256,12 @@ async fn partitions_leave_a_broker_that_only_clients_with_sasl_cannot_reach() {
     cluster.await_health().await;
     // The first topics may be older than broker 0. These have leaders on all three.
     connect(&cluster.address("even")).await.unwrap();
-    let settings = "security.protocol=sasl_plaintext\nsasl.mechanism=PLAIN\n\
-                    sasl.username=sales\nsasl.password=hush\n";
-    let (brokers, security) = (outer[1..].to_vec(), Some(write("client", settings)));
+    let settings = format!(
+        "security.protocol=sasl_ssl\nssl.ca.location={}\n\
+         sasl.mechanism=PLAIN\nsasl.username=sales\nsasl.password=hush\n",
+        authority.display()
+    );
+    let (brokers, security) = (outer[1..].to_vec(), Some(write("client", &settings)));
     let address = LogAddress::Kafka { brokers, prefix: "even".into(), security };
     let log = timeout(Duration::from_secs(90), connect(&address)).await.unwrap().unwrap();
     let appends = (0..log.shards()).map(Stream::Shard).chain([Stream::Control]).map(|stream| {
@@ -270,10 +279,8 @@ async fn partitions_leave_a_broker_that_only_clients_with_sasl_cannot_reach() {
     assert!(stuck == 0, "{stuck} of {} streams stay with the unreachable broker", outcomes.len());
 }
 
-/// A known issue: see journal/bugs/H31.md.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
-#[should_panic = "no intact replica was asked"]
 async fn a_damaged_record_is_read_from_another_replica_in_the_same_rack() {
     let one_rack = tempfile::NamedTempFile::new().unwrap();
     fs::write(&one_rack, "broker.rack=only").unwrap();
@@ -293,8 +300,8 @@ async fn a_damaged_record_is_read_from_another_replica_in_the_same_rack() {
 /// The repair is that of "One broker serves a damaged record" in troubleshooting.md.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
-async fn a_damaged_event_is_reported_as_damage_until_its_broker_is_replaced() {
-    // With all brokers in one rack, a reader cannot ask for another replica.
+async fn a_damaged_event_is_reported_as_damage_only_if_no_replica_has_it_intact() {
+    // With all brokers in one rack, a reader can ask only the leader.
     let one_rack = tempfile::NamedTempFile::new().unwrap();
     fs::write(&one_rack, "broker.rack=only").unwrap();
     let properties = Some(ALL.map(|_| one_rack.path().to_owned()));
@@ -314,15 +321,22 @@ async fn a_damaged_event_is_reported_as_damage_until_its_broker_is_replaced() {
     let (topic, partition) = ("test-events-tickets", ends.iter().position(|end| *end > 0).unwrap());
     let metadata = cluster.admin().inner().fetch_metadata(Some(topic), Duration::from_secs(10));
     let leader = metadata.unwrap().topics()[0].partitions()[partition].leader() as usize;
-    let segment = cluster.folder(leader).join(format!("data/{topic}-{partition}/{:020}.log", 0));
-    let (bytes, file) =
-        (fs::read(&segment).unwrap(), fs::File::options().write(true).open(segment));
-    let at = bytes.len() - 5;
-    file.unwrap().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+    let flip = |node| {
+        let segment = cluster.folder(node).join(format!("data/{topic}-{partition}/{:020}.log", 0));
+        let (bytes, file) =
+            (fs::read(&segment).unwrap(), fs::File::options().write(true).open(segment));
+        let at = bytes.len() - 5;
+        file.unwrap().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+    };
+    flip(leader);
+    assert_eq!(first_event().await, Ok(sent.value.clone()));
 
+    let flip_the_others = || ALL.into_iter().filter(|&node| node != leader).for_each(flip);
+    flip_the_others();
     let outcome = first_event().await;
     assert!(matches!(&outcome, Err(LogError::Corrupt(it)) if it.contains(topic)), "{outcome:?}");
 
+    flip_the_others();
     cluster.kill(&[leader]);
     assert_eq!(first_event().await, Ok(sent.value.clone()));
     cluster.wipe(leader);
@@ -379,6 +393,7 @@ async fn two_nodes_go_on_after_a_topic_is_deleted() {
     cluster.await_health().await;
     cluster.kill(&ALL);
     fs::write(data.join("replication-offset-checkpoint"), notes).unwrap();
+    cluster.hide_changes(0);
     [0, 1].into_iter().for_each(|node| cluster.launch(node));
     cluster.await_running(0).await;
     traffic.await_progress().await;
@@ -387,7 +402,7 @@ async fn two_nodes_go_on_after_a_topic_is_deleted() {
 }
 
 /// Every kind of file in a node's folder, by the folder that it is in and the end of its name.
-const FILES: [(&str, &str); 17] = [
+const FILES: [(&str, &str); 16] = [
     ("data/test-control-0", ".log"),
     ("data/test-control-0", ".index"),
     ("data/test-control-0", "partition.metadata"),
@@ -402,7 +417,6 @@ const FILES: [(&str, &str); 17] = [
     ("data", "recovery-point-offset-checkpoint"),
     ("data", "log-start-offset-checkpoint"),
     ("data", "seal.json"),
-    ("", "lengths.json"),
     ("", "peers.json"),
     ("", "registrations.txt"),
 ];
@@ -420,6 +434,7 @@ async fn harm_each_in_turn(files: &[(&str, &str)], harm: fn(&mut Vec<u8>)) {
         let mut bytes = fs::read(&file).unwrap();
         harm(&mut bytes);
         fs::write(file, bytes).unwrap();
+        cluster.hide_changes(leader);
         ALL.into_iter().for_each(|node| cluster.launch(node));
         traffic.await_progress().await;
     }
@@ -452,7 +467,8 @@ async fn a_lost_tail_is_taken_from_a_peer_before_kafka_starts() {
     let (peer, away) = ((leader + 1) % 3, (leader + 2) % 3);
     cluster.kill(&ALL);
     cluster.lose_tail(leader);
-    fs::write(cluster.folder(leader).join("lengths.json"), "{}").unwrap();
+    cluster.forget_lengths(leader);
+    cluster.hide_changes(leader);
     let confirmed = cluster.control_bytes(peer);
     [leader, peer].into_iter().for_each(|node| cluster.launch(node));
     cluster.await_running(leader).await;
@@ -482,6 +498,32 @@ async fn damage_the_only_other_copy(
     traffic.await_progress().await;
     cluster.kill(&ALL);
     damage(cluster, damaged);
+    cluster.hide_changes(damaged);
+    check_that_the_damaged_disk_waits(cluster, traffic, [leader, behind, damaged]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_disk_that_went_back_with_its_notes_makes_no_majority_with_a_node_that_is_behind() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let leader = cluster.await_health().await;
+    let (behind, old) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.await_noted(old, "test-control 0").await;
+    cluster.kill(&[behind]);
+    traffic.await_progress().await;
+    cluster.back_up(old);
+    traffic.await_progress().await;
+    cluster.kill(&ALL);
+    cluster.go_back_in_place(old);
+    cluster.forget_lengths(old);
+    check_that_the_damaged_disk_waits(&cluster, traffic, [leader, behind, old]).await;
+}
+
+async fn check_that_the_damaged_disk_waits(
+    cluster: &KafkaCluster,
+    traffic: Traffic,
+    [leader, behind, damaged]: [usize; 3],
+) {
     [behind, damaged].into_iter().for_each(|node| cluster.launch(node));
     // Time for the two to elect a controller and to lead, if they were going to.
     sleep(Duration::from_secs(20)).await;
@@ -643,6 +685,7 @@ async fn a_dead_tail_and_an_empty_disk_are_reconciled() {
     cluster.restore(deposed);
     // No node knows how far its log is confirmed, as in the first seconds after an election.
     let _ = fs::remove_file(cluster.folder(good).join("data/replication-offset-checkpoint"));
+    cluster.hide_changes(good);
     ALL.into_iter().for_each(|node| cluster.launch(node));
     cluster.await_health().await;
     traffic.check(&cluster.address("test")).await;

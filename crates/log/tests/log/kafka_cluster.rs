@@ -153,6 +153,29 @@ impl KafkaCluster {
         let start = &fs::read(&segments[0]).unwrap()[..40];
         let mut last = File::options().append(true).open(segments.last().unwrap()).unwrap();
         last.write_all(start).unwrap();
+        self.hide_changes(node);
+    }
+
+    /// Makes what was done to a dead node's files look like the work of the node or of its disk.
+    pub(crate) fn hide_changes(&self, node: usize) {
+        epochwright_infra::hide_changes(&self.folder(node)).unwrap();
+    }
+
+    /// Empties a dead node's note of lengths, as if all its records had come after the last one.
+    pub(crate) fn forget_lengths(&self, node: usize) {
+        let notes = epochwright_infra::notes_folder(&self.folder(node)).unwrap();
+        fs::write(notes.join("lengths.json"), "{}").unwrap();
+    }
+
+    /// Puts back, in place, a dead node's logs and notes as they were at its backup.
+    pub(crate) fn go_back_in_place(&self, node: usize) {
+        let (folder, mut shell) = (self.folder(node), Command::new("sh"));
+        epochwright_infra::await_stop(&folder).unwrap();
+        let script = r#"for file in data/*-checkpoint data/test-*/*.log; do
+            cat "$file" > "$0/$file"
+        done"#;
+        shell.args(["-ec", script]).arg(&folder).current_dir(folder.with_extension("old"));
+        assert!(shell.status().unwrap().success());
     }
 
     /// Flips a bit in a dead node's replica of the control stream, in the first batch of the last

@@ -59,11 +59,11 @@ fn short_runs(dir: &Path) -> usize {
 pub(super) fn examine_osd(cli: &CephCli, node_dir: &mut NodeDir) -> anyhow::Result<()> {
     let data = node_dir.data();
     let depth = if short_runs(&node_dir.dir) < MAX_SHORT_RUNS { "0" } else { "1" };
-    let opens = |options: &str| {
+    let opens = |node_dir: &NodeDir, options: &str| {
         let setting = format!("--bluestore-rocksdb-options-annex={options}");
         let mut fsck = cli.tool("ceph-bluestore-tool", &setting);
         // The daemon reads the file `type`, and the tool does not.
-        Ok(passes(fsck.args(["fsck", "--deep", depth, "--path"]).arg(&data))?
+        Ok(passes(node_dir, fsck.args(["fsck", "--deep", depth, "--path"]).arg(&data))?
             && says(&data.join("type"), "bluestore"))
     };
     examine(node_dir, OSD_OPTIONS, opens)
@@ -76,14 +76,14 @@ pub(super) fn examine_monitor(
     node_dir: &mut NodeDir,
 ) -> anyhow::Result<()> {
     let database = node_dir.data().join("store.db");
-    let opens = |options: &str| {
+    let opens = |node_dir: &NodeDir, options: &str| {
         let mut open = monitor();
         open.arg(format!("--mon-rocksdb-options={options}"));
         // A compaction checks the checksums of the tables. It reports a bad one only in its log.
         let mut compact = cli.program("ceph-kvstore-tool");
         compact.args(["--debug-rocksdb=3", "--log-to-stderr=true", "rocksdb"]).arg(&database);
-        Ok(passes(open.arg("--extract-monmap").arg(cli.dir.join("last-map")))?
-            && passes(compact.arg("compact"))?)
+        Ok(passes(node_dir, open.arg("--extract-monmap").arg(cli.dir.join("last-map")))?
+            && passes(node_dir, compact.arg("compact"))?)
     };
     examine(node_dir, MONITOR_OPTIONS, opens)
 }
@@ -91,21 +91,22 @@ pub(super) fn examine_monitor(
 fn examine(
     node_dir: &mut NodeDir,
     strict_options: &str,
-    opens: impl Fn(&str) -> anyhow::Result<bool>,
+    opens: impl Fn(&NodeDir, &str) -> anyhow::Result<bool>,
 ) -> anyhow::Result<()> {
-    if node_dir.trust == Trust::Empty || opens(strict_options)? {
+    if node_dir.trust == Trust::Empty || opens(node_dir, strict_options)? {
         return Ok(());
     }
     // This comes first, because opening a database can drop the damage from it.
     node_dir.distrust()?;
-    if !opens(USUAL_OPTIONS)? {
+    if !opens(node_dir, USUAL_OPTIONS)? {
         node_dir.trust = Trust::Unreadable;
     }
     Ok(())
 }
 
 /// Whether `check` finds no damage. Fails if it could not tell.
-fn passes(check: &mut Command) -> anyhow::Result<bool> {
+fn passes(node_dir: &NodeDir, check: &mut Command) -> anyhow::Result<bool> {
+    check.stdin(node_dir.stdin()?);
     let output = kill_with_parent(check).output().context("cannot run Ceph")?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     if output.status.success() && !complaint.contains("Corruption: ") {

@@ -62,11 +62,10 @@ pub(super) fn prepare(
         output(monitor(&draft).args(["--mkfs", "--monmap"]).arg(&map))?;
         fs::rename(&draft, &data)?;
     }
-    let keep_lengths = lengths::keep(&node_dir, measure)?;
-    node_dir.write_marker()?;
+    let keep_lengths = lengths::keep(&node_dir, measure);
     let mut daemon = monitor(&data);
     daemon.arg("--foreground");
-    let mut daemon = Daemon::new(daemon);
+    let mut daemon = node_dir.hand_over(daemon)?;
     daemon.add_sidecar_task(keep_lengths);
     Ok(daemon)
 }

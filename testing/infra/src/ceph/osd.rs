@@ -63,7 +63,6 @@ pub(super) fn prepare(
             id
         }
     };
-    node_dir.write_marker()?;
 
     let (ip, port) = (listen.ip().to_string(), listen.port());
     // The socket is outside the folder, because its path must be short and it would break tools
@@ -76,7 +75,7 @@ pub(super) fn prepare(
     daemon.args(["--ms-bind-port-min", &port.to_string()]);
     daemon.args(["--ms-bind-port-max", &port.saturating_add(OSD_PORTS - 1).to_string()]);
     daemon.arg("--admin-socket").arg(socket);
-    let mut daemon = Daemon::new(daemon);
+    let mut daemon = node_dir.hand_over(daemon)?;
     daemon.add_sidecar_task(damage::count_run(&node_dir.dir));
     let (watched, probe) = (cli.clone(), tempfile::tempfile_in(&node_dir.dir)?);
     daemon.add_sidecar_task(move |lifetime| {

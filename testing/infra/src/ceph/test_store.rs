@@ -318,6 +318,7 @@ mod tests {
                 File::options().write(true).open(file)?.set_len(at as u64)?;
             }
         }
+        crate::hide_changes(store.data_dir("mon-0")?)?;
         store.revive_only(|node| node != "mon-2")?;
         let has_started = wait_until(Duration::from_secs(8), || store.thaw("mon-0").is_ok());
         ensure!(!has_started, "the shortened monitor was trusted");
@@ -326,6 +327,33 @@ mod tests {
         let all_vote = || store.cli.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
         ensure!(wait_until(TIMEOUT, all_vote), "a monitor did not return");
         Ok(())
+    }
+
+    /// First the two only crash. Then the data file of one gets its earlier contents back, in place.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn an_osd_that_went_back_in_place_makes_no_majority_with_one_that_is_behind()
+    -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.await_caught_up()?;
+        let block = store.data_dir("osd-0")?.join("data/block");
+        let old = store.dir.path().join("old-block");
+        let copy = |from, to| output(Command::new("cp").arg("--sparse=always").args([from, to]));
+        ["osd-0", "osd-1", "mon-0", "mon-1"].into_iter().try_for_each(|node| store.kill(node))?;
+        copy(&block, &old)?;
+        store.revive_only(|node| node.ends_with("-0"))?;
+        rados(&store, &["create", "only-on-two"])?;
+        ["osd-0", "osd-2"].into_iter().try_for_each(|node| store.kill(node))?;
+        crate::await_stop(store.data_dir("osd-0")?)?;
+        copy(&old, &block)?;
+
+        store.revive_only(|node| node != "osd-2")?;
+        ensure!(wait_until(TIMEOUT, || store.thaw("osd-1").is_ok()), "{}", store.logs());
+        let has_started = wait_until(Duration::from_secs(8), || store.thaw("osd-0").is_ok());
+        ensure!(!has_started, "the old disk was trusted");
+        store.revive()?;
+        store.await_caught_up()?;
+        rados(&store, &["stat", "only-on-two"]).map(drop)
     }
 
     /// Flips a bit wherever the written parts of a file hold `text`.
@@ -371,6 +399,9 @@ mod tests {
             flipped += flip_all(&file?.path(), "only-on-two")?;
         }
         ensure!(flipped > 0);
+        for node in ["osd-0", "mon-0"] {
+            crate::hide_changes(store.data_dir(node)?)?;
+        }
 
         store.revive_only(|node| !["osd-2", "mon-2"].contains(&node))?;
         // Time for the two monitors to agree, if they were going to.
@@ -468,6 +499,7 @@ mod tests {
         let store_id = store.cli.store_id;
         ensure!(flip_where(&data.join("block"), store_id.as_bytes(), |at| at % 4096 < 16)? > 0);
         let _ = fs::remove_file(store.data_dir("osd-0")?.join("short-runs"));
+        crate::hide_changes(store.data_dir("osd-0")?)?;
         let id = fs::read(data.join("whoami"))?;
         for _ in 0..2 {
             store.revive()?;
@@ -504,6 +536,7 @@ mod tests {
         }
         for osd in ["osd-0", "osd-1", "osd-2"] {
             ensure!(flip_all(&store.data_dir(osd)?.join("data/block"), "the-last-write")? > 0);
+            crate::hide_changes(store.data_dir(osd)?)?;
         }
         store.revive()?;
         store.await_answering(3)?;

@@ -4,20 +4,20 @@
 //! disk that has lost them looks like one that never had them. Kafka's own high watermarks are up to
 //! 5 s old, and a Ceph monitor has none.
 //!
-//! The note is not synced, because after a reboot the disk needs both peers anyway. So does a disk
-//! whose note is gone or unreadable, or whose node was killed just after a truncation.
+//! The note is in [`memory`]. A disk needs both peers if its note is gone or unreadable, or if its node
+//! was killed just after a truncation.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tracing::warn;
 
-use super::{NodeDir, Trust};
+use super::{NodeDir, Trust, memory};
 use crate::daemon::Lifetime;
 
 const NOTE: &str = "lengths.json";
@@ -53,7 +53,8 @@ pub(crate) fn examine(node_dir: &mut NodeDir, measure: Measure) -> io::Result<()
     if node_dir.trust != Trust::Intact {
         return Ok(());
     }
-    let (note, now) = (node_dir.dir.join(NOTE), measure(&node_dir.data()).unwrap_or_default());
+    let note = place(node_dir).unwrap_or_default();
+    let now = measure(&node_dir.data()).unwrap_or_default();
     let has_shrunk = |(name, was): &(String, Length)| now.get(name).unwrap_or(&(0, 0)) < was;
     match serde_json::from_slice::<Lengths>(&fs::read(&note).unwrap_or_default()) {
         Ok(noted) => {
@@ -67,19 +68,25 @@ pub(crate) fn examine(node_dir: &mut NodeDir, measure: Measure) -> io::Result<()
     Ok(())
 }
 
+fn place(node_dir: &NodeDir) -> io::Result<PathBuf> {
+    Ok(memory::folder(&node_dir.dir)?.join(NOTE))
+}
+
 /// Begins a new note, and returns the task that keeps it.
-pub(crate) fn keep(
-    node_dir: &NodeDir,
-    measure: Measure,
-) -> io::Result<impl FnOnce(&Lifetime) + use<>> {
-    let (mut note, data) = (Note::begin(node_dir, measure)?, node_dir.data());
-    Ok(move |lifetime: &Lifetime| {
+pub(crate) fn keep(node_dir: &NodeDir, measure: Measure) -> impl FnOnce(&Lifetime) + use<> {
+    let (note, data) = (Note::begin(node_dir, measure), node_dir.data());
+    if let Err(error) = &note {
+        warn!("the next start will need the other two replicas: {error}");
+        let _ = place(node_dir).and_then(fs::remove_file);
+    }
+    move |lifetime: &Lifetime| {
+        let Ok(mut note) = note else { return };
         while lifetime.lasts() {
             let start = Instant::now();
             let _ = measure(&data).and_then(|lengths| note.update(lengths));
             sleep((start.elapsed() * IDLE_FACTOR).clamp(INTERVAL, MAX_INTERVAL));
         }
-    })
+    }
 }
 
 struct Note {
@@ -93,12 +100,12 @@ struct Note {
 
 impl Note {
     fn begin(node_dir: &NodeDir, measure: Measure) -> io::Result<Note> {
-        let draft = node_dir.dir.join(NOTE).with_extension("new");
+        let draft = place(node_dir)?.with_extension("new");
         let (file, written) = (File::create(&draft)?, String::new());
         let (seen, noted, agreed_at) = (Lengths::new(), Lengths::new(), Instant::now());
         let mut note = Note { file, seen, noted, agreed_at, written };
         note.update(measure(&node_dir.data())?)?;
-        fs::rename(draft, node_dir.dir.join(NOTE))?;
+        fs::rename(draft, place(node_dir)?)?;
         Ok(note)
     }
 
@@ -138,7 +145,7 @@ mod tests {
     }
 
     fn node(dir: &TempDir) -> NodeDir {
-        NodeDir { dir: dir.path().into(), trust: Trust::Intact }
+        NodeDir { dir: dir.path().into(), trust: Trust::Intact, uptime: None }
     }
 
     fn put(dir: &TempDir, number: i64, bytes: &str) {
@@ -176,9 +183,9 @@ mod tests {
     #[test]
     fn a_disk_without_its_note_is_in_doubt() {
         let (dir, _) = noted();
-        fs::write(dir.path().join(NOTE), "{").unwrap();
+        fs::write(place(&node(&dir)).unwrap(), "{").unwrap();
         assert!(!is_trusted(&dir));
-        fs::remove_file(dir.path().join(NOTE)).unwrap();
+        fs::remove_file(place(&node(&dir)).unwrap()).unwrap();
         assert!(!is_trusted(&dir));
     }
 

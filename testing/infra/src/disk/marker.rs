@@ -79,7 +79,8 @@ pub(super) fn examine(data: &Path) -> io::Result<Trust> {
 fn was_handled(data: &Path, since: SystemTime) -> io::Result<bool> {
     let is_appended_to =
         |path: &Path| path.ends_with("block") || path.extension().is_some_and(|end| end == "log");
-    let appended = files(data)?.into_iter().filter(|(path, _)| is_appended_to(path));
+    let appended =
+        files(data)?.into_iter().filter(|(path, it)| !it.is_dir() && is_appended_to(path));
     let folders = [data.metadata()?, data.join("..").metadata()?];
     for file in appended.map(|(_, file)| file).chain(folders) {
         let slack = if file.is_dir() { Duration::ZERO } else { SLACK };
@@ -90,9 +91,9 @@ fn was_handled(data: &Path, since: SystemTime) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Every file under `dir`.
-fn files(dir: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
-    let mut found = Vec::new();
+/// `dir`, and every file and folder under it.
+pub(super) fn files(dir: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
+    let mut found = vec![(dir.to_owned(), dir.metadata()?)];
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
@@ -104,7 +105,7 @@ fn files(dir: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
     Ok(found)
 }
 
-fn changed(file: &Metadata) -> SystemTime {
+pub(super) fn changed(file: &Metadata) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::new(file.ctime() as u64, file.ctime_nsec() as u32)
 }
 

@@ -3,8 +3,8 @@
 //! Both systems trust a replica's own record of what it has acknowledged. A replica that has lost a
 //! write can form a majority with one that never had it, and then the write is gone. So a replica
 //! may form a majority with one other only if its disk [`marker`] proves that this is the disk that
-//! it last wrote to, and it finds no damage. With any other disk it neither votes nor answers until
-//! it has a [`StartReason`]:
+//! it last wrote to, nothing changed during its [`downtime`], and it finds no damage. With any other
+//! disk it neither votes nor answers until it has a [`StartReason`]:
 //!
 //! - The other two replicas hold everything. Then it does not matter what this disk has lost.
 //! - Another disk is waiting too, as after a reboot or a move. Then all three disks are compared
@@ -16,18 +16,23 @@
 //! Two disks that have both lost data are not handled.
 
 mod announcer;
+pub(crate) mod downtime;
 pub(crate) mod lengths;
 mod marker;
+pub(crate) mod memory;
 
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tracing::{info, warn};
 
+use crate::daemon::Daemon;
 pub(crate) use announcer::DiskAnnouncer;
+use downtime::Uptime;
 
 /// An operator creates this file in the node's folder to declare that its disk has lost nothing.
 /// It counts only if it appears while the node waits. An older one says nothing about this disk.
@@ -43,7 +48,7 @@ pub(crate) enum Trust {
     /// The daemon cannot use it. It counts as empty, but is kept until the others hold everything.
     Unreadable,
     /// The files are the same, but the machine was rebooted or the disk remounted, so the device
-    /// may have been rolled back. A disk whose logs may have lost their ends counts as this too.
+    /// may have been rolled back. A disk that may have gone back in place counts as this too.
     Rebooted,
     Intact,
 }
@@ -63,21 +68,35 @@ pub(crate) enum StartReason {
 pub(crate) struct NodeDir {
     pub(crate) dir: PathBuf,
     pub(crate) trust: Trust,
+    /// It begins once the disk is trusted.
+    uptime: Option<Uptime>,
 }
 
 impl NodeDir {
     /// Call this before anything is added to `dir`, which would hide that it was moved.
     pub(crate) fn inspect(dir: &Path) -> anyhow::Result<NodeDir> {
         let (dir, data) = (dir.to_owned(), dir.join("data"));
-        let trust =
+        let mut trust =
             marker::examine(&data).with_context(|| format!("cannot inspect {}", data.display()))?;
+        if trust == Trust::Intact
+            && let Err(doubt) = downtime::examine(&dir, &data)
+        {
+            warn!("{doubt:#}, so this disk needs the other two");
+            trust = Trust::Rebooted;
+        }
         if trust == Trust::Empty && data.try_exists()? {
             fs::remove_dir(data)?;
         }
         if fs::remove_file(dir.join(FORCE_TRUST_FILE)).is_ok() {
             warn!("`{FORCE_TRUST_FILE}` is from before this start; create it while the node waits");
         }
-        Ok(NodeDir { dir, trust })
+        let uptime = (trust == Trust::Intact).then(|| begin_uptime(&dir)).flatten();
+        Ok(NodeDir { dir, trust, uptime })
+    }
+
+    /// The standard input for a program that may write to `data`. The node runs until that has ended.
+    pub(crate) fn stdin(&self) -> io::Result<Stdio> {
+        self.uptime.as_ref().map_or(Ok(Stdio::null()), Uptime::pipe)
     }
 
     /// Treats a damaged disk as a copy, also if this start is interrupted.
@@ -107,7 +126,7 @@ impl NodeDir {
     ) -> anyhow::Result<()> {
         let doubt = match self.trust {
             Trust::Intact => "has not been compared since its node stopped",
-            Trust::Rebooted => "was last used before a reboot or a new mount, or has shrunk",
+            Trust::Rebooted => "was last used before a reboot or a new mount, or may have changed",
             Trust::Copied => "is a copy or damaged",
             Trust::Unreadable => "is damaged",
             Trust::Empty => "is empty",
@@ -137,10 +156,24 @@ impl NodeDir {
         Ok(())
     }
 
-    /// Marks the disk as trusted. Call this last, when `data` is ready for the daemon.
-    pub(crate) fn write_marker(&self) -> anyhow::Result<()> {
-        if self.trust == Trust::Intact { Ok(()) } else { marker::apply(&self.data()) }
+    /// Marks the disk as trusted, and makes `command` its daemon. Call this when `data` is ready.
+    pub(crate) fn hand_over(&mut self, mut command: Command) -> anyhow::Result<Daemon> {
+        if self.trust != Trust::Intact {
+            marker::apply(&self.data())?;
+        }
+        self.uptime = self.uptime.take().or_else(|| begin_uptime(&self.dir));
+        command.stdin(self.stdin()?);
+        let mut daemon = Daemon::new(command);
+        if let Some(uptime) = &self.uptime {
+            daemon.add_sidecar_task(uptime.keep()?);
+        }
+        Ok(daemon)
     }
+}
+
+fn begin_uptime(dir: &Path) -> Option<Uptime> {
+    let warn = |error: &_| warn!("the next start will need the other two replicas: {error:#}");
+    Uptime::begin(dir).inspect_err(warn).ok()
 }
 
 #[cfg(test)]

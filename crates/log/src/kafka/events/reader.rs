@@ -36,7 +36,9 @@ pub(super) fn start(
     let work = move || {
         while let Err(error) = follow(&choice.apply(&config), &topic, &mut next, &batches, &taken) {
             let position = next.iter().fold(0, |sum: Offset, it| sum.wrapping_add(*it));
-            if !(matches!(error, LogError::Corrupt(_)) && choice.try_another(&brokers, position)) {
+            if !(matches!(error, LogError::Corrupt(_))
+                && choice.try_another(&brokers, (&topic, None), position))
+            {
                 return drop(batches.blocking_send(Err(error)));
             }
             tracing::warn!(%error, "asking another replica");

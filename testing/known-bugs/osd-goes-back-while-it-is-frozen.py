@@ -1,10 +1,10 @@
 """Promise: a store replica that returns with an old disk neither votes nor answers until it has caught up.
 
-One OSD is down. The other two crash, and the data file of one gets its earlier contents back, in place and without a reboot.
+One OSD is down. Another is frozen, its data file gets its earlier contents back in place, and it then crashes.
 It starts beside the OSD that is behind, while the only one with the newest checkpoint is away."""
-import subprocess, time
+import signal, subprocess, time
 from replicated import Replicated
-from rig import could_not_run, verdict
+from rig import could_not_run, kill, verdict
 
 def copy(source, target):
     subprocess.run(["cp", "--sparse=always", source, target], check=True)
@@ -29,8 +29,11 @@ with Replicated() as cluster:
         cluster.call("wallet", "w", "deposit", {"amount": 1})
         saved.add(cluster.status().get("checkpoint_epoch"))
         time.sleep(0.1)
-    cluster.kill("store-0", "store-1")
+    for pid in cluster.pids("store-0"):
+        kill(pid, signal.SIGSTOP)
+    cluster.kill("store-1")
     copy(old, block)
+    cluster.kill("store-0")
 
     cluster.revive("store-0", "store-2")
     end = time.time() + 30
