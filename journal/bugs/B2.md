@@ -12,9 +12,14 @@ second. Late rounds make dry runs of only a few of the waiting calls.
 
 **Cost.** The rounds are the same in number, but come together: other calls may wait for a second in such an epoch.
 
-**Still open.** A queue that needs more rounds than fit in a second takes one more epoch for each further second. Each call there
-needs the result of the one before, so the rounds cannot be fewer, and a longer epoch would only hold up all other calls.
-`testing/known-bugs/long-chain-takes-many-epochs.py` shows it.
+**Still open.** A queue that needs more rounds than fit in a second takes one more epoch for each further second. `testing/known-bugs/long-chain-takes-many-epochs.py` shows it.
+No bound on both is possible. Only running a call tells the next call's key, so n calls whose entities are on other workers take n round trips, one after another. Finishing them in a fixed number of epochs
+makes an epoch as long as the chain, and every other call waits for that. The calls themselves would finish no sooner.
+
+**A long read beside many writes** had the same cause. It found its keys one after another, owners dropped its state once they held 64 MiB of old versions, and it started again from nothing until it got `retry`.
+It now starts again by fetching at once all the entities that it had come to, so each attempt gets further, and the last needs its state only while those copies are sent.
+The test is `a_long_read_finishes_while_more_is_overwritten_than_owners_can_keep` in `crates/engine/tests/limits.rs`.
+A read can still get `retry` if its keys keep changing as well, or if 64 MiB are overwritten on one worker while its copies are sent. `a_read_whose_keys_keep_changing_finishes_too` is expected to fail. Sent as a call, it finishes.
 
 **Attacked.** An independent check tried only reading the fix and running its test. The clock decides how many rounds an epoch gets,
 but the plan records what was deferred, so a replay does not depend on it.

@@ -12,17 +12,19 @@ copies that it has found, and other calls commit. A run that has stopped still n
 on to make, without running them, so those come in one round. One kill no longer leads to an isolated retry. Python saves a
 mutable field when its function ends or when a call comes back to its entity, and not before every call.
 
+An isolated retry that needed a run for each of 20,000 entities outlasted its suspicion, and so was never set aside. A crash report now says how many calls and reads of maps the transaction had made, if it was 256 or more.
+A retry that lacks an entity then goes on once more with guesses, and stops short of that point. So it finds up to eight times as many entities with each run. A crash in such a run is no evidence, and moves the point back to an eighth.
+The suspicion lasts one more epoch for each of those calls, which is enough even where no guess helps.
+
 **Test.** `other_calls_commit_between_the_runs_of_a_long_isolated_retry`, `one_kill_leads_to_no_isolated_retry`, and
-`python/tests/test_callers.py`.
+`python/tests/test_callers.py`. Also `a_call_that_crashes_after_thousands_of_reads_is_set_aside` in `testing/apps/rogue`, and `a_long_suspect_lasts_for_its_reach_and_guesses_less_after_each_harm`.
 
 **Cost.** A suspect that finds many entities one after another needs an epoch for each slow run, and other calls wait for that run
 in each. A call that gets its worker killed needs one more recovery before it runs alone. A Python function that puts a value of
-the wrong type into a mutable field aborts when it ends, and no longer at its next call.
+the wrong type into a mutable field aborts when it ends, and no longer at its next call. A long call that also does harm on guesses can stop up to five more workers.
+Crash reports and the suspects in a checkpoint's metadata have a new form, in protocol 3. The old forms still load.
 
-**Still open.** An isolated retry still needs one run for each entity that the call reads only after the one before. With thousands
-of those it takes minutes, and its client gets `retry` meanwhile. The suspicion expires after 4,096 epochs. A call that has not
-reached its crash by then runs as usual, crashes a worker, and begins again, so it is never set aside. Other calls commit
-throughout. `testing/known-bugs/wide-crashing-call-is-not-set-aside.py` shows the first 40 s of that.
+**Limits.** Where each key really comes from the result before, guesses do not help. The retry then takes a run for each entity, as [the call's first run did](B2.md), and other calls commit between them.
 
 **Attacked.** An independent check tried Python calls that crash after 300, 5,000 and 20,000 reads in a row. Other calls never
 paused for over a second. The first was set aside after 2 s, and the others had no final reply after 40 s. What follows the expiry

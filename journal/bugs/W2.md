@@ -9,16 +9,17 @@
 call whose workers keep being killed is held instead: it gets `retry` and leaves its ID unused, and a timer stays due. The hold
 begins at 2.5 s and doubles up to 160 s, so that other calls commit between its tries.
 
+A call that ends the process itself now leaves evidence. Before its first isolated retry, the engine's thread gets a seccomp filter that turns its own `_exit`, and a SIGKILL to its own process, into a signal that the worker handles as a crash.
+The other signals that end a process get a handler too, which checks that the process sent them itself. Nothing outside can set either off, and a worker that has had no isolated retry has neither.
+
 **Test.** `kills_never_set_a_call_aside_but_hold_it_for_longer_however_often_each_is_reported`, and two tests with real kills in
 `testing/apps/rogue/tests/containment/bad_calls.rs`. The simulator kills workers four times during some calls, and those must get
-their right answers.
+their right answers. `calls_that_end_their_process_without_a_trace_are_set_aside` has SIGKILL, `_exit` and SIGALRM.
 
-**Cost.** A call that really ends its process without a trace, with SIGKILL or a native `_exit`, is no longer set aside. While its client
-goes on sending it, or if it is a timer, it kills a worker after each hold. A correct call that meets eight kills or more waits
-for over 30 s.
+**Cost.** A call that ends its process in one of those ways stops three workers before it is set aside. A correct call that meets eight kills or more waits for over 30 s.
+After an isolated retry, the engine's thread and the programs that it starts cannot gain privileges.
 
-**Still open.** The guarantees say that a call which keeps crashing its worker is set aside. One that ends the process without a trace is not, as the cost above says.
-`testing/known-bugs/call-without-a-trace-is-not-set-aside.py` shows it.
+**Limits.** A call that has another process kill its worker is held and never set aside, since that is a kill from outside in every respect that a worker can observe. So is one that makes the system call without the C library, or runs where seccomp is forbidden, which the worker logs.
 
 **Attacked.** An independent check tried Python calls that abort, cause a segmentation fault, or take memory without end. Each was
 set aside after two crashes. One that called `os._exit` was not, and had killed seven workers after 40 s. Inside a function,

@@ -26,11 +26,11 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 
 | exception | verdict |
 |---|---|
-| A call very near the stack or recursion limit may abort where a serial run would not. | **Known issue.** [W16](W16.md) narrowed it to caches that the call cannot fill for itself. |
+| A call very near the stack or recursion limit may abort where a serial run would not. | **Known issue.** [W16](W16.md) narrowed it to global variables and libraries' caches that the call cannot fill for itself. |
 | A chain of dependent reads takes an epoch for every two keys. | **Known issue.** [B2](B2.md) gives a stalled transaction more rounds in each epoch, but a long chain still takes many. |
 | While the store is down, an old ID gets `retry`. | **Unavoidable** with bounded memory. The reply is only in the store, and any other answer could be wrong. |
 | While the store is down, a few new IDs get `retry`. | **Unavoidable** with a few bytes of memory for each old ID, since such a filter must have false matches. |
-| A read that needs over 64 MiB of old versions may get `retry`. | **Known issue.** It never gets a wrong answer. [B10](B10.md) fixed a smaller read that always got `retry`. |
+| A read that needs over 64 MiB of old versions may get `retry`. | **Removed** by [B2](B2.md), unless its keys keep changing too, or so much is overwritten while its copies are sent. That is a **known issue**. |
 | With an ID, an unknown function or a bad argument gets `retry` while the cluster is down or overloaded. | **Unavoidable.** The ID may have a final reply from before an upgrade, which must be returned, and only a worker can tell. |
 
 ## Progress
@@ -46,7 +46,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | After a crash of all three brokers, your own Kafka may need all three. | **Known issue.** |
 | A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |
 | A busy cluster may place partitions by load, up to 20% above the average. | **Not yet examined.** It is deliberate, and affects no reply. |
-| An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). In return, a call that kills its process without a trace is never set aside, which is a **known issue**. |
+| An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). A call that has another process kill its worker is then only held, which is **unavoidable**: nothing tells that from an operator's kill. |
 | A worker stays within its memory limit only if that is at least 1 GiB. | **Not yet examined.** Some minimum is unavoidable, but a lower limit is accepted, and we have not found the least that holds. |
 
 ## Time, timers and events

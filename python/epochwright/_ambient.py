@@ -28,7 +28,7 @@ from collections.abc import Callable
 from multiprocessing.pool import Pool
 from typing import Any
 
-from . import _native
+from . import _caches, _native
 from ._connection import Connection
 from ._native import is_running
 from ._reference import is_call_between_entities
@@ -146,6 +146,7 @@ def guard() -> None:
 def _install() -> None:
     gc.callbacks.append(_native.note_collection)
     _set_caches_apart()
+    _caches.install()
     _hide_callers()
     _guard_clock()
     _guard_randomness()

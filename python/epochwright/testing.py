@@ -16,7 +16,7 @@ from typing import Any, TypeVar, overload
 
 import msgspec
 
-from . import _native
+from . import _caches, _native
 from ._application import application, is_entity_type
 from ._entity import START_OF_TIME, Entity
 from ._errors import Aborted, Rejected
@@ -25,6 +25,9 @@ from ._replica import Replicas
 from .client import Event
 
 E = TypeVar("E", bound=Entity)
+
+# A `Kit` is made only after the application has been imported.
+_caches.install()
 
 
 class Kit:

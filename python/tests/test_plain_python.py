@@ -41,6 +41,25 @@ def remembered(frames: int) -> int:
     return remembered(frames - 1) + 1 if frames else 0
 
 
+@functools.lru_cache(maxsize=2)
+def is_even(number: int) -> bool:
+    return is_odd(number - 1) if number else True
+
+
+@functools.lru_cache(maxsize=2)
+def is_odd(number: int) -> bool:
+    return is_even(number - 1) if number else False
+
+
+@functools.cache
+def loaded(frames: int) -> int:
+    return loaded(frames - 1) + 1 if frames else 0
+
+
+for _frames in range(0, 3001, 300):
+    loaded(_frames)
+
+
 class Fan(Entity):
     balance: int = 0
     profile: Profile = Profile()
@@ -183,6 +202,31 @@ def test_a_call_at_the_limit_ends_alike_whether_or_not_a_cache_is_full(code: str
 
     entity = fan()
     assert deepest() == deepest()
+
+
+@pytest.mark.parametrize("function", ["remembered", "is_even"])
+def test_earlier_calls_do_not_help_a_function_that_remembers_its_results(function: str) -> None:
+    def outcomes() -> list[Any]:
+        found = []
+        for number in (3000, *range(300, 3000, 300), 999, 1000, 3000):
+            try:
+                found.append(entity.evaluate(f"{function}({number})") > 0)
+            except Aborted as abort:
+                found.append(abort.code)
+        return found
+
+    entity = fan()
+    expected = ["too_deep", *[True] * 3, *["too_deep"] * 6, function == "remembered"]
+    assert outcomes() == outcomes() == [*expected, "too_deep", "too_deep"]
+
+
+def test_a_cache_still_helps_within_a_call_and_with_what_was_loaded() -> None:
+    assert fan().evaluate("[remembered(n) for n in range(0, 5001, 100)][-1]") == 5000
+    assert fan().evaluate("loaded(3500)") == 3500
+    assert fan().evaluate("remembered(3)") == 3
+    misses = remembered.cache_info().misses
+    assert fan().evaluate("remembered(3)") == 3 and remembered.cache_info().misses == misses
+    assert pickle.loads(pickle.dumps(remembered)) is remembered
 
 
 def test_each_call_gets_its_own_default_argument() -> None:

@@ -1,6 +1,5 @@
-"""The application of the scripts for W2, V6 and B2."""
+"""The application of the scripts for V6 and B2."""
 import re
-import signal
 from dataclasses import dataclass
 
 from epochwright import Entity
@@ -25,10 +24,6 @@ class Door(Entity):
     def announce(self, count: int) -> None:
         for _ in range(count):
             self.emit("news", "n" * 10_000)
-
-    def vanish(self) -> None:
-        """Stands for native code that ends the process."""
-        signal.raise_signal(signal.SIGKILL)
 
 
 class Item(Entity):

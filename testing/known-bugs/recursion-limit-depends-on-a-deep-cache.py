@@ -1,16 +1,18 @@
 #!/usr/bin/env python3
-"""Two identical calls on identical state must have the same outcome, also if a function remembers its results."""
+"""Two identical calls on identical state must have the same outcome, also if a function remembers its results in a global variable."""
 import tempfile
 
 from rig import Cluster, could_not_run, python_app, say, verdict
 
 SOURCE = """
-import functools
 from epochwright import Entity
 
-@functools.cache
+TOTALS = {0: 0}
+
 def total(n):
-    return n + total(n - 1) if n else 0
+    if n not in TOTALS:
+        TOTALS[n] = n + total(n - 1)
+    return TOTALS[n]
 
 class Sums(Entity):
     def total(self, n: int) -> int:

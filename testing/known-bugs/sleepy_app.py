@@ -1,4 +1,3 @@
-import os
 import time
 
 from epochwright import Entity
@@ -18,8 +17,3 @@ class Job(Entity):
 
     def get(self) -> int:
         return self.runs
-
-    def survey_and_crash(self, count: int) -> None:
-        for number in range(count):
-            Job(f"{number}").get()
-        os.abort()

@@ -19,6 +19,8 @@ struct Readers {
     whole: ControlLog,
     trimmed: ControlLog,
     offset: u64,
+    /// That of the next crash report.
+    reach: u32,
 }
 
 impl Readers {
@@ -59,6 +61,7 @@ impl Readers {
             is_isolated_retry,
             worker,
             view,
+            reach: self.reach,
         };
         self.append(&ControlRecord::CrashReport(crash_report));
     }
@@ -76,6 +79,7 @@ impl Readers {
                 is_isolated_retry: false,
                 worker,
                 view,
+                reach: 0,
             };
             self.append(&ControlRecord::CrashReport(crash_report));
         }
@@ -200,6 +204,20 @@ fn a_suspect_outlives_a_trim_and_then_expires() {
 }
 
 #[test]
+fn a_long_suspect_lasts_for_its_reach_and_guesses_less_after_each_harm() {
+    let mut log = Readers { reach: 20_000, ..Readers::default() };
+    log.view(&["a"]);
+    for safe_reach in [20_000, 2500] {
+        log.report_crash("a", Crashed, false);
+        log.trim_at(&ControlRecord::decode(&log.announcement(2).encode()).unwrap());
+        log.view(&["a"]);
+        assert_eq!(log.decision(24_000), Some(IsolatedRetry(0)));
+        let cool_down = log.trimmed.decisions().cool_down(3, Duration::ZERO);
+        assert_eq!(cool_down.safe_reach[&CALL], safe_reach);
+    }
+}
+
+#[test]
 fn a_call_that_was_set_aside_stays_so_after_it_has_expired_as_a_suspect() {
     let mut log = with_suspect(&["a", "b"], "a");
     log.view(&["a", "b"]);
@@ -243,6 +261,7 @@ fn the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over() {
         is_isolated_retry: false,
         worker: "a".into(),
         view: log.whole.view_number(),
+        reach: 0,
     }));
     assert_eq!(log.crash_in_each(&[], Hung).shed_functions, accused, "one that names none");
 }

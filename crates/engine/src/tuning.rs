@@ -82,6 +82,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     run: Run {
         max_accesses: 16,
+        long_reach: 256,
         max_blind_backoff: 4096,
         guesses_per_call: 7,
         cheap_result_bytes: 1 << 10,
@@ -158,6 +159,9 @@ pub struct Retention {
     /// One ID in this many is treated as possibly old without cause, so that a small simulation
     /// exercises what takes a real cluster millions of calls. Zero for none.
     pub mistake_one_in: u64,
+    /// After a load, this many new calls wait an epoch for their IDs to be checked. That is more than
+    /// most clients have to send again, and a busy worker is through them in a few epochs.
+    pub doubted_calls: u32,
 }
 
 impl Default for Retention {
@@ -167,6 +171,7 @@ impl Default for Retention {
             repeat_bytes: 32 << 20,
             decoded_bytes: 128 << 20,
             mistake_one_in: 0,
+            doubted_calls: 4096,
         }
     }
 }
@@ -303,6 +308,8 @@ pub(crate) struct Budget {
 
 /// Running application code.
 pub(crate) struct Run {
+    /// An isolated retry finds fewer entities than this quickly enough with one run for each.
+    pub(crate) long_reach: u32,
     /// A visit with more field accesses is checked by running it, so that comparing accesses stays
     /// cheap.
     pub(crate) max_accesses: usize,

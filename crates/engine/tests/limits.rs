@@ -194,6 +194,19 @@ const BODIES: &[(&str, Body)] = &[
         scope.write(FieldId(0), &vec![0; next]);
         Ok(head)
     }),
+    ("walk", |scope, call, count| {
+        let next = |at: Json, _| call(scope, (str::from_utf8(&at).unwrap(), "front", 0), true);
+        Ok(String::from_utf8_lossy(&(0..count).try_fold(Json::from_slice(b"1"), next)?).into())
+    }),
+    ("wander", |scope, call, count| {
+        let key = |n| format!("{n} at {}", scope.now());
+        let keys = Vec::from_iter((0..count).map(key));
+        let next = |sum: usize, (n, key): (usize, &String)| {
+            // Each result differs from the last, so that no guess leads to the right key.
+            Ok::<_, Stop>(sum + call(scope, (&format!("{key} {sum}"), "text", 1 + n), true)?.len())
+        };
+        keys.iter().enumerate().try_fold(0, next).map(|_| count.to_string())
+    }),
     ("copy", |scope, call, length| {
         call(scope, ("original", "front", 0), true)?;
         scope.write(FieldId(0), &vec![0; length]);
@@ -499,6 +512,38 @@ fn copies_carry_few_values_that_are_not_read() {
     assert_eq!(reply.unwrap(), "0");
 }
 
+/// The reply to a read of 60 keys, each found from the last, while every epoch overwrites 30 MiB.
+fn read_beside_large_writes(function: &str) -> Option<String> {
+    let mut cluster = Cluster::new(2);
+    cluster.each("link", (1..=60).map(|n| (n.to_string(), n + 1)));
+    let overwrite = |cluster: &mut Cluster| {
+        let epoch = cluster.engines.epoch as usize;
+        let key = |n| format!("large-{}", (2 * epoch + n) % 16);
+        let (keys, size) = ([key(0), key(1)], ((3 << 20) + epoch).to_string());
+        let calls =
+            keys.iter().map(|it| (format!("{epoch} {it}"), &**it, "photograph", size.clone()));
+        answers(&cluster.epoch(Some(batch(calls)))).into_values().find(|it| it != "0")
+    };
+    (0..8).for_each(|_| assert_eq!(overwrite(&mut cluster), None));
+    let mut read = BatchWriter::new(GatewayId(0));
+    let call = Call { entity: "it", key: "root", function, arguments: b"60" };
+    read.push(&Request { ticket: 9, id: "", action: Action::Run(call) });
+    cluster.engines.engines[0].read(&Batch::verify(read.finish().into()).unwrap(), |_| None);
+    (0..60).find_map(|_| overwrite(&mut cluster))
+}
+
+#[test]
+fn a_long_read_finishes_while_more_is_overwritten_than_owners_can_keep() {
+    assert_eq!(read_beside_large_writes("walk").as_deref(), Some("61"));
+}
+
+/// A known issue: see journal/bugs/B2.md.
+#[test]
+#[should_panic = "no reply"]
+fn a_read_whose_keys_keep_changing_finishes_too() {
+    assert_eq!(read_beside_large_writes("wander").expect("no reply"), "60");
+}
+
 #[test]
 fn a_replay_holds_few_of_the_values_that_it_reads() {
     const MIB: usize = 1 << 20;
@@ -623,4 +668,12 @@ fn a_repeat_is_not_run() {
         assert!(answers(&cluster.epoch(Some(twice))).values().eq(["0"; 2]));
     }
     assert!(!HAS_RUN_TWICE.load(Relaxed));
+
+    let partitions = cluster.engines.engines.iter_mut().flat_map(Engine::leave);
+    let mut heir = Lockstep { epoch: cluster.engines.epoch, ..engines(1) };
+    partitions.collect::<Vec<_>>().into_iter().for_each(|it| heir.engines[0].install(it));
+    cluster.engines = heir;
+    let again = batch([("id".into(), "root", "once", "0".into())]);
+    assert!(answers(&cluster.epoch(Some(again))).values().eq(["0"]));
+    assert!(!HAS_RUN_TWICE.load(Relaxed), "after another process has loaded its root");
 }

@@ -29,7 +29,7 @@ use std::time::Duration;
 use epochwright_engine::{
     CoolDown, Epoch, FunctionId, QuarantineDecision, RequestHash, WorkerIndex,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::tuning::TUNING;
@@ -57,6 +57,14 @@ pub struct CrashReport {
     /// The worker's name, and the view that it was in.
     pub worker: String,
     pub view: ViewNumber,
+    /// See [`Monitor::reached`](epochwright_engine::Monitor::reached). Older reports end before it.
+    #[serde(deserialize_with = "or_zero")]
+    pub reach: u32,
+}
+
+#[allow(clippy::unnecessary_wraps, reason = "serde expects a result")]
+fn or_zero<'a, D: Deserializer<'a>>(rest: D) -> Result<u32, D::Error> {
+    Ok(u32::deserialize(rest).unwrap_or(0))
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,17 +86,35 @@ struct Suspect {
     reporter: String,
     view: ViewNumber,
     function: Option<FunctionId>,
-    was_killed: bool,
+    ending: Ending,
     /// The kills since its first crash report.
     further_kills: u8,
     is_confirmed: bool,
     expires: Epoch,
 }
 
+/// How a suspect last ended a worker. The first two are stored as `false` and `true` once were.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Ending {
+    #[default]
+    Stopped,
+    Killed,
+    /// See [`CoolDown::safe_reach`].
+    StoppedAt(u32),
+}
+
 impl Suspect {
+    fn was_killed(&self) -> bool {
+        self.ending == Ending::Killed
+    }
+
+    fn safe_reach(&self) -> Option<u32> {
+        if let Ending::StoppedAt(reach) = self.ending { Some(reach) } else { None }
+    }
+
     /// One kill is most likely from outside, and an isolated retry can be much slower than a usual run.
     fn needs_decision(&self) -> bool {
-        !self.was_killed || self.further_kills > 0
+        !self.was_killed() || self.further_kills > 0
     }
 
     /// For how long it is kept out of each view.
@@ -110,6 +136,7 @@ pub struct QuarantineDecisions {
     /// Each decision, with the last epoch in which it applies.
     all: Vec<(RequestHash, QuarantineDecision, Epoch)>,
     holds: Vec<(RequestHash, Duration)>,
+    safe_reach: BTreeMap<RequestHash, u32>,
     cool_down: Duration,
     shed_functions: Vec<Option<FunctionId>>,
 }
@@ -117,7 +144,7 @@ pub struct QuarantineDecisions {
 impl Quarantine {
     /// Returns whether the crash report is accepted. `epoch` is that of the last cut.
     pub(crate) fn accept(&mut self, crash_report: &CrashReport, epoch: Epoch) -> bool {
-        let CrashReport { request, function, crash_kind, is_isolated_retry, worker, view } =
+        let CrashReport { request, function, crash_kind, is_isolated_retry, worker, view, reach } =
             crash_report;
         let earlier = self.suspects.get(request).map(|suspect| suspect.view);
         if earlier.map_or(self.suspects.len() >= TUNING.quarantine.max_suspects, |earlier| {
@@ -133,9 +160,17 @@ impl Quarantine {
         }
         // Epochs are at least two milliseconds apart, so it outlasts its hold several times over.
         let lifetime = TUNING.quarantine.suspect_epochs + 2 * suspect.hold().as_millis() as Epoch;
-        (suspect.reporter, suspect.view, suspect.expires) =
-            (worker.clone(), *view, epoch + lifetime);
-        (suspect.function, suspect.was_killed) = (*function, is_kill);
+        // At worst, an isolated retry finds one more entity in each epoch.
+        let expires = (epoch + lifetime + Epoch::from(*reach)).max(suspect.expires);
+        (suspect.reporter, suspect.view, suspect.expires) = (worker.clone(), *view, expires);
+        suspect.function = *function;
+        suspect.ending = match (suspect.safe_reach(), *reach) {
+            _ if is_kill => Ending::Killed,
+            // It has done harm on guesses again, which must end after a few times.
+            (Some(earlier), _) => Ending::StoppedAt((earlier / 8).min(*reach)),
+            (None, 0) => Ending::Stopped,
+            (None, _) => Ending::StoppedAt(*reach),
+        };
         for waiting in self.suspects.values_mut().filter(|suspect| !suspect.is_confirmed) {
             waiting.expires = (waiting.expires + TUNING.quarantine.cool_down_epochs)
                 .min(epoch + TUNING.quarantine.suspect_epochs)
@@ -187,6 +222,8 @@ impl Quarantine {
         let open = self.suspects.iter().filter(|(_, suspect)| suspect.needs_decision());
         let holds = open.clone().map(|(id, suspect)| (*id, suspect.hold()));
         let holds = holds.filter(|(_, hold)| !hold.is_zero()).collect();
+        let unconfirmed = open.clone().filter(|(_, suspect)| !suspect.is_confirmed);
+        let safe_reach = unconfirmed.filter_map(|(id, it)| Some((*id, it.safe_reach()?))).collect();
         let open = open.map(|(id, suspect)| (*id, decision(suspect), expires(suspect)));
         let closed =
             self.set_aside.iter().map(|id| (*id, QuarantineDecision::SetAside, Epoch::MAX));
@@ -204,13 +241,21 @@ impl Quarantine {
             false if self.strikes.sheds() => vec![None],
             false => Vec::new(),
         };
-        QuarantineDecisions { view: view.number, epoch, all, holds, cool_down, shed_functions }
+        QuarantineDecisions {
+            view: view.number,
+            epoch,
+            all,
+            holds,
+            safe_reach,
+            cool_down,
+            shed_functions,
+        }
     }
 
     /// Workers that were killed in one view were probably killed together, and by none of their calls.
     fn incidents(&self) -> usize {
         let incident =
-            |(id, suspect): (_, &Suspect)| (suspect.view, (!suspect.was_killed).then_some(id));
+            |(id, suspect): (_, &Suspect)| (suspect.view, (!suspect.was_killed()).then_some(id));
         BTreeSet::from_iter(self.suspects.iter().map(incident)).len()
     }
 
@@ -238,13 +283,14 @@ impl QuarantineDecisions {
         let held = self.holds.iter().filter(|(_, hold)| running_for < *hold);
         let held = held.map(|(request, _)| *request).collect();
         if running_for >= self.cool_down || epochs >= TUNING.quarantine.cool_down_epochs {
-            return CoolDown { held, ..CoolDown::default() };
+            return CoolDown { held, safe_reach: self.safe_reach.clone(), ..CoolDown::default() };
         }
         let by_time = running_for.div_duration_f64(self.cool_down);
         let passed = by_time.max(epochs as f64 / TUNING.quarantine.cool_down_epochs as f64);
         let shed_exponent = (TUNING.quarantine.max_shed_exponent * (1.0 - passed)) as u32;
         CoolDown {
             held,
+            safe_reach: BTreeMap::new(),
             postpones_retries: true,
             shed_functions: self.shed_functions.clone(),
             shed_exponent,

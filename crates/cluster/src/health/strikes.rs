@@ -277,6 +277,7 @@ mod tests {
                     is_isolated_retry: false,
                     worker: "a".into(),
                     view: views,
+                    reach: 0,
                 });
             }
             assert_eq!(strikes.of(&CALL).map(|it| it.delay().as_secs()), delay);

@@ -35,6 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::worker::Settings;
+use epochwright_engine::Retention;
 use goldenscript::{Command, Runner};
 
 use crate::counter::Counter;
@@ -63,6 +64,7 @@ impl Runner for World {
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
                         .map_or(Duration::MAX, Duration::from_millis),
+                    retention: Retention { doubted_calls: 0, ..Retention::default() },
                     ..Settings::default()
                 };
                 let application = Arc::new(Counter::new(version, stride));

@@ -21,6 +21,9 @@ pub enum QuarantineDecision {
 pub struct CoolDown {
     /// These suspects are shed, since workers keep being killed while they run.
     pub held: BTreeSet<RequestHash>,
+    /// For long suspects, the [reach](crate::Monitor::reached) at which each stopped its worker. Up to
+    /// there it may run on guesses, only to find the entities for its isolated retry.
+    pub safe_reach: BTreeMap<RequestHash, u32>,
     /// Suspects are deferred, and get no isolated retry yet.
     pub postpones_retries: bool,
     /// The functions whose calls the circuit breaker sheds. `None` stands for every function.

@@ -7,8 +7,8 @@
 //!
 //! A read that needs another worker's entity is *pinned* to the state that it began on. It fetches
 //! copies of that state in the messages of later steps, and runs again when they have arrived.
-//! Owners keep [what they overwrite](versions) meanwhile. So a read never conflicts, and never
-//! starts over.
+//! Owners keep [what they overwrite](versions) meanwhile. So a read never conflicts. It starts
+//! over only if those versions take too much memory, and then fetches at once all that it had found.
 //!
 //! ```text
 //! epoch 8, step 1   report.total runs, lacks two wallets, and is pinned to epoch 7
@@ -259,7 +259,7 @@ impl Reads {
         let step = read.learn(&run, cx);
         match (step, cx.runner.discard(run)) {
             (Step::Fetch, _) => self.keep(read),
-            (Step::Restart, _) => self.postpone(read.restarted()),
+            (Step::Restart, _) => self.keep(read.restarted()),
             (Step::Shed, _) | (Step::Finish, None) => self.answer(read.waiter, &Answer::Shed),
             (Step::Finish, Some(Ok(_))) if writes => self.answer(read.waiter, &Answer::NotReadOnly),
             (Step::Finish, Some(Ok(result))) => {

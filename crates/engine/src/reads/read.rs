@@ -59,9 +59,10 @@ impl Read {
         }
     }
 
-    /// Starts the read again, without its snapshot. Any later state is as valid.
+    /// Starts the read again, without its snapshot. Any later state is as valid. It asks at once for
+    /// all that it has come to, so owners need to keep that state for far less time.
     pub(super) fn restarted(self) -> Self {
-        Self { waits: self.waits, ..Self::new(self.waiter, self.transaction) }
+        Self { waits: self.waits, wants: self.wants, ..Self::new(self.waiter, self.transaction) }
     }
 
     pub(super) fn id(&self) -> ReadId {
@@ -107,7 +108,10 @@ impl Read {
         if run.outcome.is_some() {
             return Step::Finish;
         } else if self.is_lost {
-            return Step::Restart;
+            let all = run.touches.iter();
+            let all = all.map(|(key, it)| (key.clone(), it.extent, it.map_reads.spans().0.into()));
+            self.wants = all.collect();
+            return if self.waits_too_long() { Step::Shed } else { Step::Restart };
         }
         let lacking = run.touches.iter().filter(|(_, touch)| touch.is_incomplete());
         let wants = lacking.map(|(key, touch)| {

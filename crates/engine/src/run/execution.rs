@@ -73,7 +73,7 @@ pub(super) fn run(
         }
         Err(Stop::Pending) => None,
     };
-    Run { outcome, ..execution.run }
+    Run { outcome, reach: execution.calls + execution.map_reads, ..execution.run }
 }
 
 struct Execution<'a, 'b> {
@@ -159,6 +159,17 @@ impl Execution<'_, '_> {
         }
     }
 
+    /// Follows each call and each read of a map. Fails if the run may go no further.
+    #[inline]
+    fn note_reach(&mut self) -> Result<(), Stop> {
+        let reach = self.calls + self.map_reads;
+        if reach < TUNING.run.long_reach {
+            return Ok(());
+        }
+        self.runner.monitor.reached(reach);
+        if reach < self.runner.max_reach { Ok(()) } else { Err(self.keep(Stop::Pending)) }
+    }
+
     /// Finds an entity among those that the run has touched, or else adds it.
     #[inline]
     fn touch(&mut self, key: &EntityKey, function: FunctionId) -> Result<usize, Stop> {
@@ -194,6 +205,7 @@ impl Execution<'_, '_> {
         let callee = self.touch(key, function)?;
         self.run.touches[callee].is_read |= result_used;
         self.run.touches[callee].has_writer.0 |= self.runner.guesses.may_write(function);
+        self.note_reach()?;
         let entry = TraceEntry::Enter { function, arguments, result_used, tick: self.tick };
         if self.run.touches[callee].copy.is_none() {
             return self.go_without(callee, invocation, &entry);

@@ -60,6 +60,8 @@ impl TouchedEntity {
 
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct Run {
+    /// Its calls and its reads of maps.
+    pub(super) reach: u32,
     /// `None` if it needs something that its source lacks, or is optimistic and too large.
     pub(crate) outcome: Option<Outcome>,
     /// The root comes first.

@@ -43,6 +43,15 @@ impl Rogue {
         self.count
     }
 
+    /// Reads many entities, each only once the one before has answered, and then misbehaves.
+    pub fn survey(&self, count: u32, vice: &str) -> Result<()> {
+        for key in 0..count {
+            self.entity::<Rogue>(&key.to_string()).look("none")?;
+        }
+        indulge(vice);
+        Ok(())
+    }
+
     /// A correct but slow function. It writes its process ID to `file`, so that a test can kill or
     /// freeze it while it runs.
     pub fn toil(&mut self, file: &str) -> i64 {
@@ -91,6 +100,13 @@ fn indulge(vice: &str) {
         // SAFETY: none. This is meant to crash.
         "fault" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
         "kill" => raise(Signal::SIGKILL).unwrap(),
+        // SAFETY: it has no preconditions.
+        "vanish" => unsafe { nix::libc::_exit(3) },
+        "signal" => raise(Signal::SIGALRM).unwrap(),
+        "be killed" => {
+            let mut killer = std::process::Command::new("sh");
+            _ = killer.args(["-c", "kill -9 $PPID"]).status();
+        }
         "poison" => machine::doom(),
         _ => panic!("no such vice"),
     }

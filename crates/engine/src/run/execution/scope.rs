@@ -83,6 +83,7 @@ impl Scope for Execution<'_, '_> {
         map_reads.note(span, &scan, copy.row.maps().is_excerpt(span.field));
         let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
         self.map_reads += 1;
+        self.note_reach()?;
         // The gap comes first, or an abort for size would depend on how much the excerpt has.
         let guessed = if has_gap { self.guess_entries() } else { Ok(()) };
         self.grow(maps::weigh(span, &entries))?;

@@ -6,7 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
 use nix::errno::Errno;
 use nix::libc;
@@ -20,7 +20,18 @@ const FATAL: [Signal; 6] = {
     [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGABRT]
 };
 
+/// These end the process too, unless it has a use for them.
+const FATAL_BY_DEFAULT: [Signal; 11] = {
+    use Signal::*;
+    [
+        SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM, SIGXCPU, SIGVTALRM, SIGPROF, SIGIO,
+        SIGPWR,
+    ]
+};
+
 static CRASHED: AtomicBool = AtomicBool::new(false);
+/// A process that a function has forked has another ID, and no watchdog.
+static PROCESS: AtomicI32 = AtomicI32::new(0);
 
 pub(super) fn has_crashed() -> bool {
     CRASHED.load(Ordering::Acquire)
@@ -34,6 +45,7 @@ pub(super) fn set() -> nix::Result<()> {
         libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: memory.len() };
     let action =
         SigAction::new(SigHandler::SigAction(on_signal), SaFlags::SA_ONSTACK, SigSet::empty());
+    PROCESS.store(nix::unistd::getpid().as_raw(), Ordering::Relaxed);
     // SAFETY: the stack is never freed, and both handlers are safe to run inside a signal.
     unsafe {
         Errno::result(libc::sigaltstack(&stack, std::ptr::null_mut()))?;
@@ -41,6 +53,38 @@ pub(super) fn set() -> nix::Result<()> {
             sigaction(signal, &action)?;
         }
         Errno::result(libc::atexit(hold)).map(drop)
+    }
+}
+
+/// For an isolated retry, by when the program has set its own handlers.
+pub(super) fn catch_other_signals() -> nix::Result<()> {
+    let action = SigAction::new(
+        SigHandler::SigAction(on_other_signal),
+        SaFlags::SA_ONSTACK,
+        SigSet::empty(),
+    );
+    for signal in FATAL_BY_DEFAULT {
+        // SAFETY: the first call only reads, and the handler is safe to run inside a signal.
+        unsafe {
+            let mut old = std::mem::zeroed::<libc::sigaction>();
+            Errno::result(libc::sigaction(signal as c_int, std::ptr::null(), &raw mut old))?;
+            if old.sa_sigaction == libc::SIG_DFL {
+                sigaction(signal, &action)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The kernel sends these for causes outside the call, such as a terminal that has closed.
+extern "C" fn on_other_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+    // SAFETY: as in `on_signal`.
+    unsafe {
+        if (*info).si_code <= 0 && (*info).si_pid() == libc::getpid() {
+            hold();
+        }
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
     }
 }
 
@@ -57,8 +101,8 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
     }
 }
 
-extern "C" fn hold() {
-    if IN_APPLICATION.get() {
+pub(super) extern "C" fn hold() {
+    if IN_APPLICATION.get() && nix::unistd::getpid().as_raw() == PROCESS.load(Ordering::Relaxed) {
         CRASHED.store(true, Ordering::Release);
         nix::unistd::sleep(TUNING.guard.suspend_seconds);
     }

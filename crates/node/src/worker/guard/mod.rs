@@ -5,12 +5,13 @@
 //! (`crash_handlers`) suspends the thread and tells the watchdog. The watchdog appends a crash
 //! report to the control log, and only then restarts the program in the same process. So the next
 //! view already has a quarantine decision. SIGKILL cannot be caught, so the next start finds the
-//! call in a `crash_marker` instead.
+//! call in a `crash_marker` instead. If the call itself sends that signal, the `exit_trap` shows it.
 //!
 //! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
 
 mod crash_handlers;
 mod crash_marker;
+mod exit_trap;
 mod monitor;
 mod watchdog;
 
@@ -95,6 +96,7 @@ impl CallSlot {
             is_isolated_retry,
             worker: worker.into(),
             view,
+            reach: 0,
         }
     }
 }
@@ -105,6 +107,8 @@ pub(super) struct CallGuard {
     log: Arc<dyn Log>,
     runtime: Handle,
     slot: CallSlot,
+    /// See [`Monitor::reached`].
+    reach: AtomicU32,
     crash_marker: CrashMarker,
     crash_marker_epochs: AtomicU32,
 }
@@ -123,9 +127,18 @@ impl CallGuard {
                 .await;
             crash_marker.leave();
         }
-        let (slot, crash_marker_epochs) = Default::default();
+        let (slot, reach, crash_marker_epochs) = Default::default();
         let runtime = Handle::current();
-        Arc::new(Self { worker, limits, log, runtime, slot, crash_marker, crash_marker_epochs })
+        Arc::new(Self {
+            worker,
+            limits,
+            log,
+            runtime,
+            slot,
+            reach,
+            crash_marker,
+            crash_marker_epochs,
+        })
     }
 
     pub(super) fn monitor(self: &Arc<Self>, metrics: Metrics) -> Box<dyn Monitor> {

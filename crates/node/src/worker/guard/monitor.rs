@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_engine::{Function, Monitor, Running};
 
-use super::{CallGuard, Metrics};
+use super::{CallGuard, Metrics, exit_trap};
 use crate::tuning::TUNING;
 
 thread_local! {
@@ -22,6 +22,7 @@ pub(super) struct CallMonitor {
     started: Instant,
     runs: Cell<u64>,
     has_left_crash_marker: Cell<bool>,
+    has_set_trap: Cell<bool>,
 }
 
 impl CallMonitor {
@@ -41,8 +42,8 @@ impl CallMonitor {
                 );
             }
         }));
-        let (runs, has_left_crash_marker) = Default::default();
-        Self { guard, metrics, started: Instant::now(), runs, has_left_crash_marker }
+        let (runs, has_left_crash_marker, has_set_trap) = Default::default();
+        Self { guard, metrics, started: Instant::now(), runs, has_left_crash_marker, has_set_trap }
     }
 }
 
@@ -60,11 +61,18 @@ impl Monitor for CallMonitor {
     }
 
     fn enter(&self, running: Running) {
+        if running.is_isolated_retry
+            && !self.has_set_trap.replace(true)
+            && let Err(error) = exit_trap::set()
+        {
+            tracing::warn!("a call that kills its own process cannot be set aside: {error:#}");
+        }
         self.runs.update(|runs| runs + 1);
         if running.suspect || self.guard.crash_marker_epochs.load(Relaxed) > 0 {
             self.guard.crash_marker.enter(self.runs.get(), running);
             self.has_left_crash_marker.set(true);
         }
+        self.guard.reach.store(0, Relaxed);
         self.guard.slot.enter(self.runs.get(), running);
         IN_APPLICATION.set(true);
     }
@@ -75,6 +83,10 @@ impl Monitor for CallMonitor {
         if self.has_left_crash_marker.take() {
             self.guard.crash_marker.leave();
         }
+    }
+
+    fn reached(&self, reach: u32) {
+        self.guard.reach.store(reach, Relaxed);
     }
 
     fn repeat_one_in(&self) -> u32 {

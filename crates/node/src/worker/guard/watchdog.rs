@@ -16,7 +16,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use epochwright_cluster::{CrashKind, EngineState, TUNING as CLUSTER_TUNING};
+use epochwright_cluster::{CrashKind, CrashReport, EngineState, TUNING as CLUSTER_TUNING};
 use epochwright_engine::Running;
 use nix::sys::signal::{Signal, raise};
 use nix::unistd::{SysconfVar, sysconf};
@@ -132,6 +132,7 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
 /// process ID stays the same, so no supervisor is needed.
 fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: CrashKind) {
     let crash_report = guard.slot.crash_report(running, crash_kind, &guard.worker);
+    let crash_report = CrashReport { reach: guard.reach.load(Relaxed), ..crash_report };
     let (done, reported) = mpsc::channel();
     // Report on a new thread, because the call may hold any lock.
     let reporter = Arc::clone(&guard);

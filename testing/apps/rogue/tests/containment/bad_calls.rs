@@ -141,7 +141,7 @@ fn a_call_that_gets_its_worker_killed() {
     rig.cluster.stop().unwrap();
     rig.cluster.start_again(&["--workers", "2"]).unwrap();
     // Nothing tells these kills from those of an operator, so the call gets no final reply.
-    let bad = [line("bad", "0", "commit", json!({"vice": "kill"}))];
+    let bad = [line("bad", "0", "commit", json!({"vice": "be killed"}))];
     let is_over = AtomicBool::new(false);
     let kills = || {
         let logs = ["worker-0", "worker-1"].map(|name| rig.log(name));
@@ -165,6 +165,26 @@ fn a_call_that_gets_its_worker_killed() {
         }
         is_over.store(true, Relaxed);
     });
+}
+
+#[test]
+fn calls_that_end_their_process_without_a_trace_are_set_aside() {
+    for vice in ["kill", "vanish", "signal"] {
+        let mut rig = Rig::start(2);
+        rig.cluster.stop().unwrap();
+        rig.cluster.start_again(&["--workers", "2"]).unwrap();
+        let began = Instant::now();
+        contain(&rig, &[vice]);
+        assert!(began.elapsed() < PROMISED, "{vice}");
+    }
+}
+
+#[test]
+fn a_call_that_crashes_after_thousands_of_reads_is_set_aside() {
+    let (rig, began) = (Rig::start(2), Instant::now());
+    let bad = [line("bad", "", "survey", json!({"count": 20_000, "vice": "abort"}))];
+    assert_eq!(rig.client.insist(&bad)[0]["error"]["code"], "set_aside");
+    assert!(began.elapsed() < PROMISED);
 }
 
 /// Sends a slow, innocent call, applies `strike` to each of its first runs, and returns its reply.
