@@ -7,6 +7,7 @@ is not a sandbox: a C extension gets past it.
 """
 
 import concurrent.futures
+import contextlib
 import datetime
 import functools
 import gc
@@ -24,7 +25,7 @@ import time
 import traceback
 import uuid
 import zoneinfo
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from multiprocessing.pool import Pool
 from typing import Any
 
@@ -75,6 +76,10 @@ _EXEMPT_MODULES = frozenset(
 
 #: By module. Which of them exist depends on Python's version.
 _CACHING_FUNCTIONS = {"re": "_compile _compile_repl _compile_template", "_strptime": "_strptime"}
+
+_ENVIRONMENT = "may differ between workers and in a replay; pass the value in, or use a data file"
+#: The names of the application's modules. Libraries may read the environment, and many do.
+own_modules: set[str] = set()
 
 #: By the `id` of the original.
 _guards: dict[int, "_Guard"] = {}
@@ -151,6 +156,7 @@ def _install() -> None:
     _guard_clock()
     _guard_randomness()
     _guard_io()
+    _guard_environment()
     sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "", 0)
     os._exit = _CrashInFunctions(os._exit, "", 0)
     # Under this name `pickle` finds it.
@@ -219,7 +225,7 @@ def _guard_randomness() -> None:
 
 
 def _guard_io() -> None:
-    sys.addaudithook(_native.AuditHook(_IO_EVENTS, _refuse_event).hear)
+    sys.addaudithook(_hook.hear)
     for name in _IO_FUNCTIONS.split():
         _guard_function(os, name, _IO)
     for owner, names in _IO_METHODS.items():
@@ -229,6 +235,38 @@ def _guard_io() -> None:
         for name in _FILE_METHODS.split():
             if hasattr(owner, name):
                 _guard_method(owner, name, _IO, _is_memory_or_console)
+
+
+def _guard_environment() -> None:
+    def is_for_a_library(*_: object) -> bool:
+        frame: Any = sys._getframe(2)
+        while frame and frame.f_globals.get("__name__") in ("os", "collections.abc", __name__):
+            frame = frame.f_back
+        return not frame or frame.f_globals.get("__name__") not in own_modules
+
+    for name in ("__getitem__", "__iter__", "__len__"):
+        _guard_method(type(os.environ), name, _ENVIRONMENT, is_for_a_library, "os.environ")
+
+
+@contextlib.contextmanager
+def listening(listener: Callable[[str, tuple[Any, ...]], None]) -> Iterator[None]:
+    """Meanwhile, `listener` gets the events of IO that happens outside functions."""
+    _listeners.append(listener)
+    _hook.hear_all(True)
+    try:
+        yield
+    finally:
+        _hook.hear_all(False)
+        _listeners.pop()
+
+
+def _on_event(event: str, args: tuple[Any, ...]) -> None:
+    for listener in _listeners if not is_running() else [_refuse_event]:
+        listener(event, args)
+
+
+_listeners: list[Callable[[str, tuple[Any, ...]], None]] = []
+_hook = _native.AuditHook(_IO_EVENTS, _on_event)
 
 
 def _refuse_event(event: str, args: tuple[Any, ...]) -> None:
@@ -254,7 +292,7 @@ def _guard_function(module: Any, name: str, advice: str, safe_from: int = 99) ->
 
 
 def _guard_method(
-    owner: type, name: str, advice: str, is_safe: Callable[..., bool] | None = None
+    owner: type, name: str, advice: str, is_safe: Callable[..., bool] | None = None, title: str = ""
 ) -> None:
     original = inspect.getattr_static(owner, name)
     is_class_method = type(original).__name__ == "classmethod_descriptor"
@@ -265,7 +303,7 @@ def _guard_method(
     @functools.wraps(original)
     def guarded(*args: Any, **kwargs: Any) -> Any:
         if running() and not (is_safe and is_safe(*args, **kwargs)):
-            _refuse(f"{owner.__name__}.{name}() {advice}")
+            _refuse(f"{title or f'{owner.__name__}.{name}()'} {advice}")
         return original(*args, **kwargs)
 
     # A subclass in its place would break `type(x) is datetime`, on which codecs rely.

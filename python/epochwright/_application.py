@@ -28,6 +28,7 @@ def application(
                 f'`class {entity.__name__}(Entity, name="...")`'
             )
     functions = [f for name in sorted(by_name) for f in declare(by_name[name]).values()]
+    _ambient.own_modules.update(entity.__module__ for entity in by_name.values())
     _ambient.guard()
     natives = [function.native for function in functions]
     fields = {

@@ -118,7 +118,7 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
     sources.install()
     _ambient.guard()
     before = set(sys.modules)
-    with sources.keeping_files():
+    with sources.keeping_files() as data:
         module = importlib.import_module(file.stem)
         if getattr(module, "__file__", None) != sources.main:
             sys.exit(f"error: Python already has a module named `{file.stem}`; rename {file.name}")
@@ -127,11 +127,13 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
             sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
 
         sources.complete(entities)
+    _ambient.own_modules.update(sources.modules)
+    files = data.finish(sources.packages)
     imported = [module for name, module in sys.modules.items() if name not in before]
     release = getattr(module, "__version__", "0")
     version, early_version = (
         f"{release}+{sys.implementation.cache_tag}.{code}"
-        for code in fingerprints(sources, imported, entities)
+        for code in fingerprints(sources, files, imported, entities)
     )
     same_types_as = [early_version, getattr(module, "__same_types_as__", "")]
     dropped = getattr(module, "__dropped__", ())
@@ -144,7 +146,8 @@ def _check_in_another_process(version: str, command: list[str]) -> None:
     if other.returncode == 0 and version.encode() not in other.stdout:
         sys.exit(
             "error: a field's default differs from one process to the next, as `datetime.now()` or "
-            "`uuid4()` would. Give it a fixed default such as None, and set it in a function"
+            "`uuid4()` would. Give it a fixed default such as None, and set it in a function. "
+            "Or else a file that the application reads while it loads has just changed"
         )
 
 

@@ -1,14 +1,17 @@
 """The hash in an application's version.
 
 Workers check stored data only when the version changes, and replay only what their own version ran.
-So it covers the application's own code, and all that decides how a field is stored or starts.
+So it covers the application's own code and data files, the releases of its libraries, and all that
+decides how a field is stored or starts.
 """
 
 import ast
 import hashlib
+import importlib.metadata
 import os
 import re
 import sys
+import sysconfig
 import typing
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -27,7 +30,10 @@ _READS_OWN_TEXT = re.compile(rb"\b__doc__\b|^\s*(import|from)\b.*\b(traceback|in
 
 
 def fingerprints(
-    sources: Sources, imported: Iterable[ModuleType], entities: Sequence[type[Entity]]
+    sources: Sources,
+    data_files: Iterable[str],
+    imported: Sequence[ModuleType],
+    entities: Sequence[type[Entity]],
 ) -> tuple[str, str]:
     """Ignores where the files are, and their layout, comments and docstrings if it can.
 
@@ -43,6 +49,7 @@ def fingerprints(
         text = repr(source.code) if is_reflective else _essence(source.code)
         own.append(("" if source.path == sources.main else name) + text)
     own += [f"{n}{_essence(code)}" for n, code in enumerate(sources.files.values())]
+    own += [*data_files, *_libraries(sources, imported)]
     parts = []
     for entity in entities:
         declare(entity)
@@ -72,6 +79,31 @@ def fingerprints(
                 files += _imported_from_own_package(ast.parse(code), file)
     early = [_essence(source.code) for source in sources.modules.values()]
     return _hash(parts + own), _hash(parts + early)
+
+
+def _libraries(sources: Sources, imported: Iterable[ModuleType]) -> set[str]:
+    """Their releases, which are the same on every platform. Without one, a library's own source."""
+    modules = [
+        (top, _file(it))
+        for it in imported
+        if _file(it).is_file()
+        and (top := it.__name__.partition(".")[0]) not in NOT_THE_APPLICATIONS
+        and it.__name__ not in sources.modules
+        and not sources.owns(it.__name__, _file(it))
+        and _file(it).parent != Path(sysconfig.get_path("stdlib"))
+    ]
+    by_top = importlib.metadata.packages_distributions() if modules else {}
+    names = {name for top, _ in modules for name in by_top.get(top, ()) if name}
+    unreleased = (file for top, file in modules if top not in by_top and file.suffix == ".py")
+    releases = {f"{name}=={_release(name)}" for name in names}
+    return releases | {_essence(file.read_bytes()) for file in unreleased}
+
+
+def _release(name: str) -> str:
+    try:
+        return importlib.metadata.version(name)
+    except importlib.metadata.PackageNotFoundError:
+        return ""
 
 
 def _hash(parts: list[str]) -> str:

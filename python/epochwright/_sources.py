@@ -27,7 +27,8 @@ from typing import Any
 
 import msgspec
 
-from . import _native
+from . import _ambient, _native
+from ._data_files import DataFiles
 
 NOT_THE_APPLICATIONS = {*sys.stdlib_module_names, "epochwright"}
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
@@ -54,14 +55,17 @@ class Sources(msgspec.Struct):
     packages: list[str] = []
     #: By path: the source files that were read without being imported.
     files: dict[str, bytes] = {}
+    #: By path: the data files that were read while loading.
+    data: dict[str, bytes] = {}
     is_complete: bool = False
 
     def install(self) -> None:
         sys.meta_path.insert(0, self)
 
     @contextlib.contextmanager
-    def keeping_files(self) -> Iterator[None]:
-        """Meanwhile, a source file that is read by its path, as for `exec`, comes from `files`."""
+    def keeping_files(self) -> Iterator[DataFiles]:
+        """Meanwhile, a file that is read by its path, as for `exec`, comes from the copy."""
+        data = DataFiles(self.main, self.data, _holds_libraries)
         get_code, open_file, open_code = SourceFileLoader.get_code, io.open, io.open_code
 
         def get_kept_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
@@ -70,8 +74,11 @@ class Sources(msgspec.Struct):
             return _Loader(fullname, Source(loader.path, code)).get_code(fullname)
 
         def open_kept(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
-            if mode in ("r", "rb", "rt") and (code := self._kept(file)) is not None:
-                kwargs.setdefault("opener", lambda *_: _memory_file(code))
+            if isinstance(mode, str) and {*mode} <= {*"rbt"}:
+                if (code := self._kept(file)) is None:
+                    code = data.copy_of(file)
+                if code is not None and kwargs.get("opener") is None:
+                    kwargs["opener"] = lambda *_: _memory_file(code)
             return open_file(file, mode, *args, **kwargs)
 
         def open_kept_code(path: str) -> Any:
@@ -88,7 +95,8 @@ class Sources(msgspec.Struct):
             for (owner, name), stand_in in zip(places, stand_ins, strict=True):
                 undo.callback(setattr, owner, name, getattr(owner, name))
                 setattr(owner, name, stand_in)
-            yield
+            undo.enter_context(_ambient.listening(data.hear))
+            yield data
 
     def _kept(self, file: Any) -> bytes | None:
         if not isinstance(file, str | Path) or not str(file).endswith(".py"):
@@ -259,7 +267,7 @@ class _Loader(SourceFileLoader):
         self._code = source.code
 
     def get_data(self, path: str) -> bytes:
-        return self._code if path == self.path else super().get_data(path)
+        return self._code if path == self.path else Path(path).read_bytes()
 
     def get_code(self, fullname: str) -> CodeType:
         code = self.source_to_code(self._code, self.path)

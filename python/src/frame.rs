@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochwright_engine::{FunctionId, Invocation, Json, Scope, Stop};
 use pyo3::create_exception;
@@ -186,17 +187,24 @@ pub(crate) fn abort(code: &str, message: &str) {
 pub(crate) struct AuditHook {
     events: Py<PyFrozenSet>,
     handler: Py<PyAny>,
+    hears_all: AtomicBool,
 }
 
 #[pymethods]
 impl AuditHook {
     #[new]
     fn new(events: Py<PyFrozenSet>, handler: Py<PyAny>) -> Self {
-        Self { events, handler }
+        Self { events, handler, hears_all: AtomicBool::new(false) }
+    }
+
+    /// Whether it also passes on those events outside functions.
+    fn hear_all(&self, wanted: bool) {
+        self.hears_all.store(wanted, Ordering::Relaxed);
     }
 
     fn hear(&self, event: &Bound<'_, PyString>, arguments: &Bound<'_, PyAny>) -> PyResult<()> {
-        if is_running() && self.events.bind(event.py()).contains(event)? {
+        let is_wanted = is_running() || self.hears_all.load(Ordering::Relaxed);
+        if is_wanted && self.events.bind(event.py()).contains(event)? {
             self.handler.call1(event.py(), (event, arguments))?;
         }
         Ok(())

@@ -97,6 +97,18 @@ def test_io_aborts_and_does_not_happen(world: SimpleNamespace, kind: str) -> Non
         actor(lambda: IO[kind](world)).act()
 
 
+@pytest.mark.parametrize(
+    "read", [lambda: os.environ["PATH"], lambda: os.getenv("X"), lambda: os.environ.copy()]
+)
+def test_reading_the_environment_aborts(read: Callable[[], object]) -> None:
+    with pytest.raises(Aborted, match="not_deterministic.*os.environ"):
+        actor(read).act()
+
+
+def test_a_library_may_read_the_environment() -> None:
+    assert actor(lambda: os.path.expandvars("$NOT_SET")).answer() == "'$NOT_SET'"
+
+
 def test_a_lazy_import_may_read_files(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     (tmp_path / "lazy.py").write_text("LENGTH = len(open(__file__).read(3))")
     monkeypatch.syspath_prepend(tmp_path)

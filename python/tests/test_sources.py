@@ -274,3 +274,77 @@ class Shelf(epochwright.Entity): boxes: frozenset[Box[int]] = frozenset([Box[int
 """
     write(tmp_path, {"app.py": source})
     version(tmp_path / "app.py")
+
+
+READERS = [
+    "open(PATH).read()",
+    "PATH.read_text()",
+    "pkgutil.get_data('bank', 'fee.txt').decode()",
+    "(importlib.resources.files('bank') / 'fee.txt').read_text()",
+]
+READING = """
+import importlib.resources, os, pathlib, pkgutil, sqlite3, tempfile
+import bank
+PATH = pathlib.Path(bank.__file__).with_name("fee.txt")
+FEES = [{}]
+"""
+
+
+@pytest.mark.parametrize("how", [*READERS[1:3], "os.open(PATH, 0)", "sqlite3.connect(PATH)"])
+def test_a_data_file_is_in_the_version(tmp_path: Path, how: str) -> None:
+    source = READING.format(how) + ENTITY.format("pass")
+    write(tmp_path, {"app.py": source, "bank/__init__.py": "", "bank/fee.txt": "1"})
+    before = version(tmp_path / "app.py")
+    write(tmp_path, {"bank/unread.txt": ""})
+    assert version(tmp_path / "app.py") == before
+    write(tmp_path, {"bank/fee.txt": "2"})
+    assert version(tmp_path / "app.py") != before
+
+
+def test_what_differs_between_processes_is_not_in_the_version(tmp_path: Path) -> None:
+    noise = """
+open("/proc/self/stat").read()
+with open(PATH, "a") as log: log.write("started")
+with tempfile.NamedTemporaryFile() as scratch: open(scratch.name).read()
+"""
+    source = READING.format("PATH.read_text()") + noise + ENTITY.format("pass")
+    write(tmp_path, {"app.py": source, "bank/__init__.py": "", "bank/fee.txt": ""})
+    assert version(tmp_path / "app.py") == version(tmp_path / "app.py")
+
+
+def test_libraries_and_the_data_of_an_installed_application_are_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    release = "Metadata-Version: 2.1\nName: rates\nVersion: {}\n"
+    till = "import rates, loose\nFEE = open(__file__ + '.txt').read()\n" + ENTITY.format("pass")
+    write(tmp_path, {"app.py": "import bank.till"})
+    write(site := tmp_path / "site-packages", {"bank/till.py": till, "rates.py": ""})
+    write(site, {"rates.dist-info/top_level.txt": "rates"})
+    monkeypatch.setenv("PYTHONPATH", str(site))
+    changing = {"rates.dist-info/METADATA": release, "loose.py": "{}", "bank/till.py.txt": "{}"}
+    write(site, {name: text.format(1) for name, text in changing.items()})
+    versions = {version(tmp_path / "app.py")}
+    for name, text in changing.items():
+        write(site, {name: text.format(2)})
+        versions.add(version(tmp_path / "app.py"))
+    assert len(versions) == 4
+
+
+def test_a_cluster_keeps_its_data_files_until_it_is_upgraded(tmp_path: Path) -> None:
+    source = READING.format(", ".join(READERS)) + ENTITY.format("return FEES")
+    files = {"app.py": source, "bank/__init__.py": "", "bank/fee.txt": "old"}
+    write(code := tmp_path / "code", files)
+    with (
+        up(code / "app.py", tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        till = client.entity("till", "a")
+        assert till.f() == ["old"] * 4
+        write(code, {"bank/fee.txt": "new"})
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.revive(name)
+        assert till.f() == ["old"] * 4
+        assert run("upgrade", code / "app.py", "--dir", cluster.folder).returncode == 0
+        assert till.f() == ["new"] * 4

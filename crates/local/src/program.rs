@@ -27,14 +27,15 @@ impl Program {
     }
 
     /// The same, for the nodes of the cluster in `dir`. Source files get edited while those run, so
-    /// an interpreter is told to load a copy of them, which this puts there.
+    /// an interpreter is told to load a copy of them, which this puts there. Data files
+    /// are in it too, and may hold secrets.
     pub(crate) fn own_in(dir: &Path) -> anyhow::Result<Self> {
         let mut program = Self::own()?;
         if let Some((name, bytes)) = SOURCES.get() {
             let write = || {
                 let path = dir.canonicalize()?.join("sources").join(name);
                 epochwright_disk::create_folder_with_mode(&dir.join("sources"), 0o755)?;
-                epochwright_disk::replace(&path, bytes, epochwright_disk::PUBLIC)?;
+                epochwright_disk::replace(&path, bytes, epochwright_disk::PRIVATE)?;
                 io::Result::Ok(path)
             };
             let path = write().with_context(|| {
