@@ -82,7 +82,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | exception | verdict |
 |---|---|
 | The Compose file and the Helm chart have never run on real Docker or Kubernetes. | **Known issue.** |
-| The bundled Kafka and Ceph are not secured. | **Not yet examined.** They are meant for tests, as [the security policy](../../SECURITY.md) says. |
+| The bundled Kafka and Ceph are not secured. | **Examined**: no promise covers them, as [the security policy](../../SECURITY.md) says. Every port of their daemons and sidecars is on 127.0.0.1, and a test shows that they refuse any other address without `--insecure`. Other users of the same machine can reach them, even with `--credentials`. |
 | A gateway has no limits for each client. | **Removed** by [V1](V1.md), [V5](V5.md) and [V7](V7.md) for strangers, slow clients and large requests. A token's small calls and its connections have no share of their own: too many are an overload. |
-| Python's check of arguments has no time limit. | **Removed** by [V6](V6.md) for the runtime's own part. For the application's code in it, a **known issue**. |
-| A client can choose members that collide in a set which a Python function builds itself. | **Known issue.** |
+| Python's check of arguments has no time limit. | **Removed** by [V6](V6.md). |
+| A client can choose members that collide in a set which a Python function builds itself. | **Unavoidable** while functions are plain Python, whose integers hash to themselves. The runtime cannot know what a function will do with a list. A call that hangs a worker is set aside. |

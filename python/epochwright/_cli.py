@@ -9,14 +9,16 @@ import os
 import signal
 import subprocess
 import sys
+import traceback
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from . import _ambient, _native, _output
+from . import _ambient, _check_limit, _native, _output
 from ._application import application, is_entity_type, log
+from ._declaration import declare
 from ._entity import Entity
 from ._fingerprint import fingerprints
 from ._sources import Sources
@@ -65,10 +67,24 @@ def main() -> NoReturn:
     _prepare_process()
     if "worker" in words:
         _output.divert()
-    succeeded = _native.main(app, ["epochwright", *words], sys.executable, again, copy)
-    sys.stdout.flush()
-    # The runtime's threads may still be inside the interpreter, so it must not be finalized.
-    os._exit(0 if succeeded else 1)
+
+    def run() -> NoReturn:
+        succeeded = False
+        try:
+            succeeded = _native.main(app, ["epochwright", *words], sys.executable, again, copy)
+            sys.stdout.flush()
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            # The runtime's threads may still be in the interpreter, so it must not be finalized.
+            os._exit(0 if succeeded else 1)
+
+    if words[:1] == ["gateway"]:
+        entities = filter(is_entity_type, _subclasses(Entity))
+        functions = (it for entity in entities for it in declare(entity).values())
+        if limited := [*filter(_check_limit.runs_own_code, functions)]:
+            _check_limit.run_beside(run, limited)
+    run()
 
 
 def _fix_environment() -> None:

@@ -58,7 +58,7 @@ class DataFiles:
             self._others.add(path)
 
     def finish(self, packages: list[str]) -> list[str]:
-        """Returns their part of the version. `packages` are the application's, even if installed."""
+        """Returns their part of the version. The files in `packages` count even if installed."""
         self.is_loading = False
         modules = (sys.modules[name] for name in packages if name in sys.modules)
         folders = [folder for it in modules for folder in getattr(it, "__path__", ())]

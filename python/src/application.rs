@@ -162,7 +162,20 @@ impl epochwright_engine::Application for Functions {
 
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
         let function = self.functions[usize::from(function.0)].get();
-        attach(|py| isolated(py, || function.parse(py, arguments).map(drop)))
+        attach(|py| function.check(py, arguments)).map_or(Ok(()), Err)
+    }
+
+    fn check_arguments_in_time(
+        &self,
+        function: FunctionId,
+        arguments: &[u8],
+    ) -> Option<Result<(), String>> {
+        let Some(check) = self.functions[usize::from(function.0)].get().limited_check.get() else {
+            return Some(self.check_arguments(function, arguments));
+        };
+        let problem: Option<String> =
+            attach(|py| check.call1(py, (arguments,)).ok()?.extract(py).ok())?;
+        Some(problem.map_or(Ok(()), Err))
     }
 
     fn shape(&self, entity: &str, id: FieldId) -> &str {

@@ -1,12 +1,14 @@
 //! One Python function: how the engine runs it, and how other functions call it.
 
+use std::sync::OnceLock;
+
 use epochwright_engine::{Invocation, Json, Stop};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use serde_json::value::RawValue;
 
 use crate::callers::Caller;
-use crate::frame::Frame;
+use crate::frame::{Frame, isolated};
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Function {
@@ -20,6 +22,8 @@ pub(crate) struct Function {
     unpack_arguments: Py<PyAny>,
     encode_result: Py<PyAny>,
     decode_result: Py<PyAny>,
+    /// A gateway's stand-in for [`Function::check`], which raises if that takes too long.
+    pub(crate) limited_check: OnceLock<Py<PyAny>>,
 }
 
 #[pymethods]
@@ -48,7 +52,17 @@ impl Function {
             unpack_arguments,
             encode_result,
             decode_result,
+            limited_check: OnceLock::new(),
         }
+    }
+
+    /// What is wrong with these arguments, if anything.
+    pub(crate) fn check(&self, py: Python<'_>, arguments: &[u8]) -> Option<String> {
+        isolated(py, || self.parse(py, arguments).err())
+    }
+
+    fn limit_check(&self, stand_in: Py<PyAny>) {
+        self.limited_check.get_or_init(|| stand_in);
     }
 
     /// Calls it from the running function. The result is `None` unless it is used.

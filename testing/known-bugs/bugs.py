@@ -37,6 +37,5 @@ BUGS = [
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("L8", "damaged-snapshot-goes-unnoticed.py"),
     Bug("W5", "edited-data-file-stops-a-recovery.py", is_intermittent=True),
-    Bug("V6", "slow-check-of-an-argument-stops-a-gateway.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
 ]

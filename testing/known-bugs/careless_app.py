@@ -1,29 +1,5 @@
-"""The application of the scripts for V6 and B2."""
-import re
-from dataclasses import dataclass
-
+"""The application of the script for B2."""
 from epochwright import Entity
-
-
-@dataclass(frozen=True)
-class Code:
-    text: str
-
-    def __post_init__(self) -> None:
-        """The pattern takes twice as long for each further `a` of a text that does not match."""
-        if not re.fullmatch("(a+)+", self.text):
-            raise ValueError("not a code")
-
-
-class Door(Entity):
-    visits: int = 0
-
-    def enter(self, code: Code) -> None:
-        self.visits += 1
-
-    def announce(self, count: int) -> None:
-        for _ in range(count):
-            self.emit("news", "n" * 10_000)
 
 
 class Item(Entity):

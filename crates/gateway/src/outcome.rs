@@ -55,6 +55,11 @@ impl Refusal {
         "overloaded",
         "there is more work than the cluster can do; send this again later, with the same ID",
     );
+    pub(crate) const SLOW_CHECK: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "overloaded",
+        "the application's check of these arguments took too long",
+    );
     pub(crate) const UNAVAILABLE: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",

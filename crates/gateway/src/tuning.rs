@@ -155,6 +155,8 @@ pub(crate) struct AppendTuning {
     pub(crate) submission_calls: usize,
     /// The size at which a submission is full, for the same reason.
     pub(crate) submission_bytes: usize,
+    /// The time after which it is, since the application's own checks may be slow.
+    pub(crate) submission_time: Duration,
     /// The size at which a record is full and leaves at once. Small records let epochs take input
     /// in small steps.
     pub(crate) record_bytes: usize,
@@ -304,6 +306,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     append: AppendTuning {
         submission_calls: 1024,
         submission_bytes: 256 << 10,
+        submission_time: Duration::from_millis(20),
         record_bytes: 64 << 10,
         min_spacing: Duration::from_millis(2),
         max_spacing: Duration::from_millis(6),

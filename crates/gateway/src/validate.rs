@@ -54,10 +54,15 @@ impl Catalog {
         Self { application, entities }
     }
 
-    /// This runs the application's own code, on whatever a client sends.
-    fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
-        let check = AssertUnwindSafe(|| self.application.check_arguments(function, arguments));
-        catch_unwind(check).unwrap_or_else(|_| Err("decoding them panicked".into()))
+    /// This runs the application's own code, on whatever a client sends. `None` if it took too long.
+    fn check_arguments(
+        &self,
+        function: FunctionId,
+        arguments: &[u8],
+    ) -> Option<Result<(), String>> {
+        let check = || self.application.check_arguments_in_time(function, arguments);
+        catch_unwind(AssertUnwindSafe(check))
+            .unwrap_or_else(|_| Some(Err("decoding them panicked".into())))
     }
 
     fn find(&self, entity: &str, function: &str) -> Result<FunctionId, Refusal> {
@@ -140,12 +145,16 @@ impl<'a> Validator<'a> {
                 let what = "the arguments, with their numbers written out,";
                 return Err(Refusal::too_large(what, limits::CALL_BYTES, "bytes"));
             }
-            let checked = function.and_then(|function| {
-                let fits = self.catalog.check_arguments(function, canonical);
-                fits.map(|()| function).map_err(|problem| {
-                    Refusal::bad_request(format!("wrong arguments for {entity}.{name}: {problem}"))
-                })
-            });
+            let checked = match function {
+                Ok(function) => {
+                    let fits = self.catalog.check_arguments(function, canonical);
+                    fits.ok_or(Refusal::SLOW_CHECK)?.map(|()| function).map_err(|problem| {
+                        let message = format!("wrong arguments for {entity}.{name}: {problem}");
+                        Refusal::bad_request(message)
+                    })
+                }
+                Err(refusal) => Err(refusal),
+            };
             match checked {
                 Ok(function) => Ok(Ok(function)),
                 Err(refusal) if id_is_new || is_read => Err(refusal),

@@ -57,6 +57,15 @@ pub trait Application: Send + Sync {
     /// Says what to fix if `arguments`, a JSON object, do not fit the function.
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String>;
 
+    /// The same for a gateway, where other clients wait meanwhile. It may give up, and return `None`.
+    fn check_arguments_in_time(
+        &self,
+        function: FunctionId,
+        arguments: &[u8],
+    ) -> Option<Result<(), String>> {
+        Some(self.check_arguments(function, arguments))
+    }
+
     /// The [`Shape`](crate::Shape) of the type that reads a field's values under this ID. The values
     /// of a sorted map have the ID that a plain field would have after the same conversions.
     fn shape(&self, _entity: &str, _field: FieldId) -> &str {

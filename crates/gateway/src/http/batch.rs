@@ -92,7 +92,9 @@ impl Frontend {
         let bytes: usize = lines[..most].iter().map(|line| line.len()).sum();
         let mut calls = Calls::with_capacity(most, bytes.min(TUNING.append.submission_bytes));
         let (mut reads, mut read) = (Calls::default(), 0);
+        let end = Instant::now() + TUNING.append.submission_time;
         while read < TUNING.append.submission_bytes
+            && (read == 0 || Instant::now() < end)
             && !calls.is_full()
             && !reads.is_full()
             && let Some(line) = lines.split_off_first()

@@ -249,11 +249,16 @@ async fn large_batches_leave_room_in_the_backlog_for_a_small_call() {
     let args = json!({"text": "a".repeat(500_000)});
     let line = json!({"entity": "echo", "key": "k", "function": "say", "args": args});
     let body = bytes::Bytes::from(format!("{line}\n").repeat(60));
-    for _ in 0..2 {
-        let five = (0..5).map(|_| client.begin("POST", "/v1/batch", &[], body.clone()));
-        futures::future::join_all(five).await;
+    for _ in 0..10 {
+        let before = client.metric("backlog_bytes").await;
+        let sent = tokio::spawn(client.begin("POST", "/v1/batch", &[], body.clone()));
+        eventually(async || {
+            let bytes = client.metric("backlog_bytes").await;
+            assert!(bytes < 253 << 20, "the backlog has {bytes} bytes");
+            sent.is_finished() || bytes >= before + body.len() as u64 * 9 / 10
+        })
+        .await;
     }
-    assert!(client.metric("backlog_bytes").await < 253 << 20);
 }
 
 #[cfg(target_os = "linux")]

@@ -1,0 +1,69 @@
+"""An argument that makes the application's own check slow does not stop a gateway."""
+
+import json
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import up
+from epochwright import Client, Rejected
+
+APP = """
+import re
+from typing import Annotated
+import msgspec
+from epochwright import Entity, Value
+
+class Code(Value):
+    text: str
+
+    def __post_init__(self) -> None:
+        while self.text == "loop":
+            try:
+                sum(range(1000))
+            except Exception:
+                pass
+        if not re.fullmatch("(a+)+", self.text):
+            raise ValueError("not a code")
+
+class Door(Entity):
+    def enter(self, code: Code) -> str:
+        return code.text
+
+    def knock(self, text: Annotated[str, msgspec.Meta(pattern="^(a+)+$")]) -> None:
+        pass
+"""
+#: The pattern takes twice as long for each further `a`.
+ENDLESS = "a" * 60 + "b"
+SLOW = [
+    {"function": "enter", "args": {"code": {"text": ENDLESS}}},
+    {"function": "enter", "args": {"code": {"text": "loop"}}},
+    {"function": "knock", "args": {"text": ENDLESS}},
+]
+
+
+def test_a_slow_check_gets_retry_and_other_calls_go_on(tmp_path: Path) -> None:
+    (app := tmp_path / "app.py").write_text(APP)
+    with (
+        up(app, tmp_path / "data", "--gateways", "1") as cluster,
+        Client(cluster.gateways, timeout=30) as client,
+        ThreadPoolExecutor() as pool,
+    ):
+
+        def send() -> list[Any]:
+            body = "\n".join(json.dumps({"entity": "door", "key": "b"} | it) for it in SLOW * 20)
+            url = f"{cluster.gateways[0]}/v1/batch"
+            with urllib.request.urlopen(url, body.encode(), timeout=60) as replies:
+                return [json.loads(line) for line in replies]
+
+        door = client.entity("door", "a")
+        assert door.enter(code={"text": "a"}) == "a"
+        slow = pool.submit(send)
+        while not slow.done():
+            assert door.enter(code={"text": "aa"}) == "aa"
+        assert [reply["outcome"] for reply in slow.result()] == ["retry"] * 60
+        with pytest.raises(Rejected, match="not a code"):
+            door.enter(code={"text": "b"})
