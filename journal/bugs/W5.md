@@ -11,7 +11,13 @@ A worker keeps the bytes in a memory file that outlasts its own restart. `up` an
 
 **Cost.** The commands in `cluster.json` have one more word, `--sources=FILE`. A module that is imported in a way that the source does not show, such as through `exec`, is not found unless something else imports it.
 
-**Still open.** Data files and compiled modules are not source, and are not copied. The guide says to raise `__version__` for a data file. A compiled module is in the version, like a Rust program, so a worker that restarts with another one waits and runs nothing.
-`testing/known-bugs/edited-data-file-stops-a-recovery.py` shows the case of a data file.
+**A second fix.** An edited data file changed the behaviour under the old version, and the next recovery stopped. Now the version and the copy have the files that the application reads while it loads (`_data_files.py`),
+and the environment variables that its own modules read then (`_environment.py`). The version also has the releases of the libraries that it imports. A function's own code can no longer read the environment.
+After a crash and an edit, `up` refuses before it replays anything, as for edited source, and `up --sources=FILE` recovers from the copy. The tests are at the end of `test_sources.py`, and in `test_io.py`.
+An application with any of those gets a new version once, and again whenever one changes. All its nodes need the same libraries and variables. The copy may hold secrets, so only its owner can read it.
+
+**Still open.** A Rust application's version does not cover its dependencies. Hashing `Cargo.lock` would change every version with each release of Epochwright, so that no release could replay another's log.
+In Python it leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads, and a library's files as opposed to its release.
+Nothing stops IO in Rust or in a C extension, or a loop over a file that is already open. `testing/known-bugs/loop-over-an-open-file-is-not-refused.py` shows the last.
 
 **Attacked.** An independent check tried files that are loaded by path, which were not in the copy. They are now, and a node that starts from the copy reads them from there (`test_a_cluster_keeps_a_file_that_was_loaded_by_its_path`).

@@ -29,7 +29,7 @@ from collections.abc import Callable, Iterator
 from multiprocessing.pool import Pool
 from typing import Any
 
-from . import _caches, _native
+from . import _caches, _environment, _native
 from ._connection import Connection
 from ._native import is_running
 from ._reference import is_call_between_entities
@@ -77,8 +77,8 @@ _EXEMPT_MODULES = frozenset(
 #: By module. Which of them exist depends on Python's version.
 _CACHING_FUNCTIONS = {"re": "_compile _compile_repl _compile_template", "_strptime": "_strptime"}
 
-_ENVIRONMENT = "may differ between workers and in a replay; pass the value in, or use a data file"
-#: The names of the application's modules. Libraries may read the environment, and many do.
+_ENVIRONMENT = "may differ between workers and in a replay; read it while the module loads"
+#: The names of the application's modules.
 own_modules: set[str] = set()
 
 #: By the `id` of the original.
@@ -239,10 +239,7 @@ def _guard_io() -> None:
 
 def _guard_environment() -> None:
     def is_for_a_library(*_: object) -> bool:
-        frame: Any = sys._getframe(2)
-        while frame and frame.f_globals.get("__name__") in ("os", "collections.abc", __name__):
-            frame = frame.f_back
-        return not frame or frame.f_globals.get("__name__") not in own_modules
+        return _environment.reader() not in own_modules
 
     for name in ("__getitem__", "__iter__", "__len__"):
         _guard_method(type(os.environ), name, _ENVIRONMENT, is_for_a_library, "os.environ")

@@ -16,7 +16,7 @@ from typing import NoReturn
 
 import msgspec
 
-from . import _ambient, _check_limit, _native, _output
+from . import _ambient, _check_limit, _environment, _native, _output
 from ._application import application, is_entity_type, log
 from ._declaration import declare
 from ._entity import Entity
@@ -25,7 +25,7 @@ from ._sources import Sources
 
 #: So that the order of a set, and local time, are the same on every worker.
 WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
-#: Follows the application's file, and names a copy of its `Sources`. `up` gives it to its nodes.
+#: Names a copy of the application's `Sources`. `up` gives it to its nodes.
 _SOURCES_OPTION = "--sources="
 #: A worker's process ID, and the descriptor of such a copy. Both outlast the worker's own restart.
 _SOURCES_VARIABLE = "EPOCHWRIGHT_OWN_SOURCES"
@@ -51,14 +51,17 @@ def main() -> NoReturn:
     if file:
         words.remove(file)
         again.append(os.path.abspath(file))
-        sources = _find_sources(again[-1], words)
+        given = [word for word in words if word.startswith(_SOURCES_OPTION)]
+        words = [word for word in words if word not in given]
+        sources = _find_sources(again[-1], given[0] if given else "")
+        environment = dict(os.environ)
         app, version = _load(sources)
         encoded = msgspec.json.encode(sources)
         copy = (f"{hashlib.blake2b(encoded, digest_size=8).hexdigest()}.json", encoded)
         if "worker" in words:
             _keep_for_restart(encoded)
         if words[:1] in (["up"], ["upgrade"]):
-            _check_in_another_process(version, [sys.executable, *again])
+            _check_in_another_process(version, [sys.executable, *again, *given], environment)
     elif words and words[0] in _NEED_AN_APPLICATION and not {"-h", "--help"} & {*words}:
         sys.exit(f"error: name the application's file first: epochwright {words[0]} app.py")
     else:
@@ -96,11 +99,8 @@ def _fix_environment() -> None:
         os.execve(sys.executable, sys.orig_argv, os.environ | WORKER_ENVIRONMENT)
 
 
-def _find_sources(main: str, words: list[str]) -> Sources:
-    """Those that the process was given, or else none yet. Takes their option out of `words`."""
-    given = next((word for word in words[:2] if word.startswith(_SOURCES_OPTION)), "")
-    if given:
-        words.remove(given)
+def _find_sources(main: str, given: str) -> Sources:
+    """Those that the process was given with this option, or else none yet."""
     process, _, descriptor = os.environ.get(_SOURCES_VARIABLE, "").partition(":")
     if process == str(os.getpid()):
         with open(int(descriptor), "rb") as kept:
@@ -134,7 +134,7 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
     sources.install()
     _ambient.guard()
     before = set(sys.modules)
-    with sources.keeping_files() as data:
+    with sources.keeping_files() as data, _environment.watching(sources.environment) as keep:
         module = importlib.import_module(file.stem)
         if getattr(module, "__file__", None) != sources.main:
             sys.exit(f"error: Python already has a module named `{file.stem}`; rename {file.name}")
@@ -143,6 +143,7 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
             sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
 
         sources.complete(entities)
+        keep(sources.modules)
     _ambient.own_modules.update(sources.modules)
     files = data.finish(sources.packages)
     imported = [module for name, module in sys.modules.items() if name not in before]
@@ -156,9 +157,13 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
     return application(entities, version, dropped, same_types_as), version
 
 
-def _check_in_another_process(version: str, command: list[str]) -> None:
+def _check_in_another_process(
+    version: str, command: list[str], environment: dict[str, str]
+) -> None:
     """Workers would refuse each other too, but could not say why."""
-    other = subprocess.run([*command, "version"], capture_output=True, stdin=subprocess.DEVNULL)
+    other = subprocess.run(
+        [*command, "version"], capture_output=True, stdin=subprocess.DEVNULL, env=environment
+    )
     if other.returncode == 0 and version.encode() not in other.stdout:
         sys.exit(
             "error: a field's default differs from one process to the next, as `datetime.now()` or "

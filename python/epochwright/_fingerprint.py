@@ -1,8 +1,8 @@
 """The hash in an application's version.
 
 Workers check stored data only when the version changes, and replay only what their own version ran.
-So it covers the application's own code and data files, the releases of its libraries, and all that
-decides how a field is stored or starts.
+So it covers the application's own code, data files and variables, the releases of its libraries,
+and all that decides how a field is stored or starts.
 """
 
 import ast
@@ -49,7 +49,7 @@ def fingerprints(
         text = repr(source.code) if is_reflective else _essence(source.code)
         own.append(("" if source.path == sources.main else name) + text)
     own += [f"{n}{_essence(code)}" for n, code in enumerate(sources.files.values())]
-    own += [*data_files, *_libraries(sources, imported)]
+    own += [*data_files, *_libraries(sources, imported), *map(repr, sources.environment.items())]
     parts = []
     for entity in entities:
         declare(entity)

@@ -57,6 +57,8 @@ class Sources(msgspec.Struct):
     files: dict[str, bytes] = {}
     #: By path: the data files that were read while loading.
     data: dict[str, bytes] = {}
+    #: The variables that its modules read while loading.
+    environment: dict[str, str | None] = {}
     is_complete: bool = False
 
     def install(self) -> None:

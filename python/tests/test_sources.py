@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import run, up, wait_until
+from cluster import free_port, run, up, wait_until
 from epochwright import Aborted, Client
 from epochwright._sources import Sources
 
@@ -348,3 +348,47 @@ def test_a_cluster_keeps_its_data_files_until_it_is_upgraded(tmp_path: Path) -> 
         assert till.f() == ["old"] * 4
         assert run("upgrade", code / "app.py", "--dir", cluster.folder).returncode == 0
         assert till.f() == ["new"] * 4
+
+
+def test_a_variable_that_it_reads_while_loading_is_in_the_version_and_in_the_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = "import os\nALL = {**os.environ}, os.environ.copy()\nFEE = os.getenv('FEE')\n"
+    source += "os.environ.setdefault('THREADS', '1')\n"
+    write(tmp_path, {"app.py": source + ENTITY.format("return FEE")})
+    before = version(app := tmp_path / "app.py")
+    monkeypatch.setenv("OTHER", "1")
+    assert version(app) == before
+    monkeypatch.setenv("FEE", "1")
+    assert version(app) != before
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.revive(name)
+        assert client.entity("till", "a").f() == "1"
+
+
+def test_a_crashed_cluster_refuses_an_edited_data_file_and_recovers_from_its_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    till = "import epochwright\nclass Till(epochwright.Entity):\n total: int = 0\n"
+    till += " def charge(self): self.total += int(FEES[0]); return self.total"
+    files = {"app.py": READING.format("PATH.read_text()") + till, "bank/__init__.py": ""}
+    write(code := tmp_path / "code", {**files, "bank/fee.txt": "1"})
+    monkeypatch.setenv("EPOCHWRIGHT_CHECKPOINT_GAP", "1h")
+    with up(code / "app.py", data := tmp_path / "data") as cluster:
+        with Client(cluster.gateways, timeout=60) as client:
+            assert [client.entity("till", "a").charge() for _ in range(20)][-1] == 20
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+    write(code, {"bank/fee.txt": "2"})
+    (copy,) = (data / "sources").iterdir()
+    refused = run("up", code / "app.py", "--dir", data, "--workers", 1, "--port", free_port())
+    assert "Start the previous version" in refused.stderr
+    (data / "cluster.json").unlink(missing_ok=True)
+    with (
+        up(code / "app.py", data, f"--sources={copy}") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        assert client.entity("till", "a").charge() == 21

@@ -37,5 +37,6 @@ BUGS = [
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("L8", "damaged-snapshot-goes-unnoticed.py"),
     Bug("W5", "edited-data-file-stops-a-recovery.py", is_intermittent=True),
+    Bug("W5", "loop-over-an-open-file-is-not-refused.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
 ]
