@@ -9,7 +9,8 @@ again, which needs the value. Here the redo logs were lost with the workers, and
 **Fix.** The value's bits must survive the damage, so every object now has Reed-Solomon parity: 10 pages for each 256, with a
 checksum of each page. It repairs any ten damaged pages in a MiB, and so any 4 KiB in a row, in segments and manifests alike. Every
 read that fails a checksum tries it, in a load, a fetch, a lookup, a compaction, an export or a backup. The repaired bytes must
-pass the same checksums. The owner's [scrub](L8.md) then stores the object again.
+pass the same checksums. The owner's [scrub](L8.md) then stores the object again. The object `cluster` has no
+parity, but still counts as the cluster's own with four wrong digits, and an audit then writes it again.
 
 **Test.** `a_replay_gets_through_a_flipped_bit_in_every_object` in `testing/apps/rogue/tests/containment/damage.rs`, and
 `crates/snapshot/tests/snapshots/repair.rs`. The tests that expect a refusal now spoil the parity too.

@@ -216,6 +216,8 @@ pub(crate) struct StoreTuning {
     pub(crate) scrub_request_gap: Duration,
     /// A small state is scrubbed only this often.
     pub(crate) scrub_round_gap: Duration,
+    /// An idle cluster cleans its store this often, which bounds how long a delayed upload stays.
+    pub(crate) max_clean_gap: Duration,
     /// A worker that has not seen worker 0's first snapshot for this long suspects another store.
     pub(crate) first_worker_wait: Duration,
 }
@@ -478,6 +480,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         scrub_rate: 8e6,
         scrub_request_gap: Duration::from_millis(50),
         scrub_round_gap: Duration::from_secs(5),
+        max_clean_gap: Duration::from_secs(5),
         first_worker_wait: Duration::from_secs(1),
     },
     shared_reads: SharedReadsTuning {

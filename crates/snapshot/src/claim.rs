@@ -17,11 +17,15 @@ use crate::{Error, Part, Snapshots};
 pub(crate) const OBJECT: &str = "cluster";
 pub(crate) const BID: &str = "bid-";
 
+/// The object is still ours with this many wrong digits. Another random secret comes that close less
+/// than once in 2^80 times.
+const MAX_DAMAGED_DIGITS: usize = 4;
+
 impl Snapshots {
     /// Marks the store as this cluster's, unless it belongs to another. Call this only while the
     /// log has no cut. Two clusters that claim an empty store at once may both fail.
     pub async fn claim(&self, ours: Secret) -> Result<(), Error> {
-        match self.check_claim(ours).await {
+        match self.compare_claim(ours, 0).await {
             Err(Error::Missing { .. }) => {}
             checked => return checked,
         }
@@ -36,20 +40,28 @@ impl Snapshots {
             return self.write_claim(ours).await;
         };
         // Another worker of this log may have succeeded meanwhile.
-        match self.check_claim(ours).await {
+        match self.compare_claim(ours, 0).await {
             Err(Error::Missing { .. }) => Err(Error::NotEmpty { object }),
             checked => checked,
         }
     }
 
     pub(crate) async fn write_claim(&self, ours: Secret) -> Result<(), Error> {
-        self.store.put(OBJECT, format!("{:032x}", ours.reveal()).into()).await
+        self.store.put(OBJECT, digits(ours).into()).await
     }
 
     /// Checks that the store belongs to this cluster. This must succeed before anything is loaded,
     /// stored or deleted.
     pub async fn check_claim(&self, ours: Secret) -> Result<(), Error> {
-        let bytes = self.store.get(OBJECT, Part::Last(64)).await?;
+        self.compare_claim(ours, MAX_DAMAGED_DIGITS).await
+    }
+
+    pub(crate) async fn compare_claim(&self, ours: Secret, tolerance: usize) -> Result<(), Error> {
+        let (bytes, expected) = (self.store.get(OBJECT, Part::Last(64)).await?, digits(ours));
+        let wrong = bytes.iter().zip(expected.as_bytes()).filter(|(a, b)| a != b).count();
+        if bytes.len() == expected.len() && wrong <= tolerance {
+            return Ok(());
+        }
         let text = str::from_utf8(&bytes).ok().filter(|text| text.len() == 32);
         let theirs = text.and_then(|text| u128::from_str_radix(text, 16).ok()).map(Secret::new);
         match theirs.ok_or_else(|| Error::corrupt(OBJECT, "it is not 32 hexadecimal digits"))? {
@@ -57,4 +69,8 @@ impl Snapshots {
             theirs => Err(Error::Foreign { ours, theirs }),
         }
     }
+}
+
+fn digits(secret: Secret) -> String {
+    format!("{:032x}", secret.reveal())
 }

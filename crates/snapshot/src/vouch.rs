@@ -39,9 +39,12 @@ impl Snapshots {
 
     async fn find_lost_stacks(&self, checkpoint: &Checkpoint) -> Result<Option<Loss>, Error> {
         let manifests = self.all_manifests(checkpoint).await?;
-        match self.check_claim(checkpoint.view.secret).await {
-            Err(Error::Missing { .. } | Error::Corrupt { .. }) => {
-                self.write_claim(checkpoint.view.secret).await?;
+        let ours = checkpoint.view.secret;
+        match self.compare_claim(ours, 0).await {
+            Err(Error::Missing { .. } | Error::Corrupt { .. }) => self.write_claim(ours).await?,
+            Err(Error::Foreign { .. }) => {
+                self.check_claim(ours).await?;
+                self.write_claim(ours).await?;
             }
             checked => checked?,
         }

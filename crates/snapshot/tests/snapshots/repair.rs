@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_cluster::RestorePoint;
 use epochwright_engine::testing::SeededRng;
-use epochwright_engine::{Placement, kind};
+use epochwright_engine::{Placement, Secret, kind};
 use epochwright_snapshot::backup::Backups;
 use epochwright_snapshot::{
     Error, InlineSpawner, MemoryStore, ObjectStore, Part, Scrub, Snapshots, Tuning,
@@ -142,4 +142,23 @@ fn a_backup_repairs_what_it_copies_and_a_restore_adds_parity() {
         damage(&*store, &object.name, &sound, [0, sound.len() - 20]);
     }
     assert!(block_on(target.load::<Map>(&point.checkpoint(), &[0, 1])).unwrap() == cluster.state);
+}
+
+#[test]
+fn a_flipped_bit_does_not_make_the_store_that_of_another_cluster() {
+    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(1, 1));
+    let secret = cluster.view.secret;
+    block_on(cluster.snapshots.claim(secret)).unwrap();
+    cluster.checkpoint();
+    let sound = read(&cluster.store.objects, "cluster");
+    for bit in 0..8 * sound.len() {
+        let mut bytes = sound.to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        block_on(cluster.store.objects.put("cluster", bytes.into())).unwrap();
+        assert_eq!(block_on(cluster.snapshots.check_claim(secret)), Ok(()));
+        assert_eq!(block_on(cluster.snapshots.find_loss(&cluster.announced[0])), Ok(None));
+        assert_eq!(read(&cluster.store.objects, "cluster"), sound);
+    }
+    let other = block_on(cluster.snapshots.check_claim(Secret::new(0x11111)));
+    assert!(matches!(other, Err(Error::Foreign { .. })));
 }

@@ -185,6 +185,27 @@ fn a_purge_fails_and_names_a_damaged_object() {
     assert!(damaged.iter().any(|name| said.contains(&format!("{name} is unusable"))), "{said}");
 }
 
+/// An idle cluster takes a checkpoint only every 30 s, and the upload must not wait for one.
+#[test]
+fn an_upload_that_arrives_after_a_purge_is_deleted_although_the_cluster_is_idle() {
+    let (dir, cluster) = start(&["--workers", "1"]);
+    let client = Client::of(&cluster, 0);
+    client.commit("pay", "wallet/ada/deposit", r#"{"amount": 1}"#);
+    let purge = Command::new(LARKSPUR).args(["purge", "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(purge.status.success());
+
+    let late = dir.path().join("store/v000000-w000-e000000000001.checkpoint");
+    let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].clone();
+    let mut clean_ups = 0;
+    eventually("three clean-ups without a checkpoint", || {
+        let before = checkpoint();
+        fs::write(&late, "purged").unwrap();
+        eventually("a clean-up", || (!late.exists()).then_some(()));
+        clean_ups = if checkpoint() == before { clean_ups + 1 } else { 0 };
+        (clean_ups == 3).then_some(())
+    });
+}
+
 #[test]
 fn a_purge_drops_events_only_up_to_a_cursor() {
     let (dir, mut cluster) = start(&["--workers", "2"]);

@@ -24,6 +24,7 @@ use epochwright_snapshot::{
 use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::mirrors::Mirrors;
@@ -63,7 +64,8 @@ pub(super) struct Storage {
     fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
     loads: Vec<Task>,
     preload: Option<Task>,
-    clean: Option<Task>,
+    /// Tells the clean-up task which checkpoints to keep.
+    clean: Option<watch::Sender<(Checkpoint, Vec<Checkpoint>)>>,
     audit: Option<Task>,
     mirrors: Mirrors,
     /// Tells the mirrors of the current view's checkpoints.
@@ -268,7 +270,7 @@ impl Storage {
 
     pub(super) fn close(&mut self) {
         (self.saver, self.lookups, self.fetches) = (None, None, None);
-        self.audit = None;
+        (self.audit, self.clean) = (None, None);
         self.announced = watch::Sender::default();
     }
 
@@ -420,23 +422,37 @@ impl Storage {
         self.inbox.runtime().spawn_blocking(|| drop(partitions));
     }
 
-    /// Starts a clean-up, unless the previous one is still running.
+    /// Starts a clean-up, unless the previous one is still running. It is repeated until the next call
+    /// or the end of the view, since a delayed upload may bring back what a purge has removed.
     pub(super) fn clean(&mut self, oldest_kept: Checkpoint, pinned: Vec<Checkpoint>) {
-        if self.clean.as_ref().is_some_and(|clean| !clean.is_finished()) {
-            return;
-        }
+        let (request, mut requests) = match &self.clean {
+            Some(request) => return drop(request.send_replace((oldest_kept, pinned))),
+            None => watch::channel((oldest_kept, pinned)),
+        };
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
-        self.clean = Some(self.inbox.spawn(|_| async move {
-            let cleaning = async {
-                snapshots.get(&oldest_kept.view).await?.clean_except(&oldest_kept, &pinned).await
-            };
-            match cleaning.await {
-                Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot clean the store; will try again later")
+        self.inbox.detach(|_| async move {
+            loop {
+                let (oldest_kept, pinned) = requests.borrow().clone();
+                let cleaning = async {
+                    snapshots
+                        .get(&oldest_kept.view)
+                        .await?
+                        .clean_except(&oldest_kept, &pinned)
+                        .await
+                };
+                match cleaning.await {
+                    Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot clean the store; will try again later")
+                    }
+                }
+                requests.mark_unchanged();
+                if let Ok(Err(_)) = timeout(TUNING.store.max_clean_gap, requests.changed()).await {
+                    return;
                 }
             }
-        }));
+        });
+        self.clean = Some(request);
     }
 }
 
