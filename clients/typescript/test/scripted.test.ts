@@ -1,7 +1,7 @@
 // The client against a scripted `fetch`.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "epochwright";
 
@@ -50,3 +50,54 @@ for (const [ids, id] of [
     }
   });
 }
+
+/** The text that a call with this argument sends for it. */
+async function textOf(t: TestContext, x: unknown): Promise<string> {
+  let text = "";
+  const fetch = t.mock.method(globalThis, "fetch", async (_url: URL, { body }: RequestInit) => {
+    text = /"args":\{"x":(.*)\}\}/.exec(body as string)?.[1] ?? "";
+    return new Response('{"id":"a","outcome":"committed","result":7,"position":[1,1]}\n');
+  });
+  try {
+    await new Client({ gateways }).call("e", "k", "f", { x }, { id: "a" });
+    return text;
+  } finally {
+    fetch.mock.restore();
+  }
+}
+
+test("an argument is sent as exactly what it is", async (t) => {
+  class Seat {
+    row = 3;
+    note = undefined;
+  }
+  for (const [value, text] of [
+    [2 ** 60, "1152921504606846976"],
+    [-(2 ** 70), "-1180591620717411303424"],
+    [{ toJSON: () => 2 ** 60 }, "1152921504606846976"],
+    [
+      [2n ** 64n, 0.1, null, undefined, true, '"'],
+      '[18446744073709551616,0.1,null,null,true,"\\""]',
+    ],
+    [new Seat(), '{"row":3}'],
+    [new Date(0), '"1970-01-01T00:00:00.000Z"'],
+    [{ isLosslessNumber: true }, '{"isLosslessNumber":true}'],
+  ] as const) {
+    assert.equal(await textOf(t, value), text);
+  }
+});
+
+test("an argument that JSON would change is refused before it is sent", async (t) => {
+  for (const value of [
+    new Map([["a", 1]]),
+    new Set([1]),
+    new Uint8Array(2),
+    new Date(Number.NaN),
+    Promise.resolve(1),
+    { toJSON: () => Number.NaN },
+    Symbol("a"),
+    () => 1,
+  ]) {
+    await assert.rejects(textOf(t, { inner: [value] }), TypeError);
+  }
+});
