@@ -83,7 +83,7 @@ impl<'a> Command<'a> {
         self.world.log.borrow().control.checkpoint().cloned()
     }
 
-    fn last_cut(&self) -> (Epoch, u64) {
+    pub(crate) fn last_cut(&self) -> (Epoch, u64) {
         self.world.log.borrow().control.last_cut().map_or((0, 0), |cut| (cut.epoch, cut.stamp.time))
     }
 

@@ -23,6 +23,7 @@ mod coordinator;
 mod deletions;
 #[cfg(test)]
 mod detection;
+mod erasures;
 mod events;
 mod log;
 mod nemesis;
@@ -56,6 +57,7 @@ use parking_lot::Mutex;
 pub use crate::additions::additions;
 pub use crate::census::{Census, census};
 pub use crate::deletions::deletions;
+pub use crate::erasures::erasures;
 pub use crate::events::events;
 pub use crate::poison::poison;
 pub use crate::restores::restores;

@@ -79,6 +79,9 @@ struct Kind {
     /// Let one worker hold up the others for good, while its probes pass. `--mixed` leaves this out
     #[arg(long)]
     stalls: bool,
+    /// Erase data that an upgrade has dropped, as a purge does. `--mixed` leaves this out too
+    #[arg(long)]
+    erasures: bool,
 }
 
 impl Kind {
@@ -94,6 +97,7 @@ impl Kind {
             Self { handovers: true, .. } => epochwright_sim::handovers,
             Self { shared_reads: true, .. } => epochwright_sim::shared_reads,
             Self { stalls: true, .. } => epochwright_sim::stalls,
+            Self { erasures: true, .. } => epochwright_sim::erasures,
             _ => epochwright_sim::run,
         }
     }

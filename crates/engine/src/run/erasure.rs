@@ -79,6 +79,12 @@ impl Leftovers {
         (!types.is_empty()).then_some(Self(types))
     }
 
+    /// As if each of these types had dropped that field.
+    #[cfg(feature = "testing")]
+    pub(crate) fn dropped<'a>(types: impl Iterator<Item = &'a str>, id: FieldId) -> Self {
+        Self(types.map(|name| (Catalog::tag(name), vec![Place { id, later: None }])).collect())
+    }
+
     /// The records of input that erase all that these partitions hold. Each is a little work.
     pub fn erasures(&self, partitions: &[Partition]) -> Vec<Vec<u8>> {
         let (mut records, mut record, mut work) = (Vec::new(), BatchWriter::new(ERASER), 0);

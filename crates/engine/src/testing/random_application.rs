@@ -4,8 +4,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::random_maps::MapStatement;
 use crate::{
-    Application, Call, FieldId, Function, FunctionId, IntegerField, Invocation, Json, Scope, Stop,
-    Stored,
+    Application, Call, FieldId, Function, FunctionId, IntegerField, Invocation, Json, Leftovers,
+    Scope, Stop, Stored,
 };
 
 /// A small deterministic generator.
@@ -58,6 +58,8 @@ enum Statement {
     Map(MapStatement),
     /// Emits the value, unless that is a multiple of 3, to one of two topics.
     Emit,
+    /// Writes a value that is sometimes large, and that a purge erases.
+    Litter,
     /// Sets a timer that calls the caller's own key, or one that the value chooses.
     Schedule {
         function: FunctionId,
@@ -72,6 +74,8 @@ const FUNCTIONS: u64 = 8;
 /// The fields from this one on are integers, of one type each.
 const FIRST_INTEGER: u32 = 3;
 const FIELDS: u32 = 5;
+/// No function reads it, so it may be erased at any time.
+const DROPPED: FieldId = FieldId(99);
 /// The argument's lowest digit is the depth that remains.
 const DEPTHS: u64 = 10;
 
@@ -217,6 +221,17 @@ impl RandomApplication {
             }
         }
         self
+    }
+
+    /// Has its functions leave data behind, as a version does whose field is later dropped.
+    pub fn littering(mut self) -> Self {
+        self.bodies[TYPES as usize..].iter_mut().for_each(|body| body.push(Statement::Litter));
+        self
+    }
+
+    /// Where [`littering`](Self::littering) leaves its data.
+    pub fn leftovers(&self) -> Leftovers {
+        Leftovers::dropped(self.functions[..TYPES as usize].iter().map(|it| &*it.entity), DROPPED)
     }
 
     /// Gives it a limit on a transaction's size that its calls often pass. It must set no timers.
@@ -416,6 +431,7 @@ impl Application for RandomApplication {
                     scope.emit(["even", "odd"][value as usize % 2], value.to_string().as_bytes());
                 }
                 Statement::Emit => {}
+                Statement::Litter => scope.write(DROPPED, &vec![1; 1 + value as usize / 2]),
                 Statement::Draw => value = mix(scope.random(), &scope.now().to_le_bytes()),
                 Statement::Call { function, own_key, result_used, swallows_errors }
                     if depth > 0 =>
