@@ -8,6 +8,8 @@
 
 Mirrors are in the simulator's `--shared-reads` runs. They are often behind, short of room or dropped, and each answer must be exactly the bytes that were stored. Two planted bugs check that.
 
+`a_call_that_spins` failed once on a busy machine, when a worker was evicted as slow. An evicted worker goes on with the call and reports it, and so does its heir. That is right, but the test allowed only one report. It now allows another only from a worker that was evicted first. `a_call_that_spins_while_its_worker_is_evicted` causes that on purpose.
+
 **Test.** `commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down`, in `testing/chaos/src/injection.rs`, and `values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill`.
 
 **Cost.** None.

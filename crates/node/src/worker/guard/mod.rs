@@ -172,7 +172,7 @@ async fn report_crash(log: &dyn Log, crash_report: CrashReport) {
     while log.append(Stream::Control, record.clone().into()).await.is_err() {
         tokio::time::sleep(TUNING.guard.report_retry_pause).await;
     }
-    let CrashReport { request, crash_kind, is_isolated_retry, .. } = crash_report;
+    let CrashReport { request, crash_kind, is_isolated_retry, view, .. } = crash_report;
     let request = format_args!("{:016x}", request.0 as u64);
-    tracing::warn!(%request, ?crash_kind, is_isolated_retry, "reported the call that this worker was running");
+    tracing::warn!(%request, ?crash_kind, is_isolated_retry, view, "reported the call that this worker was running");
 }

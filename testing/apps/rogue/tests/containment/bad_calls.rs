@@ -1,5 +1,6 @@
 //! Calls that hang or kill their worker, and innocent calls that look as if they did.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -36,24 +37,80 @@ fn workers_that_logged(rig: &Rig, words: &str) -> Vec<String> {
     workers.filter(|name| rig.log(name).contains(words)).collect()
 }
 
+/// The view, the worker and whether it was an isolated retry, of each report of such a crash.
+fn reports(rig: &Rig, crash_kind: &str) -> Vec<(u64, String, bool)> {
+    let (words, mut reports) = (format!("crash_kind={crash_kind} is_isolated_retry="), Vec::new());
+    for name in workers_that_logged(rig, &words) {
+        for line in rig.log(&name).lines() {
+            if let Some((_, fields)) = line.split_once(&words) {
+                let (is_retry, view) = fields.split_once(" view=").unwrap();
+                reports.push((view.parse().unwrap(), name.clone(), is_retry == "true"));
+            }
+        }
+    }
+    reports.sort();
+    reports
+}
+
+/// The views that evicted this worker while it was alive, as a busy machine can cause at any time.
+fn evictions(rig: &Rig, name: &str) -> BTreeSet<u64> {
+    let logs = ["coordinator-0", "coordinator-1"].map(|it| rig.log(it)).concat();
+    let proposals =
+        logs.lines().filter_map(|it| it.split_once("proposing view ")?.1.split_once(':'));
+    let evictions = proposals.filter(|(_, reason)| {
+        reason.contains(&format!("{name} (")) && !reason.contains(&format!("{name} (Dead)"))
+    });
+    evictions.map(|(view, _)| view.parse().unwrap()).collect()
+}
+
+/// The call has one usual run and one isolated retry, on another worker. A run is repeated only if
+/// its worker was evicted before it could report.
+fn check_retry_elsewhere(rig: &Rig, crash_kind: &str) {
+    // Nothing restarts the workers, so they came back by themselves.
+    rig.client.await_workers(3);
+    let reports = reports(rig, crash_kind);
+    let (retries, runs): (Vec<_>, Vec<_>) = reports.iter().partition(|(.., is_retry)| *is_retry);
+    for attempts in [&runs, &retries] {
+        let (_, repeated) = attempts.split_last().unwrap_or_else(|| panic!("{reports:?}"));
+        let was_evicted =
+            |(view, name, _): &&(u64, String, _)| evictions(rig, name).last() > Some(view);
+        assert!(repeated.iter().all(was_evicted), "{reports:?}");
+    }
+    let (view, judge, _) = retries[0];
+    let others = ["worker-0", "worker-1", "worker-2"].into_iter().filter(|name| name != judge);
+    let was_alone =
+        others.map(|name| evictions(rig, name)).all(|it| it.first().is_some_and(|it| it <= view));
+    assert!(runs.iter().any(|(_, name, _)| name != judge) || was_alone, "{reports:?}");
+}
+
 fn is_set_aside_after_a_retry_elsewhere(vice: &str, crash_kind: &str) {
     let rig = Rig::start(3);
     contain(&rig, &[vice]);
-    let reporters =
-        workers_that_logged(&rig, &format!("crash_kind={crash_kind} is_isolated_retry=false"));
-    let judges =
-        workers_that_logged(&rig, &format!("crash_kind={crash_kind} is_isolated_retry=true"));
-    assert!(
-        reporters.len() == 1 && judges.len() == 1 && reporters != judges,
-        "{reporters:?} {judges:?}"
-    );
-    // Nothing restarts the workers, so they came back by themselves.
-    rig.client.await_workers(3);
+    check_retry_elsewhere(&rig, crash_kind);
 }
 
 #[test]
 fn a_call_that_spins() {
     is_set_aside_after_a_retry_elsewhere("spin", "Hung");
+}
+
+#[test]
+fn a_call_that_spins_while_its_worker_is_evicted() {
+    let rig = Rig::start(3);
+    let pids = Vec::from_iter(rig.cluster.manifest().with_role(Role::Worker).map(|it| it.pid));
+    // The process's user time, in hundredths of a second.
+    let ticks = |pid: &u32| -> Option<u64> {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(11)?.parse().ok()
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| contain(&rig, &["spin"]));
+        let pid = eventually("a run", || pids.iter().find(|pid| ticks(pid) > Some(100)));
+        signal(pid, "SIGSTOP");
+        thread::sleep(Duration::from_millis(1500));
+        signal(pid, "SIGCONT");
+    });
+    check_retry_elsewhere(&rig, "Hung");
 }
 
 #[test]
