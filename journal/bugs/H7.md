@@ -6,7 +6,8 @@
 
 **Fix.** A worker reports that an intent does not fit. A member does so as soon as it is short of memory, since calls are refused from then on. Coordinators never force such a move, so the leaving workers stay. A newcomer that is too small is left out of the plan. A member that is out of memory after a start or a failure is evicted if all others have over twice its memory.
 
-Only a finished preload shows that a move fits, so one that is not ready is never forced, however long it takes. If commits stop for 10 s during a `scale` to fewer workers, `up` starts those that have left again, and tells them to stop once they are back.
+Only a finished preload shows that a move fits, so one that is not ready is never forced, however long it takes. If a leaving worker fails during a `scale`, or commits stop for 10 s, `up` starts those that have left again, and tells them to stop once they are back.
+Calls were then still refused in half of the trials. A load had briefly taken a worker over 85% of its memory, and the shortage ended only under 80%. Now it also ends after 5 s under 85%: `a_brief_peak_does_not_get_calls_refused_for_good`.
 
 **Test.** `a_move_that_does_not_fit_waits_for_more_memory`, `a_newcomer_that_is_too_small_stays_out_and_does_not_keep_others_out` and `a_member_that_is_out_of_memory_is_evicted_if_the_others_have_much_more`. `a_worker_that_was_told_to_stop_stays_until_the_others_have_room` has real workers, in the simulator.
 `a_slow_preload_does_not_end_in_a_move_that_may_not_fit` and `a_move_waits_until_it_is_ready_however_long_that_takes` have the slow preload. They replace two tests that expected the forced move. `a_leaving_worker_that_fails_is_started_again_if_the_rest_cannot_take_over` has real processes.

@@ -76,6 +76,7 @@ impl<'a> WorkerManager<'a> {
             caller.answer(&outcome);
         } else if let Some(mut resizing) = self.resizing.take() {
             if self.has_moved(&mut resizing, supervisor) {
+                self.shrink = None;
                 resizing.end(&Ok(()));
             } else if let Some(workers) = self.size_to_go_back_to() {
                 warn!("the change to fewer workers has not finished; they may lack the memory");
@@ -91,6 +92,7 @@ impl<'a> WorkerManager<'a> {
                 Request::Scale(workers) => {
                     self.autoscaler.iter_mut().for_each(Autoscaler::reset);
                     let from = supervisor.listed_workers();
+                    supervisor.forget_failures_to_leave();
                     self.shrink = Shrink::between(from, workers.into()).filter(|_| self.restart);
                     self.begin(supervisor, workers, Some(caller));
                 }
@@ -164,7 +166,8 @@ impl<'a> WorkerManager<'a> {
     /// Whether the partitions have moved. A worker that dies and will not be restarted is not
     /// waited for.
     fn has_moved(&self, resizing: &mut Resizing, supervisor: &Supervisor) -> bool {
-        if supervisor.is_anyone_leaving() || self.shrink.as_ref().is_some_and(|it| it.is_suspended)
+        if supervisor.is_anyone_leaving()
+            || self.shrink.as_ref().is_some_and(|it| it.is_held_up(supervisor))
         {
             return false;
         }

@@ -134,6 +134,8 @@ pub(crate) struct MemoryTuning {
     pub(crate) short_percent: u64,
     /// Calls are accepted again below this. The gap to `short_percent` prevents flapping.
     pub(crate) relieved_percent: u64,
+    /// They are also accepted again after this long below `short_percent`.
+    pub(crate) peak_timeout: Duration,
     /// Above this, loads are abandoned, before the kernel kills the process.
     pub(crate) full_percent: u64,
     /// The margin for a load that continues for a moment after it is abandoned.
@@ -445,6 +447,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         high_percent: 75,
         short_percent: 85,
         relieved_percent: 80,
+        peak_timeout: Duration::from_secs(5),
         full_percent: 92,
         overshoot_bytes: 64 << 20,
         min_full_bytes: 256 << 20,

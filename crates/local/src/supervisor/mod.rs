@@ -145,6 +145,14 @@ impl Supervisor {
         self.nodes.iter().any(|node| node.lifecycle == Lifecycle::Leaving)
     }
 
+    pub(crate) fn has_anyone_failed_to_leave(&self) -> bool {
+        self.nodes.iter().any(|node| node.failed_to_leave)
+    }
+
+    pub(crate) fn forget_failures_to_leave(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.failed_to_leave = false);
+    }
+
     /// Restarts a worker that was stopped by scaling down. Returns false if there is none.
     pub(crate) fn restart_stopped_worker(&mut self) -> bool {
         let Some(node) = self.nodes.iter_mut().find(|node| node.lifecycle == Lifecycle::Gone)

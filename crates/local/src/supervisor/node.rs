@@ -1,6 +1,7 @@
 //! One node's process: noticing that it has died or come back, and restarting it.
 
-use std::process::Child;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, ExitStatus};
 use std::time::Instant;
 
 use nix::sys::signal::Signal;
@@ -17,6 +18,8 @@ pub(super) struct Node {
     /// Whether the node could not be started, or its last process exited by itself.
     gave_up: bool,
     pub(super) lifecycle: Lifecycle,
+    /// It crashed or was killed after it had been told to stop.
+    pub(super) failed_to_leave: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,7 +50,14 @@ impl Node {
         let child = process.spawn()?;
         process.pid = child.id();
         let state = State::Child { child, since: Instant::now() };
-        Ok(Self { process, state, early_deaths: 0, gave_up: false, lifecycle: Lifecycle::Serving })
+        Ok(Self {
+            process,
+            state,
+            early_deaths: 0,
+            gave_up: false,
+            failed_to_leave: false,
+            lifecycle: Lifecycle::Serving,
+        })
     }
 
     /// Whether it could not be started, or exited by itself. Being killed is not a failure.
@@ -70,6 +80,11 @@ impl Node {
             State::Adopted => processes::writes_to(self.process.pid, &self.process.log_file),
             State::Dead { .. } => false,
         }
+    }
+
+    fn exit_status(&mut self) -> Option<ExitStatus> {
+        let State::Child { child, .. } = &mut self.state else { return None };
+        child.try_wait().ok()?
     }
 
     pub(super) fn kill(&mut self) {
@@ -104,6 +119,10 @@ impl Node {
                 self.signal(Signal::SIGTERM);
                 if !self.is_running() {
                     info!("{} has left", self.process.name);
+                    // A worker that is still starting has no handler for the signal.
+                    self.failed_to_leave = self.exit_status().is_some_and(|status| {
+                        !status.success() && status.signal() != Some(Signal::SIGTERM as i32)
+                    });
                     (self.lifecycle, self.early_deaths) = (Lifecycle::Gone, 0);
                     self.state = State::Dead { until: Instant::now() };
                 }

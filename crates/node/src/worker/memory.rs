@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use super::gateways::Gateways;
 use super::inbox::Inbox;
 use super::metrics::Metrics;
+use super::timing::ORIGIN;
 use crate::health::HealthReporter;
 use crate::tuning::TUNING;
 
@@ -63,11 +64,11 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
             "a worker with under 512 MiB of memory may refuse calls, or fail to recover"
         );
     }
-    let mut pressure = Pressure::Low;
+    let mut gauge = Gauge::default();
     while let (Some(limit), Some(used)) = (limit, read_proc_bytes("/proc/self/status", "VmRSS:")) {
         metrics.memory(used, limit);
-        let before = pressure;
-        pressure = pressure_level(used, limit, before);
+        let before = gauge.pressure;
+        let pressure = gauge.read(used, limit, ORIGIN.elapsed());
         if pressure != before {
             let (used_mib, limit_mib) = (used >> 20, limit >> 20);
             if before < Pressure::Short && pressure >= Pressure::Short {
@@ -87,6 +88,27 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
         thread::sleep(safe_for.clamp(TUNING.memory.min_period, TUNING.memory.max_period));
     }
     tracing::warn!("cannot read this process's memory use, so the memory limit is not enforced");
+}
+
+#[derive(Default)]
+struct Gauge {
+    pressure: Pressure,
+    /// When the process last used enough for a shortage to begin.
+    last_peak: Duration,
+}
+
+impl Gauge {
+    /// The lower threshold for the end of a shortage holds only for a while. Otherwise a brief peak, as
+    /// in a load, would get calls refused for good at a size that was fine before.
+    fn read(&mut self, used: u64, limit: u64, now: Duration) -> Pressure {
+        let plain = pressure_level(used, limit, Pressure::Low);
+        if plain >= Pressure::Short {
+            self.last_peak = now;
+        }
+        let is_past = now - self.last_peak >= TUNING.memory.peak_timeout;
+        self.pressure = if is_past { plain } else { pressure_level(used, limit, self.pressure) };
+        self.pressure
+    }
 }
 
 fn pressure_level(used: u64, limit: u64, before: Pressure) -> Pressure {
@@ -207,4 +229,19 @@ mod tests {
         assert!(!shortage.needs_restart(100, at(80)), "a new process would be as short");
         assert!(shortage.needs_restart(1, at(80)));
     }
+}
+
+#[test]
+fn a_brief_peak_does_not_get_calls_refused_for_good() {
+    let mut gauge = Gauge::default();
+    let mut read =
+        |percent: u64, second| gauge.read(percent << 30, 100 << 30, Duration::from_secs(second));
+    assert_eq!(
+        [read(83, 10), read(88, 11), read(83, 12)],
+        [Pressure::High, Pressure::Short, Pressure::Short]
+    );
+    assert_eq!(
+        [read(83, 20), read(88, 21), read(88, 99)],
+        [Pressure::High, Pressure::Short, Pressure::Short]
+    );
 }
