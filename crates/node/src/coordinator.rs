@@ -146,7 +146,7 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
         let answer = {
             let mut coordinator = shared.coordinator.lock();
             coordinator.heartbeat(shared.started.elapsed(), heartbeat);
-            let clock = Some(coordinator.read_clock(crate::now(shared.started.into_std())));
+            let clock = coordinator.read_clock(crate::now(shared.started.into_std()));
             HeartbeatAnswer { wants_cpu_probe: coordinator.wants_cpu_probes(), clock }
         };
         if tells_of_death {

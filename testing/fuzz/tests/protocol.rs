@@ -12,7 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_cluster::worker::{PeerFrame, PeerMessage};
 use epochwright_cluster::{
-    ControlRecord, Handshake, Heartbeat, Preview, ReadBatch, TimingFrame, WorkerStats,
+    ControlRecord, Handshake, Heartbeat, HeartbeatAnswer, Preview, ReadBatch, TimingFrame,
+    WorkerStats,
 };
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Engine, GatewayId, Input, Lockstep, Placement,
@@ -25,9 +26,10 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 type Recode = fn(&[u8]) -> Option<Vec<u8>>;
 
-const DECODERS: [(&str, Recode); 11] = [
+const DECODERS: [(&str, Recode); 12] = [
     ("handshake", |bytes| Some(Handshake::decode(bytes).ok()?.encode())),
     ("heartbeat", |bytes| Some(Heartbeat::decode(bytes).ok()?.encode())),
+    ("answer to a heartbeat", |bytes| Some(HeartbeatAnswer::decode(bytes).ok()?.encode())),
     ("worker statistics", |bytes| Some(WorkerStats::decode(bytes).ok()?.encode())),
     ("preview", |bytes| Some(Preview::decode(bytes).ok()?.encode())),
     ("peer message", |bytes| Some(PeerMessage::decode(bytes).ok()?.encode())),

@@ -127,10 +127,10 @@ impl Heartbeat {
 }
 
 /// A coordinator's answer to a heartbeat.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatAnswer {
     pub wants_cpu_probe: bool,
-    pub clock: Option<CoordinatorClock>,
+    pub clock: CoordinatorClock,
 }
 
 impl HeartbeatAnswer {
@@ -138,8 +138,7 @@ impl HeartbeatAnswer {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }
 
-    /// Older coordinators send only the first field.
-    pub fn decode(frame: &[u8]) -> Self {
-        postcard::from_bytes(frame).unwrap_or(Self { wants_cpu_probe: frame == [1], clock: None })
+    pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
+        postcard::from_bytes(frame).map_err(|_| Malformed("answer to a heartbeat"))
     }
 }

@@ -278,12 +278,14 @@ impl Shared {
         while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
             let sent = Instant::now();
-            if let Ok((answer, round_trip)) = connection.request(heartbeat).await {
-                let HeartbeatAnswer { wants_cpu_probe, clock } = HeartbeatAnswer::decode(&answer);
+            if let Ok((answer, round_trip)) = connection.request(heartbeat).await
+                && let Ok(HeartbeatAnswer { wants_cpu_probe, clock }) =
+                    HeartbeatAnswer::decode(&answer)
+            {
                 let arrived = Instant::now();
                 self.liveness.lock().coordinator_answered(round_trip, wants_cpu_probe);
                 // The clock in a late answer is behind.
-                if let Some(clock) = clock.filter(|_| arrived - sent <= TUNING.detection.fresh) {
+                if arrived - sent <= TUNING.detection.fresh {
                     self.clocks.lock().insert(address.clone(), (clock, arrived));
                 }
             }
