@@ -6,15 +6,20 @@ gateway's memory, under no budget.
 **Cause.** Each reader has a Kafka consumer, which fetched a megabyte from every partition. Kafka counts that compressed, and the consumer
 keeps it uncompressed.
 
-**Fix.** A topic's consumer fetches 16 KiB from each partition, and queues 512 KiB. It is closed while its reader has taken nothing for 2 s,
+**Fix.** A topic's consumer fetches 16 to 64 KiB from each partition, and queues 512 KiB. It is closed while its reader has taken nothing for 2 s,
 and a new one goes on from the same offsets. A reader that takes nothing for 30 s is cut off (see V1). The same case now takes 6 MiB for
 each reader.
 
-**Test.** `crates/log/tests/log/reader_memory.rs`, in which each reader took 114 MiB without the fix.
+That left up to 16 MiB for a reader that is far behind, since Kafka delivers a whole batch however little is asked for. So such a consumer now needs one of 16 places, and gives it up after half a second if others wait.
+A reader that keeps up needs none. Much of the rest was the allocator's, which kept about 8 MiB for each thread that had made large batches. Now a batch has at most 1,024 events, and a thread ends with its consumer.
 
-**Cost.** A reader that is behind makes more fetches. One still read 44 MiB in 0.4 s. A reader that has paused waits for a new consumer.
+With 500 readers from the start of 40,000 events, the gateway peaked at 1,239 MiB if they stalled, and at 1,457 MiB if they all read to the end. Before, the 98 of them that got in took it to 2,076 MiB.
 
-**Still open.** The readers share no budget but their limit of 512, and Kafka delivers a whole batch of each partition however little is asked for. One that is far behind took up to 16 MiB,
-so 120 or more that start together can take more than the Helm chart's 2 GiB. Give the gateway more memory, or spread such readers over gateways. A budget would have to make readers take turns.
+**Test.** `crates/log/tests/log/reader_memory.rs`. Each of ten slow readers took 114 MiB without the first fix. Each of a hundred takes 4 MiB, and took 10 MiB without the places.
 
-**Attacked.** An independent check tried 500 readers at once on a topic of small events, on a busy machine. Of them 368 got 503, and the gateway grew by 1.7 GiB. It did not mend this.
+**Cost.** A reader that is behind makes more fetches. One still read 44 MiB in 0.4 s before the turns. A reader that has paused waits for a new consumer, and each new consumer first asks where its partitions end.
+With over 16 readers behind, each waits half a second for every 16 before it. A request whose cursor is behind gets 503 if that takes 5 s.
+
+**Limits.** Readers that have kept up all receive a sudden large batch at once, and only then take turns. Bursts of 10,000 events to 340 of them took the gateway to 1,567 MiB.
+
+**Attacked.** An independent check tried 500 readers at once on a topic of small events, on a busy machine. Of them 368 got 503, and the gateway grew by 1.7 GiB. That led to the turns.

@@ -20,7 +20,6 @@ BUGS = [
     Bug("L7", "logs-of-format-1-take-each-others-files.py"),
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
-    Bug("H40", "readers-on-kafka-share-no-budget.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("H22", "too-many-timers-to-delete.py"),

@@ -103,6 +103,10 @@ pub(crate) struct KafkaTuning {
     pub(crate) topic_batch_bytes: usize,
     /// A reader that takes no batch for this long loses its consumer. A new one starts much sooner.
     pub(crate) slow_topic_reader: Duration,
+    /// How many of a process's readers of topics may catch up at once. Each takes up to 16 MiB.
+    pub(crate) max_readers_behind: usize,
+    /// How long each does so while others wait. Starting its next consumer takes a tenth of that.
+    pub(crate) reader_turn: Duration,
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
@@ -147,5 +151,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         topic_idle_poll: Duration::from_secs(1),
         topic_batch_bytes: 256 << 10,
         slow_topic_reader: Duration::from_secs(2),
+        max_readers_behind: 16,
+        reader_turn: Duration::from_millis(500),
     },
 };

@@ -98,10 +98,10 @@ pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
 
 /// Events may compress 250 times, and a fetch is limited by its compressed size. A larger batch is still
 /// delivered, and has at most [`MAX_EVENT_BATCH_BYTES`].
-pub(super) fn event_consumer(brokers: &Brokers) -> ClientConfig {
+pub(super) fn event_consumer(brokers: &Brokers, partitions: usize) -> ClientConfig {
     let mut config = consumer(brokers);
     config
-        .set("max.partition.fetch.bytes", (16 << 10).to_string())
+        .set("max.partition.fetch.bytes", ((64 << 10) / partitions.clamp(1, 4)).to_string())
         .set("queued.max.messages.kbytes", "512")
         .set("queued.min.messages", "4000")
         .set("fetch.queue.backoff.ms", "5");

@@ -19,7 +19,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rdkafka::ClientConfig;
-use rdkafka::admin::AdminClient;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -82,6 +82,24 @@ impl KafkaCluster {
 
     pub(crate) fn admin(&self) -> AdminClient<DefaultClientContext> {
         ClientConfig::new().set("bootstrap.servers", self.brokers.join(",")).create().unwrap()
+    }
+
+    /// Creates a topic of events as an operator would, which the workers then expire.
+    pub(crate) async fn create_topic(&self, name: &str, partitions: i32) {
+        let mut topic = NewTopic::new(name, partitions, TopicReplication::Fixed(3));
+        topic.config = vec![
+            ("min.insync.replicas", "2"),
+            ("flush.messages", "1"),
+            ("retention.ms", "-1"),
+            ("delete.retention.ms", "86400000"),
+            ("segment.ms", "3600000"),
+        ];
+        self.admin()
+            .create_topics([&topic], &AdminOptions::new())
+            .await
+            .unwrap()
+            .remove(0)
+            .unwrap();
     }
 
     pub(crate) fn broker(&self, node: usize) -> &str {

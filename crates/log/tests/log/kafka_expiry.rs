@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use epochwright_log::{Topics, connect};
+use epochwright_log::{Message, Topics, connect};
 use rdkafka::admin::{AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
 use tokio::time::{sleep, timeout};
 
@@ -115,7 +115,28 @@ async fn a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event() 
     assert_eq!(other.bounds("a").await.unwrap()[0], 1..2);
 }
 
-/// A known issue: see journal/bugs/L18.md.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_busy_topic_keeps_no_bytes_of_an_entity_that_is_quiet() {
+    let cluster = KafkaCluster::start().await;
+    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let random = Vec::from_iter((0..10_000).map(|_| rand::random::<u8>()));
+    topics.set_time(now - 2 * DAY);
+    publish(topics, "a", &[Message { value: random.into(), ..message(0, 1) }]).await;
+    topics.set_time(now);
+    publish(topics, "a", &[message(1, 1)]).await;
+    let erasure = async {
+        while kept_after_expiry(topics, "a", now).await != 1
+            || stored_bytes(&cluster, "new-events-a-0") >= 10_000
+        {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), erasure).await.expect("the bytes are still there");
+}
+
+/// A known issue of a topic that was created with several partitions: see journal/bugs/L18.md.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 #[should_panic = "the bytes are still there"]
@@ -123,6 +144,7 @@ async fn a_quiet_partition_of_a_busy_topic_keeps_no_bytes() {
     let cluster = KafkaCluster::start().await;
     let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    cluster.create_topic("new-events-a", 4).await;
     for (partition, time) in [(0, now - 2 * DAY), (1, now)] {
         topics.set_time(time);
         publish(topics, "a", &[message(partition, 1)]).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochwright_log::{Offset, Topics, connect};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use rdkafka::admin::{AdminOptions, NewPartitions, NewTopic, TopicReplication};
+use rdkafka::admin::{AdminOptions, NewPartitions};
 use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::KafkaCluster;
@@ -22,9 +22,6 @@ async fn confirmed_end(topics: &dyn Topics, topic: &str) -> Option<Offset> {
 async fn a_deposed_leader_does_not_confirm_where_a_topic_ends() {
     let cluster = KafkaCluster::start().await;
     let topics = &*connect(&cluster.address("test")).await.unwrap().topics();
-    let mut single = NewTopic::new("test-events-a", 1, TopicReplication::Fixed(3));
-    single.config = vec![("min.insync.replicas", "2"), ("flush.messages", "1")];
-    cluster.admin().create_topics([&single], &AdminOptions::new()).await.unwrap();
     publish(topics, "a", &[message(0, 1)]).await;
     cluster.await_health().await;
     let metadata = cluster.admin().inner().fetch_metadata(Some("test-events-a"), LONG);
@@ -53,9 +50,7 @@ async fn a_deposed_leader_does_not_confirm_where_a_topic_ends() {
 #[ignore = "slow: starts Kafka"]
 async fn an_entity_keeps_its_partition_when_partitions_are_added() {
     let cluster = KafkaCluster::start().await;
-    let mut prepared = NewTopic::new("test-events-prepared", 3, TopicReplication::Fixed(3));
-    prepared.config = vec![("min.insync.replicas", "2"), ("flush.messages", "1")];
-    cluster.admin().create_topics([&prepared], &AdminOptions::new()).await.unwrap();
+    cluster.create_topic("test-events-prepared", 3).await;
     for topic in ["new", "prepared"] {
         let used_by_a_new_worker = async || {
             let topics = connect(&cluster.address("test")).await.unwrap().topics();

@@ -10,6 +10,7 @@ pub(super) mod partitions;
 mod publisher;
 mod reader;
 mod requests;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
