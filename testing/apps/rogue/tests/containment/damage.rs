@@ -80,10 +80,16 @@ fn a_replay_gets_through_a_flipped_bit_in_every_object() {
     assert_eq!(rig.client.call("read", "", "kept"), read);
 }
 
+/// On a busy machine one worker may be evicted as slow. A recovery may then need none of its objects,
+/// which shows nothing, so that cluster is replaced.
 #[test]
 fn every_worker_that_a_bad_object_stops_names_it() {
-    let rig = saved_and_dead(2);
-    let objects = files(&rig.path("store"), "checkpoint");
+    let (rig, objects) = eventually("a cluster that keeps both workers", || {
+        let rig = saved_and_dead(2);
+        let objects = files(&rig.path("store"), "checkpoint");
+        let count = |part| objects.iter().filter(|it| it.to_string_lossy().contains(part)).count();
+        (count("v000001-") == objects.len() && count("-w001-") > 0).then_some((rig, objects))
+    });
     let of_one = objects.iter().filter(|path| path.to_string_lossy().contains("-w001-"));
     of_one.for_each(|path| fs::remove_file(path).unwrap());
     let workers = ["worker-0", "worker-1"].map(|name| (name, Started::by(&mut rig.command(name))));
