@@ -14,6 +14,11 @@ librdkafka cannot reorder replicas, so the requests go over a connection of our 
 **Cost.** The new order of replicas stays, so leaders can end up unevenly spread. That also happens to a dead broker, if your Kafka takes over 3 s to notice it.
 If every broker is cut off from some node, a partition moves every few seconds. The feature `kafka` also needs the crate `openssl`.
 
+**Still open.** A broker of your own Kafka with a slow disk slows or stops commits, and an election does not help: an append also waits for every in-sync follower, and one that catches up once in `replica.lag.time.max.ms` stays in sync.
+With syncs of 10 s on a broker that had been restarted so that it led nothing, a call waited over 30 s. `testing/known-bugs/own-kafka-waits-for-a-slow-follower.py` shows it.
+The admin API has two ways to get a follower out of the in-sync set, and we use neither. A reassignment deletes its copy of the records, and unregistering the broker takes it from all other users of that Kafka.
+Both would rest on a guess, because a client sees only how long all replicas took together.
+
 **Limits.** If Kafka has ACLs, the nodes need the rights `Alter` and `Describe` on the cluster. Without them no client can move a partition.
 Our connection knows the mechanisms PLAIN and SCRAM, and no OpenSSL engines or providers.
 

@@ -27,6 +27,7 @@ BUGS = [
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("H12", "wide-crashing-call-is-not-set-aside.py"),
     Bug("H38", "one-worker-replays-for-many.py"),
+    Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("L8", "damaged-snapshot-goes-unnoticed.py"),
     Bug("L6", "upgrade-without-shapes-misreads-an-enum.py"),

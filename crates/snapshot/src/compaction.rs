@@ -27,6 +27,7 @@ pub struct Compaction {
     /// Replies that had expired at this time are left out.
     time: u64,
     mostly_copies: bool,
+    dead_bytes: u64,
     /// The tasks that have not started, grouped by output object. A task that needs several objects
     /// is alone in its group.
     waiting: VecDeque<Vec<Task>>,
@@ -67,6 +68,7 @@ impl Writer {
             next_part: 0,
             time: state.policy.time,
             mostly_copies,
+            dead_bytes: 0,
             waiting,
             running: None,
         })
@@ -78,6 +80,11 @@ impl Compaction {
     /// entries.
     pub fn mostly_copies(&self) -> bool {
         self.mostly_copies
+    }
+
+    /// How many of the bytes that the last step read were large values which it did not keep.
+    pub fn dead_bytes(&self) -> u64 {
+        self.dead_bytes
     }
 
     /// The bytes that a minor compaction has yet to read. Each of its small segments costs a load
@@ -103,6 +110,7 @@ impl Compaction {
     /// Reads, merges and stores about one slice. Returns the bytes read, which the caller uses for
     /// pacing, or `None` once the job is done. After a transient error, call it again.
     pub async fn step(&mut self) -> Result<Option<u64>, Error> {
+        self.dead_bytes = 0;
         match self.merge_some().await {
             Err(error) if !error.is_transient() && self.is_overtaken() => {
                 self.skip();
@@ -134,7 +142,10 @@ impl Compaction {
         if let Some(batch) = group.batches.front() {
             bytes = batch.iter().map(Slice::bytes).sum();
             let name = self.writer.name(Origin::Compaction { job: self.job, part: self.next_part });
-            group.merge_next(&self.writer, name, self.time).await?;
+            let kept = group.merge_next(&self.writer, name, self.time).await?;
+            if group.tasks[0].stack.kind == kind::FIELD {
+                self.dead_bytes = bytes.saturating_sub(kept);
+            }
             self.next_part += 1;
         }
         if let Some(done) = self.running.take_if(|group| group.batches.is_empty()) {
@@ -170,13 +181,13 @@ impl Group {
         Ok(Self { outputs: vec![Vec::new(); tasks.len()], objects: Vec::new(), tasks, batches })
     }
 
-    /// A retry produces the same bytes, so it may use the same name.
+    /// A retry produces the same bytes, so it may use the same name. Returns the size of the output.
     async fn merge_next(
         &mut self,
         writer: &Writer,
         name: ObjectName,
         time: u64,
-    ) -> Result<(), Error> {
+    ) -> Result<u64, Error> {
         let secret = writer.secret;
         let snapshots = &writer.snapshots;
         let batch = snapshots.fill(self.batches[0].clone()).await?;
@@ -187,6 +198,7 @@ impl Group {
             .spawner
             .run(move || encode(name, secret, &tuning, &batch, &bottom, time, clean_through))
             .await?;
+        let kept = contents.bytes;
         if !object.is_empty() {
             snapshots.store.put(&name.to_string(), object.clone()).await?;
             self.objects.push((name, contents));
@@ -200,7 +212,7 @@ impl Group {
             let continues = !self.outputs[task].is_empty() || self.tasks[task].inputs[0].continues;
             self.outputs[task].push(Segment { continues, ..segment });
         }
-        Ok(())
+        Ok(kept)
     }
 
     fn replace_inputs(self, writer: &Writer) {

@@ -2,8 +2,9 @@
 //!
 //! A deleted object's space is freed later, by the gateways' garbage collector, and a full store refuses
 //! both the deletion and the collection. So one OSD's sidecar removes the garbage by force. The store
-//! also counts as full while it still has a reserve, which the sidecar opens for a moment if that was
-//! not enough. Deletions that were waiting then go through, and leave garbage for the next round.
+//! also counts as full while it still has a reserve, which the sidecar opens a step at a time if that
+//! was not enough. Space is freed only after more writes, by a compaction and the checkpoint that records
+//! it. So each step stays open until the store has shrunk below it.
 
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
@@ -16,20 +17,22 @@ use anyhow::Context;
 use tracing::warn;
 
 use super::cli::{CephCli, output};
+use super::health;
 use crate::daemon::Lifetime;
 
 /// The shares of an OSD that may be used: usually, as in `ceph.conf`, and with more and more of the
 /// reserve.
-const FULL: f64 = 0.5;
-const WITH_RESERVE: [f64; 4] = [0.6, 0.7, 0.8, 0.9];
+const LIMITS: [f64; 5] = [0.5, 0.6, 0.7, 0.8, 0.9];
+/// The least room that a new limit leaves.
+const ROOM: f64 = 0.05;
 
 /// How many times its nominal size an OSD's sparse data file is. Ceph checks once a second whether it
 /// is full, and an OSD aborts if it runs out of space meanwhile.
 pub(super) const OVERSIZE: u64 = 2;
 
 const INTERVAL: Duration = Duration::from_secs(2);
-/// How long it takes until the monitors know how full the OSDs are, and waiting writes are done.
-const SETTLING: Duration = Duration::from_secs(3);
+/// How long it takes until the monitors know whether the OSDs are still full.
+const SETTLING: Duration = Duration::from_secs(1);
 
 pub(super) const DATA_POOL: &str = "default.rgw.buckets.data";
 
@@ -49,36 +52,32 @@ pub(super) fn keep(cli: &CephCli, id: u32, block: &Path, lifetime: &Lifetime) {
 
 pub(super) fn make_room(cli: &CephCli, id: u32) -> anyhow::Result<()> {
     let map = cli.osd_map().context("the monitors are unavailable")?;
-    let allow = |share: f64| cli.try_ask(&["osd", "set-full-ratio", &share.to_string()]).map(drop);
     // Only one OSD acts, so that none closes the reserve on another.
     if map.up().first() != Some(&id) {
         return Ok(());
     }
-    if WITH_RESERVE.iter().any(|share| (map.full_ratio - share).abs() < 0.001) {
-        // An earlier round was interrupted.
-        allow(FULL)?;
-    }
-    if !map.is_full() {
-        return Ok(());
-    }
-    warn!("the store is full; removing its garbage");
-    remove_garbage(cli)?;
-    sleep(SETTLING);
-    let is_full = || cli.osd_map().is_some_and(|map| map.is_full());
-    // An older store has a higher limit, and no reserve.
-    if map.full_ratio > 0.91 || !is_full() {
-        return Ok(());
-    }
-    for share in WITH_RESERVE {
-        allow(share)?;
-        sleep(SETTLING);
+    if map.is_full() {
+        warn!("the store is full; removing its garbage");
         remove_garbage(cli)?;
-        if !is_full() {
-            break;
-        }
+    } else if map.full_ratio < LIMITS[0] + 0.001 {
+        return Ok(());
     }
-    sleep(SETTLING);
-    allow(FULL)
+    // An older store has a higher limit, and no reserve.
+    if map.full_ratio > 0.91 {
+        return Ok(());
+    }
+    let used = health::fullest(cli, &map).context("an OSD does not answer")?;
+    if let Some(limit) = next_limit(map.full_ratio, used) {
+        cli.try_ask(&["osd", "set-full-ratio", &limit.to_string()])?;
+        sleep(SETTLING);
+    }
+    Ok(())
+}
+
+/// The limit that should replace `limit`, now that the share `used` is taken.
+fn next_limit(limit: f64, used: f64) -> Option<f64> {
+    let least = LIMITS.into_iter().find(|&it| it > used + ROOM).unwrap_or(LIMITS[4]);
+    (least < limit - 0.001 || used >= limit && least > limit + 0.001).then_some(least)
 }
 
 fn remove_garbage(cli: &CephCli) -> anyhow::Result<()> {
@@ -108,4 +107,20 @@ fn rados(cli: &CephCli) -> Command {
     let mut rados = cli.program("rados");
     rados.args(["--rados-osd-op-timeout=10", "--rados-mon-op-timeout=10"]);
     rados
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_is_open_for_as_long_as_it_is_needed() {
+        let used = [0.48, 0.52, 0.58, 0.67, 0.95, 0.7, 0.48, 0.2];
+        let mut limit = LIMITS[0];
+        let limits = used.map(|used| {
+            limit = next_limit(limit, used).unwrap_or(limit);
+            limit
+        });
+        assert_eq!(limits, [0.5, 0.6, 0.6, 0.8, 0.9, 0.8, 0.6, 0.5]);
+    }
 }

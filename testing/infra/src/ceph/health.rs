@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use serde_json::Value;
 
 use super::REPLICAS;
-use super::cli::CephCli;
+use super::cli::{CephCli, OsdMap};
 
 const LEADS: &str = "Started/Primary/Active/Clean";
 const FOLLOWS: &str = "Started/ReplicaActive/RepNotRecovering";
@@ -50,6 +50,17 @@ pub(super) fn answering(cli: &CephCli) -> usize {
     cli.osd_map().map_or(0, |map| map.up().into_iter().filter(is_active).count())
 }
 
+/// The share of its data file that the fullest OSD uses.
+pub(super) fn fullest(cli: &CephCli, map: &OsdMap) -> Option<f64> {
+    let share = |id| {
+        let counters = &tell(cli, id, "perf dump")?["osd"];
+        Some(counters["stat_bytes_used"].as_f64()? / counters["stat_bytes"].as_f64()?)
+    };
+    map.up().into_iter().try_fold(0.0, |most, id| Some(share(id)?.max(most)))
+}
+
 fn tell(cli: &CephCli, id: u32, question: &str) -> Option<Value> {
-    serde_json::from_str(&cli.try_ask(&["tell", &format!("osd.{id}"), question]).ok()?).ok()
+    let osd = format!("osd.{id}");
+    let words = Vec::from_iter(["tell", &osd].into_iter().chain(question.split(' ')));
+    serde_json::from_str(&cli.try_ask(&words).ok()?).ok()
 }

@@ -99,9 +99,12 @@ impl Pacer {
         self.slot_after(self.rest(bytes).mul_f64(rand::random()))
     }
 
-    /// When a compaction may continue after reading `bytes`.
-    pub(super) fn after_merging(&self, bytes: u64) -> Instant {
-        let rest = self.rest(bytes).mul_f64(rand::random_range(0.5..1.5));
+    /// When a compaction may continue after reading `bytes`, of which `dead` were overwritten large
+    /// values. Those count only towards the operator's limit. Otherwise a compaction that is behind
+    /// would take ever longer, while the store fills with what it has yet to drop.
+    pub(super) fn after_merging(&self, bytes: u64, dead: u64) -> Instant {
+        let limit = Duration::from_secs_f64(bytes as f64 / self.max_compaction_bytes);
+        let rest = self.rest(bytes - dead).max(limit).mul_f64(rand::random_range(0.5..1.5));
         // A slot adds half a round of delay on average, so rates above one step per round do not
         // use slots.
         rest.checked_sub(TUNING.pacing.round / 2)
@@ -156,6 +159,13 @@ mod tests {
             [f64::INFINITY, 1e6].map(rest),
             [TUNING.pacing.max_minor_time, Duration::from_secs(6)]
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overwritten_values_delay_a_compaction_only_if_the_operator_limits_it() {
+        let rest = |limit| Pacer::new(0, 1, limit).after_merging(4 << 20, 4 << 20) - Instant::now();
+        assert_eq!(rest(f64::INFINITY), Duration::ZERO);
+        assert!(rest(1e6) > Duration::from_secs(2));
     }
 
     #[tokio::test(start_paused = true)]

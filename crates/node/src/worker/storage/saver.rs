@@ -192,7 +192,7 @@ async fn compact(
             Ok(None) => return,
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
-                sleep_until(pacer(&job).after_merging(bytes)).await;
+                sleep_until(pacer(&job).after_merging(bytes, job.dead_bytes())).await;
             }
             Err(error) if error.is_transient() => sleep(retry.0).await,
             Err(damage) => {
