@@ -84,4 +84,4 @@ call starved. An accusation now sets the count of short views back to zero.
 
 - A worker that hangs outside application code. Its input is struck only if the worker is evicted or killed.
 - If four failures take over 30 s, as when memory fills slowly, commits resume later than that.
-- A stream of new IDs that each kill gets only the lots, so other calls have 250 ms between failures.
+- A stream of new IDs that each kill gets only the lots, unless [its function](bugs/U3.md#a-stream-of-new-ids-that-kill-workers) gives it away.

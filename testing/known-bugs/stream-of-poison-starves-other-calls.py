@@ -1,4 +1,4 @@
-"""U3: fifty new calls a second each kill the worker after their function has returned. Another client's commits must resume after four crashes, and within 30 s.
+"""U3: fifty new calls a second each kill one of three workers after their function has returned. Another client's commits must resume after four crashes, and within 30 s.
 
 It needs `cc`. The library stands for a bug in the runtime: once a thread is doomed, its next look at the clock kills the process.
 """
@@ -19,7 +19,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 with Cluster(python_app(os.path.dirname(__file__) + "/poison_app.py")) as c:
     c.env["LD_PRELOAD"] = f"{c.dir}/doom.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", c.env["LD_PRELOAD"], "-x", "c", "-"], input=DOOM, text=True, check=True)
-    c.start(1, "--partitions", "8") or could_not_run("the cluster did not start")
+    c.start(3, "--partitions", "8") or could_not_run("the cluster did not start")
     client, began, running, crashes = Client(c, ("box", "add", {})), time.time(), set(), []
     worst = (0, 0)
     while time.time() < began + 50 and worst[0] <= 8 and worst[1] <= 30:

@@ -203,6 +203,18 @@ impl Strikes {
         struck.age(self.last_cut).max(waited) < struck.delay()
     }
 
+    /// A function's strikes, if it has enough to be a suspect. One may well be a coincidence.
+    pub(crate) fn of_suspect(&self, function: &RequestHash) -> Option<&Struck> {
+        self.of(function).filter(|it| it.strikes > 1)
+    }
+
+    /// Whether a suspect's new requests must still be refused. They wait less than a long quarantine,
+    /// since most may be harmless and the stream may have ended.
+    pub(crate) fn refuses_new(&self, suspect: &Struck, waited: Duration) -> bool {
+        suspect.age(self.last_cut).max(waited)
+            < suspect.delay().min(TUNING.quarantine.min_quarantine)
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.struck.len()
     }

@@ -5,8 +5,12 @@
 //! A read can kill a worker just as a call can. Reads that need screening join the next epoch's
 //! input, as if they came from one more shard. So can a timer. The engine defers each timer until it has
 //! been through the same screening, as if it came from yet another shard.
+//!
+//! A stream of bad requests brings new IDs, which have no strikes. So a batch also lists the functions
+//! of its new requests. One that is struck twice without a batch that passed is a *suspect*. Its new
+//! requests are refused for a while, and then run apart from those of other functions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_engine::{
@@ -16,7 +20,7 @@ use epochwright_engine::{
 use super::input_reader::Input;
 use super::membership::Membership;
 use super::status::EpochStatus;
-use crate::health::strikes::Struck;
+use crate::health::strikes::{Strikes, Struck};
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
 use crate::{ControlRecord, ScreenedBatch, ViewNumber};
@@ -49,6 +53,10 @@ impl ScreenedInput {
 /// A request's shard, and its index among that shard's requests in one epoch.
 type Place = (u16, usize);
 
+/// A request that may run only in a screened batch: the size of its group if it has strikes, its place,
+/// its hash, and that of its function.
+type Candidate = (Option<usize>, Place, RequestHash, Option<RequestHash>);
+
 enum Stage {
     Closed,
     /// The input waits until its screened batch has been read back.
@@ -69,6 +77,8 @@ pub(crate) struct Screening {
     screened: ScreenedBatch,
     append_at: Duration,
     reported: BTreeSet<RequestHash>,
+    /// The last batch was for the new requests of suspects.
+    had_suspects: bool,
     /// Reads that wait to be screened with the next input.
     reads: Vec<Batch>,
     /// The same for timers, and what has been decided about others.
@@ -95,6 +105,7 @@ impl Screening {
             screened: ScreenedBatch { view, worker, number: 0, requests: BTreeSet::new() },
             append_at: Duration::ZERO,
             reported: BTreeSet::new(),
+            had_suspects: true,
             reads: Vec::new(),
             timers: BTreeSet::new(),
             timer_screen: TimerScreen::default(),
@@ -268,32 +279,32 @@ impl Screening {
         let (input, refusals) = membership.input_reader.take_share(cx);
         let (reads, timers) = (std::mem::take(&mut self.reads), std::mem::take(&mut self.timers));
         let mut share = ScreenedInput { input, refusals, reads, timers: Vec::from_iter(timers) };
-        let listed = self.classify(cx, epoch, running_for, &mut share);
+        let (listed, functions) = self.classify(cx, epoch, running_for, &mut share);
         if listed.is_empty() {
             return self.decide_timers(share);
         }
-        self.list(listed.iter().map(|(_, request)| *request).collect());
+        self.list(listed.iter().map(|(_, request)| *request).chain(functions).collect());
         self.stage = Stage::Listed(share, listed);
         ScreenedInput::default()
     }
 
     /// Records the input's refusals, and returns the requests that may run only in a screened
-    /// batch.
+    /// batch, and the functions of the new ones among them.
     fn classify(
         &mut self,
         cx: &Context,
         epoch: Epoch,
         running_for: Duration,
         share: &mut ScreenedInput,
-    ) -> Vec<(Place, RequestHash)> {
-        let (log, mut listed) = (cx.history.log(), Vec::new());
+    ) -> (Vec<(Place, RequestHash)>, BTreeSet<RequestHash>) {
+        let (log, mut listed, mut functions) = (cx.history.log(), Vec::new(), BTreeSet::new());
         let (strikes, screens_all) = (log.strikes(), screens_all(cx, running_for));
         if strikes.len() == 0 && !screens_all {
-            return listed;
+            return (listed, functions);
         }
         let cool_down = log.decisions().cool_down(epoch, running_for);
         let samples = strikes.sheds() && cool_down.shed_functions.contains(&None);
-        let mut candidates = Vec::new();
+        let (mut candidates, mut hashes) = (Vec::new(), BTreeMap::new());
         let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
         let requests = shards.chain([(&READS, &share.reads[..])]).flat_map(|(&shard, batches)| {
             let requests = batches.iter().flat_map(Batch::requests).enumerate();
@@ -303,6 +314,11 @@ impl Screening {
         for (place, hash, request) in
             requests.chain(timers.map(|(index, it)| ((TIMERS, index), *it, None)))
         {
+            let function = request.as_ref().and_then(|it| it.action.call()).map(|call| {
+                let name = (call.entity, call.function);
+                *hashes.entry(name).or_insert_with(|| function_hash(cx, name))
+            });
+            let of_function = function.and_then(|function| strikes.of_suspect(&function));
             match strikes.of(&hash) {
                 _ if share.refusals.contains_key(&place) => {}
                 Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
@@ -312,31 +328,63 @@ impl Screening {
                 _ if samples && cool_down.is_sampled_out(hash) => {
                     share.refusals.insert(place, Refusal::Quarantined);
                 }
-                None if !screens_all => {}
-                struck => candidates.push((struck.map(|it| it.group), place, hash)),
+                None if of_function.is_some_and(|it| strikes.refuses_new(it, waited(cx, it))) => {
+                    share.refusals.insert(place, Refusal::Quarantined);
+                }
+                None if !screens_all && of_function.is_none() => {}
+                struck => candidates.push((struck.map(|it| it.group), place, hash, function)),
             }
         }
         // The smallest groups go first. Otherwise repeats of requests that have passed, which come
         // earlier in every copy of their record, would take the room of those that have yet to run.
         candidates.sort_by_key(|(group, ..)| *group);
         let max_group = TUNING.quarantine.max_group;
-        let (mut new_room, mut listed_reads) = (max_group, BTreeSet::new());
         let mut struck_room = if matches!(self.stage, Stage::Closed) { max_group } else { 0 };
-        for (group, place @ (shard, _), hash) in candidates {
+        let (mut new_room, mut listed_reads) = (struck_room, BTreeSet::new());
+        let (turn, is_for_suspects) = self.next_turn(strikes, &candidates);
+        for (group, place @ (shard, _), hash, function) in candidates {
             let (room, need) = match group {
                 Some(group) => (&mut struck_room, max_group / group),
                 None => (&mut new_room, 1),
             };
             let need = if listed_reads.contains(&hash) { 0 } else { need };
-            if let Some(left) = room.checked_sub(need) {
+            let new_of = function.filter(|_| group.is_none());
+            let is_its_turn = new_of.map_or(!is_for_suspects, |function| turn.contains(&function));
+            if let Some(left) = room.checked_sub(need).filter(|_| is_its_turn) {
                 *room = left;
+                functions.extend(new_of);
                 listed_reads.extend((shard == READS).then_some(hash));
                 listed.push((place, hash));
             } else {
                 share.refusals.insert(place, Refusal::SendAgain);
             }
         }
-        listed
+        if !listed.is_empty() {
+            self.had_suspects = is_for_suspects;
+        }
+        (listed, functions)
+    }
+
+    /// The functions whose new requests the next batch takes, and whether those are suspects. Their
+    /// batches take half of them and nothing else, and alternate with the other batches.
+    fn next_turn(&self, strikes: &Strikes, candidates: &[Candidate]) -> (Vec<RequestHash>, bool) {
+        let new_of = |&(group, .., function): &Candidate| function.filter(|_| group.is_none());
+        let is_suspect = |function: &RequestHash| strikes.of_suspect(function).is_some();
+        let mut functions =
+            Vec::from_iter(BTreeSet::from_iter(candidates.iter().filter_map(new_of)));
+        functions.sort_by_key(|function| strikes.of(function).map(|it| it.strikes));
+        let (mut suspects, mut others): (Vec<_>, Vec<_>) =
+            functions.into_iter().partition(is_suspect);
+        let has_others = !candidates.iter().all(|it| new_of(it).is_some_and(|it| is_suspect(&it)));
+        if !(suspects.is_empty() || has_others && self.had_suspects) {
+            suspects.truncate(suspects.len().div_ceil(2));
+            return (suspects, true);
+        }
+        if self.screened.number == 0 {
+            // Either these commit, or the rest come first in the next view.
+            others.truncate(others.len().div_ceil(2));
+        }
+        (others, false)
     }
 
     fn report(&mut self, request: Option<&Request<'_>>, hash: RequestHash, struck: &Struck) {
@@ -381,6 +429,11 @@ fn hash(cx: &Context, shard: u16, request: &Request<'_>) -> RequestHash {
         Some(call) if shard == READS => cx.engine.read_hash(&call),
         _ => cx.engine.request_hash(request.id),
     }
+}
+
+/// Stands for a function's new requests. As with a read, its strikes end when a batch with it passes.
+fn function_hash(cx: &Context, (entity, function): (&str, &str)) -> RequestHash {
+    cx.engine.request_hash(&format!("{entity}/{function}")).of_read()
 }
 
 /// The time since this worker first ran after the last strike.

@@ -90,3 +90,33 @@ fn input_that_kills_one_worker_after_another_is_quarantined() {
 fn input_that_kills_the_only_worker_is_quarantined() {
     is_quarantined(1);
 }
+
+#[test]
+fn other_calls_commit_beside_a_stream_of_poison_with_new_ids() {
+    let mut rig = Rig::start(1);
+    rig.cluster.stop().unwrap();
+    rig.cluster.start_again(&["--workers", "1"]).unwrap();
+    let starts = || logs(&rig).matches("worker: listening").count();
+    let (client, is_over, before) = (rig.client.clone(), AtomicBool::new(false), starts());
+    thread::scope(|scope| {
+        let _ending = Ending(&is_over);
+        scope.spawn(|| {
+            for number in (0..).take_while(|_| !is_over.load(Relaxed)) {
+                let (client, id) = (client.clone(), format!("bad-{number}"));
+                let poison = [line(&id, &id, "commit", json!({"vice": "poison"}))];
+                thread::spawn(move || client.attempt(&poison));
+                thread::sleep(Duration::from_millis(20));
+            }
+        });
+        let (mut count, mut last) = (0, before);
+        while last < before + 7 {
+            let sent = Instant::now();
+            count += 1;
+            assert_eq!(rig.client.call(&format!("good-{count}"), "good", "add")["result"], count);
+            let crashes = starts() - last;
+            assert!(crashes <= 4 && sent.elapsed() < PROMISED, "{crashes} in {:?}", sent.elapsed());
+            last += crashes;
+        }
+        println!("{count} commits in seven crashes");
+    });
+}
