@@ -17,7 +17,7 @@ After a crash and an edit, `up` refuses before it replays anything, as for edite
 An application with any of those gets a new version once, and again whenever one changes. All its nodes need the same libraries and variables. The copy may hold secrets, so only its owner can read it.
 
 **Still open.** A Rust application's version does not cover its dependencies. Hashing `Cargo.lock` would change every version with each release of Epochwright, so that no release could replay another's log.
-In Python it leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads, and a library's files as opposed to its release.
+In Python it leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads, and the bytes of a library's compiled modules. `os.getpid` and the like are not refused.
 Nothing stops IO in Rust or in a C extension, or a loop over a file that is already open. `testing/known-bugs/loop-over-an-open-file-is-not-refused.py` shows the last.
 
 **Attacked.** An independent check tried files that are loaded by path, which were not in the copy. They are now, and a node that starts from the copy reads them from there (`test_a_cluster_keeps_a_file_that_was_loaded_by_its_path`).

@@ -215,6 +215,7 @@ def _guard_randomness() -> None:
         _guard_function(
             os, name, f"{use} self.random.randbytes(), or have the client pass a secret in"
         )
+    _guard_function(ssl, "RAND_bytes", f"{use} self.random.randbytes()")
     for name in ("uuid1", "uuid4"):
         _guard_function(uuid, name, f"{use} uuid.UUID(int=self.random.getrandbits(128), version=4)")
 

@@ -6,6 +6,8 @@ and all that decides how a field is stored or starts.
 """
 
 import ast
+import base64
+import contextlib
 import hashlib
 import importlib.metadata
 import os
@@ -16,6 +18,7 @@ import typing
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from types import ModuleType
+from zipimport import zipimporter
 
 from . import _native
 from ._declaration import declare
@@ -24,6 +27,7 @@ from ._hashing import all_parts, class_of
 from ._sorted_map import SortedMap
 from ._sources import NOT_THE_APPLICATIONS, Sources
 
+_STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib"))
 _MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
 #: With these, a comment or a docstring can end up in a result, or move a line number that does.
 _READS_OWN_TEXT = re.compile(rb"\b__doc__\b|^\s*(import|from)\b.*\b(traceback|inspect)\b", re.M)
@@ -82,28 +86,29 @@ def fingerprints(
 
 
 def _libraries(sources: Sources, imported: Iterable[ModuleType]) -> set[str]:
-    """Their releases, which are the same on every platform. Without one, a library's own source."""
-    modules = [
-        (top, _file(it))
-        for it in imported
-        if _file(it).is_file()
-        and (top := it.__name__.partition(".")[0]) not in NOT_THE_APPLICATIONS
-        and it.__name__ not in sources.modules
-        and not sources.owns(it.__name__, _file(it))
-        and _file(it).parent != Path(sysconfig.get_path("stdlib"))
-    ]
-    by_top = importlib.metadata.packages_distributions() if modules else {}
-    names = {name for top, _ in modules for name in by_top.get(top, ()) if name}
-    unreleased = (file for top, file in modules if top not in by_top and file.suffix == ".py")
-    releases = {f"{name}=={_release(name)}" for name in names}
-    return releases | {_essence(file.read_bytes()) for file in unreleased}
-
-
-def _release(name: str) -> str:
-    try:
-        return importlib.metadata.version(name)
-    except importlib.metadata.PackageNotFoundError:
-        return ""
+    """Their releases, which are alike on every platform, and any source that is of no release."""
+    files: list[tuple[str, bytes]] = []
+    for module in filter(lambda it: _file(it).name, imported):
+        name, file = module.__name__, _file(module)
+        if (top := name.partition(".")[0]) in NOT_THE_APPLICATIONS or name in sources.modules:
+            continue
+        if isinstance(loader := getattr(module, "__loader__", None), zipimporter):
+            files.append((top, loader.get_data(str(file))))
+        elif file.is_file() and not sources.owns(name, file) and file.parent != _STANDARD_LIBRARY:
+            # A library's compiled modules differ between platforms.
+            files.append((top, file.read_bytes() if file.suffix == ".py" else b""))
+    by_top = importlib.metadata.packages_distributions() if files else {}
+    parts, released = set(), set()
+    for name in {name for top, _ in files for name in by_top.get(top, ()) if name}:
+        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+            library = importlib.metadata.distribution(name)
+            parts.add(f"{name}=={library.version}")
+            released.update(re.findall(r",sha256=([\w-]+)", library.read_text("RECORD") or ""))
+    for top, code in files:
+        digest = base64.urlsafe_b64encode(hashlib.sha256(code).digest()).decode().rstrip("=")
+        if code and digest not in released:
+            parts.add(f"{top} {digest}")
+    return parts
 
 
 def _hash(parts: list[str]) -> str:

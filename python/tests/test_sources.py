@@ -5,6 +5,7 @@ import py_compile
 import signal
 import subprocess
 import sysconfig
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -392,3 +393,23 @@ def test_a_crashed_cluster_refuses_an_edited_data_file_and_recovers_from_its_cop
         Client(cluster.gateways, timeout=60) as client,
     ):
         assert client.entity("till", "a").charge() == 21
+
+
+@pytest.mark.parametrize("place", [".hidden/lib.zip", "site-packages", "site-packages/released"])
+def test_a_module_in_an_archive_or_among_libraries_is_in_the_version(
+    tmp_path: Path, place: str
+) -> None:
+    source = f"import sys\nsys.path.insert(0, {str(tmp_path / place)!r})\nimport fees\n"
+    write(tmp_path, {"app.py": source + ENTITY.format("pass"), ".hidden/empty": ""})
+    if "released" in place:
+        metadata = {"METADATA": "Name: fees\nVersion: 1\n", "top_level.txt": "fees"}
+        write(tmp_path / place / "fees.dist-info", metadata)
+    versions = set()
+    for code in ("FEE = 1", "FEE = 20"):
+        if place.endswith(".zip"):
+            with zipfile.ZipFile(tmp_path / place, "w") as archive:
+                archive.writestr("fees.py", code)
+        else:
+            write(tmp_path / place, {"fees.py": code})
+        versions.add(version(tmp_path / "app.py"))
+    assert len(versions) == 2
