@@ -85,6 +85,11 @@ impl Folder {
         self.path.child("clock")
     }
 
+    /// It has a note of each topic's end.
+    pub(super) fn topic_ends(&self) -> LogPath {
+        self.path.child("topic-ends")
+    }
+
     /// It has a folder for each topic.
     pub(super) fn topics(&self) -> LogPath {
         self.path.child("topics")

@@ -16,6 +16,7 @@
 
 mod appender;
 mod client;
+mod end_note;
 mod folder;
 mod frame;
 mod log_path;

@@ -12,8 +12,10 @@ use tokio::time::{Instant, sleep_until};
 
 use super::retention::{self, Ages, RunningTime};
 use super::{TopicRequest, last_dropped};
+use crate::embedded::end_note::EndNote;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::log_path::LogPath;
+use crate::embedded::segment::Segment;
 use crate::embedded::server::send_records;
 use crate::embedded::stream_files::StreamFiles;
 use crate::embedded::wire::{Bounds, Incoming, Outgoing};
@@ -212,14 +214,18 @@ impl TopicServer {
         }
         let (path, folder, threads) =
             (self.path(topic)?, self.folder.clone(), self.threads.clone());
-        let name = format!("topic-{topic}");
+        let (name, end_note) = (format!("topic-{topic}"), folder.topic_ends().child(topic));
         let start = move || {
             // This comes first, so that no crash leaves a new stream with an old number.
             fs::create_dir_all(&path)?;
             name_incarnation(&path)?;
+            if !StreamFiles::exists(&path)? && Segment::list(&path)?.is_empty() {
+                EndNote::remove(&end_note)?;
+            }
             StreamFiles::create(&path)?;
             path.ancestors().take(2).try_for_each(folder::sync_parent)?;
-            let (writer, thread) = Writer::start(folder, name, StreamFiles::recover(path)?)?;
+            let files = StreamFiles::recover(path)?.with_end_note(end_note)?;
+            let (writer, thread) = Writer::start(folder, name, files)?;
             threads.lock().push(thread);
             io::Result::Ok(Arc::new(writer))
         };
