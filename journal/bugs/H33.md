@@ -15,7 +15,8 @@ parity, but still counts as the cluster's own with four wrong digits, and an aud
 **Test.** `a_replay_gets_through_a_flipped_bit_in_every_object` in `testing/apps/rogue/tests/containment/damage.rs`, and
 `crates/snapshot/tests/snapshots/repair.rs`. The tests that expect a refusal now spoil the parity too.
 
-**Cost.** Objects are 4% larger, and at least 5 KiB. Each block's checksum is computed once more when it is read. The format keeps
+**Cost.** Objects are 4% larger, and at least 5 KiB. Encoding takes about 1 ms of CPU time for each MB, off the
+engine's thread. Each block's checksum is computed once more when it is read. The format keeps
 its number, since the parity lies where earlier builds do not read. Their objects have none until compaction rewrites them. A
 backup has none either, and a restore adds it.
 
