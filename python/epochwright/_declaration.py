@@ -16,11 +16,12 @@ from msgspec import inspect as kinds
 
 from . import _native, _schema, _stored
 from ._collisions import careful_decoder
-from ._entity import Entity
+from ._entity import Abort, Entity
 from ._hashing import check_sets, class_of
 from ._json import to_json as to_json
+from ._passed import find_loss
 from ._reference import reference_type
-from ._shape import shape
+from ._shape import arguments_shape, shape
 from ._sharing import check_records, is_mutable
 from ._sorted_map import SortedMap, Storage
 from ._watch import watch
@@ -54,6 +55,8 @@ class Function:
     result_type: Any
     #: From the method's own arguments to JSON.
     encode_arguments: Callable[..., bytes]
+    #: The same inside a function, which aborts unless the callee can read all of them.
+    pass_arguments: Callable[..., bytes]
     decode_result: Callable[[bytes], Any]
     native: _native.Function
     read_only: bool
@@ -201,8 +204,33 @@ def _function(instance: Entity, name: str) -> Function:
         except TypeError as error:
             raise TypeError(f"{where}: {error}") from None
 
+    decode_arguments = careful_decoder(arguments)
+
+    def pass_arguments(*args: Any, **kwargs: Any) -> bytes:
+        json = encode_arguments(*args, **kwargs)
+        try:
+            loss = find_loss(arguments(*args, **kwargs), decode_arguments(json))
+        except _stored.ERRORS as error:
+            loss = str(error)
+        if loss:
+            message = f"wrong arguments for {instance._name}.{name}: {loss}"
+            _native.abort("unreadable_arguments", message)
+            raise Abort("unreadable_arguments", message)
+        return json
+
     result = hints.get("return", Any)
     decode_result = msgspec.json.Decoder(result).decode
+
+    def encode_result(value: Any) -> bytes:
+        """See `ONLY_FOR_CLIENTS` in the engine. A caller notices for itself what it cannot read."""
+        json = to_json(value).rstrip()
+        if result is Any or type(value) is result and result in (int, str, bool):
+            return json
+        try:
+            return json + b" " if find_loss(value, decode_result(json)) else json
+        except _stored.ERRORS:
+            return json
+
     check_sets(where, tuple[arguments, result])  # type: ignore[valid-type]
     check_records(where, tuple[arguments, result])  # type: ignore[valid-type]
     native = _native.Function(
@@ -211,15 +239,24 @@ def _function(instance: Entity, name: str) -> Function:
         internal=hasattr(method, "_internal"),
         instance=instance,
         method=method,
-        decode_arguments=careful_decoder(arguments),
+        decode_arguments=decode_arguments,
         unpack_arguments=msgspec.structs.astuple,
-        encode_result=to_json,
+        encode_result=encode_result,
         decode_result=decode_result,
+        arguments_shape=arguments_shape(arguments),
     )
     doc = inspect.getdoc(method) or ""
     read_only = hasattr(method, "_read_only")
     return Function(
-        name, doc, arguments, result, encode_arguments, decode_result, native, read_only
+        name,
+        doc,
+        arguments,
+        result,
+        encode_arguments,
+        pass_arguments,
+        decode_result,
+        native,
+        read_only,
     )
 
 

@@ -45,7 +45,7 @@ def reference_type(name: str, functions: Collection["Function"]) -> type[_Refere
 
 
 def _caller(function: "Function", result_used: bool) -> Callable[..., Any]:
-    call, encode = function.native.call, function.encode_arguments
+    call, encode = function.native.call, function.pass_arguments
 
     def caller(reference: _Reference, /, *args: Any, **kwargs: Any) -> Any:
         return call(reference.key, encode(*args, **kwargs), result_used)

@@ -4,7 +4,7 @@ The engine's `shape.rs` reads this, and says why it is needed.
 """
 
 import enum
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -14,8 +14,6 @@ from . import _stored
 from ._hashing import class_of
 
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
-#: Any other factory may give another value each time.
-_CONSTANT_FACTORIES = (list, dict, set, frozenset, tuple, bytearray, bytes, str, int, float, bool)
 #: Stands for `msgspec.UNSET`, which has no encoding.
 _UNSET = msgspec.msgpack.Ext(127, b"")
 
@@ -31,6 +29,16 @@ def shape(hint: Any, key_parts: Sequence[type] = ()) -> str:
         nodes.all[0]["key_parts"] = [part.__name__ for part in key_parts]
     has_meaning = any(node.keys() & {"names", "records", "key_parts"} for node in nodes.all)
     return msgspec.json.encode(nodes.all).decode() if has_meaning else ""
+
+
+def arguments_shape(arguments: type[msgspec.Struct]) -> str:
+    """That of a function's arguments, which timers hold. Their defaults are its own affair."""
+    nodes = _Nodes()
+    nodes.index(kinds.type_info(arguments))
+    for member in nodes.all[0]["records"][0]["members"]:
+        member.pop("default", None)
+    has_meaning = any(node.keys() & {"names", "records"} for node in nodes.all[1:])
+    return msgspec.json.encode(nodes.all).decode() if has_meaning else "[]"
 
 
 class _Nodes:
@@ -58,6 +66,8 @@ class _Nodes:
         elif isinstance(kind, kinds.UnionType):
             for alternative in kind.types:
                 self._describe(alternative, node)
+            if names := sorted(class_of(it).__name__ for it in kind.types if hasattr(it, "cls")):
+                node["type_name"] = " | ".join(names)
         elif isinstance(kind, kinds.EnumType):
             members = kind.cls.__members__.items()
             node.setdefault("names", []).extend((name, it.value) for name, it in members)
@@ -74,7 +84,9 @@ class _Nodes:
 
     def _record(self, kind: Any) -> dict[str, Any]:
         members = [
-            {"name": it.encode_name, "node": self.index(it.type)} | _default(kind, it)
+            {"name": it.encode_name, "node": self.index(it.type)}
+            | ({} if it.name == it.encode_name else {"code": it.name})
+            | _default(kind, it)
             for it in kind.fields
         ]
         record: dict[str, Any] = {"members": members}
@@ -94,13 +106,20 @@ def _default(record: kinds.Type, member: kinds.Field) -> dict[str, list[int]]:
     if member.required or isinstance(record, kinds.TypedDictType):
         return {}
     default = member.default
-    if member.default_factory in _CONSTANT_FACTORIES:
-        default = member.default_factory()
-    elif member.default_factory is not msgspec.NODEFAULT:
-        return {}
-    elif default is msgspec.NODEFAULT or default is msgspec.UNSET:
+    if member.default_factory is not msgspec.NODEFAULT:
+        return _made_default(member.default_factory)
+    if default is msgspec.NODEFAULT or default is msgspec.UNSET:
         default = _UNSET
     try:
         return {"default": list(_stored.encode(default))}
     except _stored.ERRORS:
         return {}
+
+
+def _made_default(factory: Callable[[], Any]) -> dict[str, list[int]]:
+    """A factory that gives another value each time, or needs a running function, has none."""
+    try:
+        first, second = _stored.encode(factory()), _stored.encode(factory())
+    except Exception:
+        return {}
+    return {"default": list(first)} if first == second else {}

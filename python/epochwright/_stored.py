@@ -80,7 +80,7 @@ def _with_offsets(value: Any) -> Any:
         is_same = _are_same(keys, value) and _are_same(values, value.values())
         return value if is_same else dict(zip(keys, values, strict=True))
     copied = value
-    for name in _member_names(type(value)):
+    for name in member_names(type(value)):
         part = getattr(value, name, None)
         if (new := _with_offsets(part)) is not part:
             copied = copy.copy(value) if copied is value else copied
@@ -93,7 +93,7 @@ def _are_same(items: Any, others: Any) -> bool:
     return all(item is other for item, other in zip(items, others, strict=True))
 
 
-def _member_names(kind: Any) -> list[str]:
+def member_names(kind: Any) -> list[str]:
     """Those of a struct, a dataclass or an `attrs` class. Other types have none."""
     if dataclasses.is_dataclass(kind):
         return [member.name for member in dataclasses.fields(kind)]
@@ -105,7 +105,7 @@ class _Splitters(dict[type, Callable[[Any], Any] | None]):
     """By type: a function from a value to all that it holds, or `None` if `==` compares that."""
 
     def __missing__(self, kind: Any) -> Callable[[Any], Any] | None:
-        names = _member_names(kind)
+        names = member_names(kind)
         split: Callable[[Any], Any] | None = None
         if issubclass(kind, msgspec.Struct) and not kind.__struct_config__.dict:
             split = msgspec.structs.astuple

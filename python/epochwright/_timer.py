@@ -24,7 +24,7 @@ class Timer:
             raise AttributeError(f"{type(target).__name__} has no function `{function_name}`")
 
         def schedule(*args: Any, **kwargs: Any) -> None:
-            arguments = function.encode_arguments(*args, **kwargs)
+            arguments = function.pass_arguments(*args, **kwargs)
             function.native.schedule(self.__name, self.__time, target.key, arguments)
 
         return schedule

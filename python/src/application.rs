@@ -182,6 +182,10 @@ impl epochwright_engine::Application for Functions {
         self.fields.get(entity).and_then(|(.., shapes)| shapes.get(&id.0)).map_or("", |it| it)
     }
 
+    fn arguments_shape(&self, function: FunctionId) -> &str {
+        &self.functions[usize::from(function.0)].get().arguments_shape
+    }
+
     fn same_types_as(&self) -> &[String] {
         &self.same_types_as
     }

@@ -24,13 +24,14 @@ pub(crate) struct Function {
     decode_result: Py<PyAny>,
     /// A gateway's stand-in for [`Function::check`], which raises if that takes too long.
     pub(crate) limited_check: OnceLock<Py<PyAny>>,
+    pub(crate) arguments_shape: String,
 }
 
 #[pymethods]
 impl Function {
     #[new]
     #[pyo3(signature = (*, entity, name, internal, instance, method, decode_arguments,
-                        unpack_arguments, encode_result, decode_result))]
+                        unpack_arguments, encode_result, decode_result, arguments_shape))]
     #[allow(clippy::too_many_arguments)]
     fn new(
         entity: String,
@@ -42,6 +43,7 @@ impl Function {
         unpack_arguments: Py<PyAny>,
         encode_result: Py<PyAny>,
         decode_result: Py<PyAny>,
+        arguments_shape: String,
     ) -> Self {
         let identity = epochwright_engine::Function { entity, name, internal };
         Self {
@@ -53,6 +55,7 @@ impl Function {
             encode_result,
             decode_result,
             limited_check: OnceLock::new(),
+            arguments_shape,
         }
     }
 
@@ -79,9 +82,14 @@ impl Function {
             if !result_used {
                 return Ok(py.None());
             }
-            function.decode_result.call1(py, (PyBytes::new(py, &json),)).map_err(|error| {
+            let result = match function.decode_result.call1(py, (PyBytes::new(py, &json),)) {
+                Ok(_) if json.last() == Some(&epochwright_engine::ONLY_FOR_CLIENTS) => {
+                    Err("it would be read as another value".into())
+                }
+                result => result.map_err(|error| error.value(py).to_string()),
+            };
+            result.map_err(|problem| {
                 let epochwright_engine::Function { entity, name, .. } = &function.identity;
-                let problem = error.value(py);
                 let message = format!("{entity}.{name} did not return what it declares: {problem}");
                 Stop::abort("unreadable_result", message)
             })

@@ -1,11 +1,12 @@
 """JSON on its way into a function and out of it."""
 
+from datetime import datetime, timedelta, timezone
 from typing import Any
 
 import msgspec
 import pytest
 
-from epochwright import Aborted, Entity
+from epochwright import Aborted, Entity, Value
 from epochwright.testing import Kit
 
 
@@ -29,3 +30,58 @@ def test_raw_text_that_is_not_json_commits_nothing(text: str) -> None:
         document.show(text)
     with pytest.raises(Aborted, match="not JSON"):
         document.announce(text)
+
+
+class Seat(Value):
+    row: int
+
+
+class Box(Seat):
+    guests: int
+
+
+#: The first values fit their parameters without a loss, and the others do not.
+PASSED: dict[str, list[Any]] = {
+    "number": [2**53, 2**53 + 1],
+    "seats": [[Seat(1)], (Box(1, 2),), "text"],
+    "chosen": [[Seat(2), Seat(1)], {Box(1, 2)}],
+    "time": [datetime(2030, 1, 1, tzinfo=timezone(timedelta(seconds=it))) for it in (60, 30)],
+}
+
+
+class Relay(Entity):
+    def take(
+        self,
+        number: float = 0,
+        seats: tuple[Seat, ...] = (),
+        chosen: frozenset[Seat] = frozenset(),
+        time: datetime | None = None,
+    ) -> None:
+        pass
+
+    def send(self, name: str, at: int, is_timer: bool) -> None:
+        target = self.after(timedelta(days=1)) if is_timer else Relay("other")
+        target.take(**{name: PASSED[name][at]})
+
+    def give(self) -> Seat:
+        return Box(1, 2)
+
+    def fetch(self) -> int:
+        return Relay("other").give().row
+
+
+@pytest.mark.parametrize("is_timer", [False, True])
+def test_an_argument_arrives_whole_or_aborts(is_timer: bool) -> None:
+    relay = Kit(Relay).entity(Relay, "a")
+    for name, values in PASSED.items():
+        relay.send(name, 0, is_timer)
+        for at in range(1, len(values)):
+            with pytest.raises(Aborted, match="unreadable_arguments"):
+                relay.send(name, at, is_timer)
+
+
+def test_a_result_that_would_lose_a_part_is_only_for_clients() -> None:
+    relay = Kit(Relay).entity(Relay, "a")
+    assert relay.give().row == 1
+    with pytest.raises(Aborted, match="unreadable_result"):
+        relay.fetch()

@@ -22,6 +22,7 @@ from epochwright._schema import refuse_lost_parts
 from epochwright._shape import shape
 
 HEAD = """
+import dataclasses, msgspec
 from dataclasses import dataclass
 from enum import Enum, Flag, IntEnum, StrEnum, auto
 from typing import NamedTuple
@@ -30,6 +31,8 @@ from epochwright import Entity, SortedMap, Value, field
 STATE = "class T(Enum): NEW = auto(); PAID = auto()"
 SHIFTED = "class T(Enum): NEW = auto(); CANCELLED = auto(); PAID = auto()"
 OMITTING = "class T(Value, omit_defaults=True): "
+ONLY_A = OMITTING + "a: int"
+RENAMED = "class T(Value): {}: int = msgspec.field(name='0'); {}: int = msgspec.field(name='1')"
 IN_RECORD = (
     "\nclass A(Value, tag=True): n: int"
     "\nclass B(Value, tag=True): by_state: tuple[tuple[int, T | None], ...]"
@@ -111,6 +114,21 @@ CASES = [
         "T",
         "from datetime import datetime as T; __version__ = '2'",
         ["T = int"],
+    ),
+    (
+        RENAMED.format("row", "seat"),
+        "T(1, 2)",
+        "T",
+        RENAMED.format("line", "place"),
+        [RENAMED.format("seat", "row"), RENAMED.format("seat", "place")],
+    ),
+    (OMITTING + "a: int; b: int = 5", "T(1)", "T", OMITTING + "a: int; c: int = 5", [ONLY_A]),
+    (
+        "class G(Value): n: int\nclass H(Value): n: int\nT = tuple[G | None, tuple[H, ...]]",
+        "(G(1), (H(2),))",
+        "T",
+        "class G(Value): n: int\nclass H(Value): n: int\nT = tuple[G, tuple[H | None, ...]]",
+        ["class G(Value): n: int\nclass H(Value): n: int\nT = tuple[H | None, tuple[G, ...]]"],
     ),
     ("T = int", "2**53 + 1", "T", "from decimal import Decimal as T", ["T = float"]),
 ]
@@ -194,6 +212,41 @@ def test_an_enum_is_remembered_through_a_drop_and_renumbered_by_a_conversion(
         both = STATE.replace("class T", "class Old") + "\n" + SHIFTED + conversion.format("Old")
         assert not files.upgrade(returning(both, converted))
         assert thing.show() == "<T.PAID: 3>"
+
+
+@pytest.mark.parametrize(
+    "record, module", [("@dataclass\nclass T:", "dataclasses"), ("class T(Value):", "msgspec")]
+)
+def test_a_default_from_a_factory_is_kept(tmp_path: Path, record: str, module: str) -> None:
+    def version(made: str = "") -> str:
+        member = f"; b: tuple[int, ...] = {module}.field(default_factory=lambda: {made})"
+        return source(f"N = iter(range(99))\n{record} a: int{made and member}", "T(1)", "T", False)
+
+    files = Files(tmp_path)
+    with up(files.make(version()), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert not files.upgrade(version("(1,)"))
+        assert not files.upgrade(version("tuple([1])"), "--check")
+        for made in ("(2,)", "(next(N),)"):
+            assert "`b` is not stored, and would change" in files.upgrade(version(made), "--check")
+
+
+def test_the_arguments_of_a_pending_timer_keep_their_meaning(tmp_path: Path) -> None:
+    def version(types: str, parameters: str = "state: T") -> str:
+        return (
+            f"{HEAD}{types}\nfrom datetime import timedelta\nclass Thing(Entity):\n"
+            "    def arm(self) -> None: self.after(timedelta(days=1)).ring(T.PAID)\n"
+            f"    def ring(self, {parameters}) -> None: pass\n"
+        )
+
+    files = Files(tmp_path)
+    with up(files.make(version(STATE)), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").arm()
+        for harmful in (version(SHIFTED), version(SHIFTED, "state: T, more: int = 0")):
+            assert "its timer for `thing.ring` would be misread" in files.upgrade(harmful)
+        assert not files.upgrade(version(STATE + "; CANCELLED = auto()"), "--check")
+        # This one fails when it falls due.
+        assert not files.upgrade(version(SHIFTED, "state: T, more: int"), "--check")
 
 
 #: With this, an application writes the checkpoints of the builds that recorded no shapes.

@@ -4,11 +4,12 @@ use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 
 use epochwright_engine::{
-    Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
-    StoredEntity, TypeSchema,
+    Description, FieldId, Function, FunctionId, Invocation, Json, ONLY_FOR_CLIENTS, Scope,
+    Signature, Stop, StoredEntity, TypeSchema,
 };
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -16,7 +17,7 @@ use crate::error::unwind;
 use crate::export::FieldWriter;
 use crate::frame::Frame;
 use crate::scratch::Scratch;
-use crate::{Entity, Error, Functions, Result, arguments, hash_order, stack};
+use crate::{Entity, Error, Functions, Result, arguments, hash_order, stack, stored};
 
 /// One function, as `#[functions]` describes it.
 #[doc(hidden)]
@@ -26,6 +27,7 @@ pub struct Declaration {
     pub read_only: bool,
     pub parameters: &'static [&'static str],
     pub describe: fn(&mut SchemaGenerator) -> Signature,
+    pub outline: fn(&mut SchemaGenerator) -> serde_json::Value,
     pub check: fn(&[u8]) -> Result<(), String>,
     pub run: fn(Invocation<'_>) -> Result<Json>,
 }
@@ -46,9 +48,10 @@ pub struct Application {
     same_types_as: Vec<String>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     exports: Vec<(&'static str, Export)>,
-    /// These two are indexed by function ID.
+    /// These three are indexed by function ID.
     functions: Vec<Function>,
     declarations: Vec<&'static Declaration>,
+    argument_shapes: Vec<String>,
 }
 
 impl Application {
@@ -66,6 +69,7 @@ impl Application {
             exports: Vec::new(),
             functions: Vec::new(),
             declarations: Vec::new(),
+            argument_shapes: Vec::new(),
         }
     }
 
@@ -89,6 +93,7 @@ impl Application {
             let Declaration { name, internal, .. } = *declaration;
             self.functions.push(Function { entity: E::NAME.into(), name: name.into(), internal });
             self.declarations.push(declaration);
+            self.argument_shapes.push(stored::arguments_shape(declaration.outline));
         }
         assert!(u16::try_from(self.functions.len()).is_ok(), "the limit is 65,535 functions");
 
@@ -197,6 +202,10 @@ impl epochwright_engine::Application for Application {
         self.shapes.get(entity).and_then(|shapes| shapes.get(&field)).map_or("", |shape| shape)
     }
 
+    fn arguments_shape(&self, function: FunctionId) -> &str {
+        &self.argument_shapes[usize::from(function.0)]
+    }
+
     fn same_types_as(&self) -> &[String] {
         &self.same_types_as
     }
@@ -238,8 +247,9 @@ impl epochwright_engine::Application for Application {
 
 /// Runs one method on an entity whose fields are not loaded yet, and saves those that it changes.
 #[inline]
-pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize>(
+pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize + DeserializeOwned>(
     invocation: Invocation<'json>,
+    is_same: fn(&T, &T) -> bool,
     method: impl FnOnce(&mut E, A) -> Result<T>,
 ) -> Result<Json> {
     let arguments = arguments::parse(invocation.arguments)
@@ -254,6 +264,13 @@ pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize>(
     let mut json = Scratch::default();
     if let Err(error) = serde_json::to_writer(&mut *json, &result) {
         panic!("the result cannot be written as JSON: {error}");
+    }
+    if arguments::loses_number(&result, &json) {
+        let message = format!("the result cannot be written: {}", arguments::NOT_FINITE);
+        return Err(Error::new("unreadable_result", message));
+    }
+    if arguments::check_read_back::<T, T>(&result, is_same, &json).is_err() {
+        json.push(ONLY_FOR_CLIENTS);
     }
     Ok(Json::from_slice(&json))
 }

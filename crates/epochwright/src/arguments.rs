@@ -1,25 +1,85 @@
 //! A function's arguments as a JSON object, on their way out and on their way in.
+//!
+//! JSON cannot express every value, and serde does not promise that a type reads what it writes. So what
+//! passes between functions is read back and compared, as a field is when it is [stored](crate::stored).
 
+use std::borrow::Borrow;
+
+use epochwright_engine::Stop;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::error::unwind;
+use crate::frame::Frame;
 use crate::hash_order;
 use crate::scratch::Scratch;
+use crate::stored::{digest, is_finite};
+
+pub(crate) const NOT_FINITE: &str = "JSON has no infinity and no NaN";
+
+/// Whether `json` has a `null` in the place of one of the value's numbers.
+#[inline]
+pub(crate) fn loses_number(value: &(impl Serialize + ?Sized), json: &[u8]) -> bool {
+    json.windows(4).any(|word| word == b"null") && !is_finite(value)
+}
+
+/// Fails unless a `Read` reads `json` as `value`. `is_same` is the type's own comparison, if it has one.
+#[inline]
+pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
+    value: &T,
+    is_same: fn(&T, &T) -> bool,
+    json: &[u8],
+) -> Result<(), String> {
+    let json = epochwright_engine::text(json).map_err(|error| error.to_string())?;
+    let again: Read = serde_json::from_str(json).map_err(|error| error.to_string())?;
+    let again = again.borrow();
+    if is_same(value, again) && digest(&value) == digest(&again) {
+        return Ok(());
+    }
+    Err("it would be read as another value".into())
+}
 
 /// Writes the object for a typed reference's call.
 #[derive(Default)]
 pub struct Arguments(Scratch);
 
 impl Arguments {
-    /// `label` is the parameter's name, already quoted and followed by a colon.
+    /// `label` is the parameter's name, already quoted and followed by a colon. A running function aborts
+    /// if the callee would get another value. A test sends what a client would.
     #[inline]
-    pub fn push(&mut self, label: &str, value: &impl Serialize) {
+    pub fn push<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
+        &mut self,
+        label: &str,
+        value: &T,
+        is_same: fn(&T, &T) -> bool,
+    ) {
+        let json = self.write(label, &value);
+        if let Err(problem) = check_read_back::<T, Read>(value, is_same, json)
+            && Frame::if_running(|_| ()).is_some()
+        {
+            let problem = if is_finite(value) { &problem } else { NOT_FINITE };
+            let message = format!("JSON cannot carry the argument {label} {problem}");
+            unwind(Stop::abort("unreadable_arguments", message));
+        }
+    }
+
+    #[inline]
+    pub fn push_text(&mut self, label: &str, text: &str) {
+        self.write(label, &text);
+    }
+
+    /// Returns the value's JSON.
+    #[inline]
+    fn write(&mut self, label: &str, value: &impl Serialize) -> &[u8] {
         hash_order::refuse_in(value, || "an argument".into());
         let separator = if self.0.is_empty() { b'{' } else { b',' };
         self.0.push(separator);
         self.0.extend_from_slice(label.as_bytes());
+        let start = self.0.len();
         if let Err(error) = serde_json::to_writer(&mut *self.0, value) {
             panic!("the argument {label} cannot be written as JSON: {error}");
         }
+        &self.0[start..]
     }
 
     #[inline]

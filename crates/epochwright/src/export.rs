@@ -4,6 +4,7 @@ use epochwright_engine::{FieldId, StoredEntity};
 use serde::Serialize;
 use serde_json::Value;
 
+use crate::arguments::loses_number;
 use crate::field::Storable;
 use crate::layout::{Decode, Layout, Parts, decode};
 
@@ -79,7 +80,7 @@ impl<T: Storable> Layout<T> {
 
 pub(crate) fn write_json(value: &impl Serialize, out: &mut Vec<u8>) -> Result<(), String> {
     let start = out.len();
-    if serde_json::to_writer(&mut *out, value).is_ok() {
+    if serde_json::to_writer(&mut *out, value).is_ok() && !loses_number(value, &out[start..]) {
         return Ok(());
     }
     out.truncate(start);
@@ -87,7 +88,7 @@ pub(crate) fn write_json(value: &impl Serialize, out: &mut Vec<u8>) -> Result<()
 }
 
 /// Writes a value that JSON cannot express as it is, from its stored form. A map's key that is not
-/// text, such as a tuple, becomes its own JSON text.
+/// text, such as a tuple, becomes its own JSON text. So does an infinity or a NaN, as JavaScript spells it.
 pub fn write_stored(mut stored: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
     let value = rmpv::decode::read_value(&mut stored).map_err(|error| error.to_string())?;
     serde_json::to_writer(out, &to_json(value)).map_err(|error| error.to_string())
@@ -99,8 +100,10 @@ fn to_json(value: rmpv::Value) -> Value {
         Nil => Value::Null,
         Boolean(flag) => flag.into(),
         Integer(number) => number.as_u64().map_or_else(|| number.as_i64().into(), Value::from),
-        F32(number) => number.into(),
-        F64(number) => number.into(),
+        F32(number) if number.is_finite() => number.into(),
+        F32(number) => to_json(F64(number.into())),
+        F64(number) if number.is_finite() => number.into(),
+        F64(number) => number.to_string().replace("inf", "Infinity").into(),
         String(text) => text.into_str().into(),
         Binary(bytes) | Ext(_, bytes) => bytes.into(),
         Array(items) => items.into_iter().map(to_json).collect(),
@@ -111,5 +114,15 @@ fn to_json(value: rmpv::Value) -> Value {
             };
             Value::Object(entries.into_iter().map(member).collect())
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_number_that_json_lacks_is_not_null() {
+        let mut json = Vec::new();
+        super::write_json(&(f32::NAN, f64::NEG_INFINITY, None::<f64>, 0.5), &mut json).unwrap();
+        assert_eq!(json, br#"["NaN","-Infinity",null,0.5]"#);
     }
 }

@@ -8,6 +8,7 @@ use std::ptr::NonNull;
 
 use epochwright_engine::Scope;
 
+use crate::arguments::{NOT_FINITE, loses_number};
 use crate::scratch::Scratch;
 use crate::{Application, hash_order, stack};
 
@@ -89,6 +90,7 @@ impl Context {
         if let Err(error) = serde_json::to_writer(&mut *json, value) {
             panic!("the event cannot be written as JSON: {error}");
         }
+        assert!(!loses_number(value, &json), "the event cannot be written: {NOT_FINITE}");
         Frame::with(|frame| frame.scope.emit(topic, &json));
     }
 }

@@ -8,42 +8,42 @@ use serde::de::DeserializeOwned;
 use crate::layout::{Parts, decode, decode_whole};
 use crate::schema::Probe;
 
-pub trait WithEq<T> {
+pub trait WithEq<T: ?Sized> {
     fn is_equal(&self, a: &T, b: &T) -> bool;
 }
 
-impl<T: PartialEq> WithEq<T> for Probe<T> {
+impl<T: PartialEq + ?Sized> WithEq<T> for Probe<T> {
     #[inline]
     fn is_equal(&self, a: &T, b: &T) -> bool {
         a == b
     }
 }
 
-pub trait WithoutEq<T> {
+pub trait WithoutEq<T: ?Sized> {
     fn is_equal(&self, _: &T, _: &T) -> bool {
         true
     }
 }
 
-impl<T> WithoutEq<T> for &Probe<T> {}
+impl<T: ?Sized> WithoutEq<T> for &Probe<T> {}
 
-pub trait WithDebug<T> {
+pub trait WithDebug<T: ?Sized> {
     fn printed(&self, value: &T) -> String;
 }
 
-impl<T: Debug> WithDebug<T> for Probe<T> {
+impl<T: Debug + ?Sized> WithDebug<T> for Probe<T> {
     fn printed(&self, value: &T) -> String {
         format!("{value:?}")
     }
 }
 
-pub trait WithoutDebug<T> {
+pub trait WithoutDebug<T: ?Sized> {
     fn printed(&self, _: &T) -> String {
         String::new()
     }
 }
 
-impl<T> WithoutDebug<T> for &Probe<T> {}
+impl<T: ?Sized> WithoutDebug<T> for &Probe<T> {}
 
 /// For the old type of a conversion.
 pub trait WithSerialize<T> {

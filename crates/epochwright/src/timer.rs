@@ -63,6 +63,8 @@ impl Route for Later<'_> {
 
     fn call<E: Functions, T>(&self, index: usize, arguments: &[u8]) {
         let Self { time, name, key } = *self;
+        let readable = (E::DECLARATIONS[index].check)(arguments);
+        abort_on_error(readable.map_err(|problem| Stop::abort("unreadable_arguments", problem)));
         abort_on_error(Frame::with(|frame| {
             let function = frame.application.function_id::<E>(index);
             let call = Invocation { function, key, arguments, result_used: false };

@@ -9,7 +9,8 @@ use syn::{Error, Fields, ItemStruct};
 use crate::fingerprint::fingerprint;
 use crate::options::{EntityOptions, FieldOptions, storage};
 use crate::ordering::refuse_hash_order;
-use crate::signature::last_segment;
+use crate::outline::{outline, outline_whole, parameters};
+use crate::signature::{is_same, last_segment};
 
 pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
     let fingerprint = fingerprint(item.clone());
@@ -37,7 +38,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let exports = fields.iter().map(|field| &field.export);
     let definitions = fields.iter().map(|field| &field.layout);
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
-    let probes = fields.iter().flat_map(|field| &field.probes);
+    let outlines = fields.iter().flat_map(|field| &field.outlines);
     let wrapped = fields.iter().map(|Field { declared, wrapper, .. }| {
         let syn::Field { attrs, vis, ident, ty, .. } = declared;
         quote_spanned! {ty.span()=>
@@ -94,9 +95,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
             }
 
             fn shapes() -> ::std::vec::Vec<(::epochwright::glue::FieldId, ::std::string::String)> {
-                #[allow(unused_imports)]
-                use ::epochwright::glue::{Described as _, Undescribed as _};
-                ::std::vec![#((#all_ids, ::epochwright::glue::shape(|__generator| (&#probes).schema(__generator)))),*]
+                ::std::vec![#((#all_ids, ::epochwright::glue::shape(|__generator| #outlines))),*]
             }
 
             #[allow(unused_variables)]
@@ -144,8 +143,8 @@ struct Field {
     name: String,
     /// The `FieldId` of each type that it has had, oldest first.
     ids: Vec<TokenStream>,
-    /// A `Probe` of each of those types.
-    probes: Vec<TokenStream>,
+    /// The outline of each of those types.
+    outlines: Vec<TokenStream>,
     /// A constant `Layout`, and its definition.
     layout_name: Ident,
     layout: TokenStream,
@@ -210,9 +209,12 @@ impl Field {
                 ::epochwright::glue::Probe::of_parameter(&__first)
             })
         });
-        let probes = earlier_probes
-            .chain([quote!(::epochwright::glue::Probe::<#value_type>::NEW)])
-            .collect();
+        let current = match parameters(ty)[..] {
+            [_, value] if is_map => outline(value),
+            _ => outline(ty),
+        };
+        let outlines = earlier_probes.map(|it| outline_whole(&it)).chain([current]).collect();
+        let is_same = is_same(&value_type);
         let layout = quote! {
             const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {
                 name: #name,
@@ -220,20 +222,14 @@ impl Field {
                 claim: #claim,
                 conversions: &[#(#conversions),*],
                 earlier: &[#(#earlier),*],
-                is_same: |a, b| {
-                    #[allow(unused_imports)]
-                    use ::epochwright::glue::{WithDebug as _, WithEq as _, WithoutDebug as _, WithoutEq as _};
-                    let probe = &::epochwright::glue::Probe::<#value_type>::NEW;
-                    // A value that holds a NaN is not equal to itself.
-                    probe.is_equal(a, b) || !probe.is_equal(a, a) && probe.printed(a) == probe.printed(b)
-                },
+                is_same: #is_same,
             };
         };
         Ok(Self {
             declared,
             name,
             ids,
-            probes,
+            outlines,
             layout_name,
             layout,
             wrapper,

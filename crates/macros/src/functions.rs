@@ -8,7 +8,8 @@ use syn::{Error, ImplItem, ItemImpl, Type};
 
 use crate::body;
 use crate::fingerprint::fingerprint;
-use crate::signature::{Parameter, Signature, last_segment};
+use crate::outline::outline;
+use crate::signature::{Parameter, Signature, is_same, last_segment};
 
 pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     let fingerprint = fingerprint(item.clone());
@@ -65,7 +66,9 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
     let Signature { ident, internal, read_only, parameters, result, returns_result, .. } =
         signature;
     let name = ident.unraw().to_string();
-    let names = parameters.iter().map(Parameter::name);
+    let names = Vec::from_iter(parameters.iter().map(Parameter::name));
+    let outlines = parameters.iter().map(|parameter| outline(&parameter.ty));
+    let is_same = is_same(result);
     let describe = describer(signature);
     let fields = parameters.iter().map(Parameter::parsed_field);
     let passed = parameters.iter().map(Parameter::passed);
@@ -87,10 +90,12 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
             read_only: #read_only,
             parameters: &[#(#names),*],
             describe: #describe,
+            outline: |__generator| ::epochwright::glue::outline::arguments(&[#((#names, #outlines)),*]),
             check: |json| ::epochwright::glue::parse::<__Arguments<'_>>(json).map(drop),
             run: |invocation| {
                 ::epochwright::glue::run::<#entity, __Arguments<'_>, #result>(
                     invocation,
+                    #is_same,
                     #[allow(unused_variables, unused_braces, clippy::unit_arg)]
                     |entity, arguments| #outcome,
                 )
@@ -122,13 +127,12 @@ fn describer(Signature { docs, parameters, result, .. }: &Signature) -> TokenStr
 fn caller(entity: &Type, index: usize, signature: &Signature) -> TokenStream {
     let Signature { docs, ident, parameters, result, .. } = signature;
     let idents = parameters.iter().map(|parameter| &parameter.ident);
-    let labels = parameters.iter().map(|parameter| format!("\"{}\":", parameter.name()));
-    let (types, values): (Vec<_>, Vec<_>) = parameters.iter().map(Parameter::sent).unzip();
+    let (types, pushes): (Vec<_>, Vec<_>) = parameters.iter().map(Parameter::sent).unzip();
     quote! {
         #(#docs)*
         pub fn #ident(&self, #(#idents: #types),*) -> R::Reply<#result> {
             let mut __arguments = ::epochwright::glue::Arguments::default();
-            #(__arguments.push(#labels, &#values);)*
+            #(#pushes)*
             self.0.call::<#entity, #result>(#index, __arguments.finish())
         }
     }

@@ -9,8 +9,10 @@ mod body;
 mod entity;
 mod fingerprint;
 mod functions;
+mod notes;
 mod options;
 mod ordering;
+mod outline;
 mod signature;
 mod value;
 

@@ -131,15 +131,40 @@ impl Parameter {
         }
     }
 
-    /// The type that a typed reference takes, and the argument made from it.
+    /// The type that a typed reference takes, and the statement that adds it to `__arguments`.
     pub(crate) fn sent(&self) -> (TokenStream, TokenStream) {
         let Self { ident, ty } = self;
-        if is_named(ty, "Integer") {
-            (quote!(impl ::core::convert::Into<#ty>), quote!(#ident.into()))
-        } else {
-            (quote!(#ty), quote!(#ident))
-        }
+        let label = format!("\"{}\":", self.name());
+        let (written, read, value) = match ty {
+            Type::Reference(reference) => match &*reference.elem {
+                text if is_named(text, "str") => {
+                    return (quote!(#ty), quote!(__arguments.push_text(#label, #ident);));
+                }
+                Type::Slice(syn::TypeSlice { elem, .. }) => {
+                    (quote!([#elem]), quote!(::std::vec::Vec<#elem>), quote!(#ident))
+                }
+                owned => (quote!(#owned), quote!(#owned), quote!(#ident)),
+            },
+            _ if is_named(ty, "Integer") => (quote!(#ty), quote!(#ty), quote!(&#ident.into())),
+            _ => (quote!(#ty), quote!(#ty), quote!(&#ident)),
+        };
+        let is_same = is_same(&written);
+        let push = quote!(__arguments.push::<#written, #read>(#label, #value, #is_same););
+        let is_integer = is_named(ty, "Integer");
+        (if is_integer { quote!(impl ::core::convert::Into<#ty>) } else { quote!(#ty) }, push)
     }
+}
+
+/// A closure that is false if the type can tell that two values differ.
+pub(crate) fn is_same(ty: &impl ToTokens) -> TokenStream {
+    quote!(|__a, __b| {
+        #[allow(unused_imports)]
+        use ::epochwright::glue::{WithDebug as _, WithEq as _, WithoutDebug as _, WithoutEq as _};
+        let __probe = &::epochwright::glue::Probe::<#ty>::NEW;
+        // A value that holds a NaN is not equal to itself.
+        __probe.is_equal(__a, __b)
+            || !__probe.is_equal(__a, __a) && __probe.printed(__a) == __probe.printed(__b)
+    })
 }
 
 pub(crate) fn last_segment(ty: &Type) -> Option<&PathSegment> {

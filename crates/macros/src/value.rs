@@ -5,6 +5,7 @@ use quote::quote;
 use syn::visit_mut::VisitMut;
 use syn::{Attribute, Data, DeriveInput, Fields, Variant, parse_quote};
 
+use crate::notes;
 use crate::ordering::refuse_hash_order;
 
 pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
@@ -12,6 +13,7 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     let mut item: DeriveInput = syn::parse2(item)?;
     ShowDefaults.visit_derive_input_mut(&mut item);
     show_variants(&mut item);
+    let outlined = notes::add(&mut item);
     Ok(quote! {
         #[derive(Clone, Debug, PartialEq)]
         #[derive(::epochwright::glue::serde::Serialize, ::epochwright::glue::serde::Deserialize)]
@@ -19,6 +21,8 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
         #[derive(::epochwright::glue::schemars::JsonSchema)]
         #[schemars(crate = "::epochwright::glue::schemars")]
         #item
+
+        #outlined
     })
 }
 
@@ -53,7 +57,7 @@ fn show_variants(item: &mut DeriveInput) {
     }
 }
 
-fn has_option(attribute: &Attribute, path: &str, option: &str) -> bool {
+pub(crate) fn has_option(attribute: &Attribute, path: &str, option: &str) -> bool {
     let is_it = |token| matches!(token, TokenTree::Ident(name) if name == option);
     let options = attribute.meta.require_list().ok().filter(|list| list.path.is_ident(path));
     options.is_some_and(|list| list.tokens.clone().into_iter().any(is_it))

@@ -17,6 +17,11 @@ use crate::{Description, Entries, IntegerField, Level, Span, StoredEntity, TypeS
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
 
+/// The last byte of a result that its own type would read as another value, as when it hides a member.
+/// That may be just what a client should get, and the function cannot know who has called it. So it ends
+/// the JSON with this space, and a caller that is a function aborts.
+pub const ONLY_FOR_CLIENTS: u8 = b' ';
+
 /// An index into [`Application::functions`]. No state holds one, so it may change between versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FunctionId(pub u16);
@@ -69,6 +74,11 @@ pub trait Application: Send + Sync {
     /// The [`Shape`](crate::Shape) of the type that reads a field's values under this ID. The values
     /// of a sorted map have the ID that a plain field would have after the same conversions.
     fn shape(&self, _entity: &str, _field: FieldId) -> &str {
+        ""
+    }
+
+    /// The same for a function's arguments, as one record. Pending timers hold those.
+    fn arguments_shape(&self, _function: FunctionId) -> &str {
         ""
     }
 

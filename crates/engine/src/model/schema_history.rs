@@ -1,9 +1,12 @@
 //! The [schemas](super::schema) of the versions that have run, which each checkpoint records.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use super::application::{Application, version_hash};
+use super::application::{Application, FunctionId, version_hash};
 use super::schema::{Claim, FieldSchema, Named, TypeSchema};
+use super::shape::Shape;
 
 /// How many versions are remembered. Going back to an older one may need `stored_as`.
 const MAX_VERSIONS: usize = 32;
@@ -37,7 +40,8 @@ impl SchemaHistory {
                 let has_any = parts.iter().any(|shape| !shape.is_empty());
                 has_any.then(|| Named { name: String::new(), stored, claim, parts })
             }));
-            new.parts = [fields, shapes].concat();
+            let arguments = Vec::from_iter(arguments_entry(old, &new.name, application));
+            new.parts = [fields, shapes, arguments].concat();
         }
         let version = version_hash(application.version());
         let mut versions = self.versions.clone();
@@ -70,6 +74,34 @@ impl SchemaHistory {
 /// no application can have. So checkpoints from before there were shapes have the same format.
 fn shapes_name(field: &FieldSchema) -> String {
     format!("\0{}", field.stored)
+}
+
+/// The name of one more such field, whose parts are the names of functions, each followed by the shape of
+/// its arguments. Plain ones are left out.
+const ARGUMENTS: &str = "\0\0arguments";
+
+/// A function that has gone keeps its shape, because it may come back before its timers have run.
+fn arguments_entry(
+    recorded: &[FieldSchema],
+    entity: &str,
+    application: &dyn Application,
+) -> Option<FieldSchema> {
+    let own = (0..).zip(application.functions()).filter(|(_, it)| it.entity == entity);
+    let own = own.map(|(id, it)| (&it.name[..], application.arguments_shape(FunctionId(id))));
+    let mut shapes = argument_shapes(recorded).unwrap_or_default();
+    shapes.extend(own);
+    if shapes.values().any(|shape| shape.is_empty()) {
+        return None;
+    }
+    shapes.retain(|_, shape| *shape != Shape::PLAIN);
+    let parts = shapes.into_iter().flat_map(<[&str; 2]>::from).map(String::from).collect();
+    Some(Named { name: String::new(), stored: ARGUMENTS.into(), claim: Claim::Explicit, parts })
+}
+
+/// By the function's name, unless the build recorded none.
+pub(crate) fn argument_shapes(recorded: &[FieldSchema]) -> Option<BTreeMap<&str, &str>> {
+    let parts = &recorded.iter().find(|it| it.stored == ARGUMENTS)?.parts;
+    Some(parts.as_chunks().0.iter().map(|[name, shape]| (&name[..], &shape[..])).collect())
 }
 
 /// The real fields among those that are recorded for a type.

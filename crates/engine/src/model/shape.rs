@@ -1,7 +1,7 @@
 //! What a field's stored bytes mean, where they do not say it themselves.
 //!
-//! An enum may be stored as its number, a record by the positions of its members, and a member that has
-//! its default not at all. A new version can decode such bytes without an error, write the same bytes
+//! An enum may be stored as its number, a record by the positions of its members, a member or a variant
+//! under another's name, and a member that has its default not at all. A new version can decode such bytes without an error, write the same bytes
 //! again, and yet take them for something else. Only the old type could tell, and the new version does
 //! not have it. So each version describes its types, the [history](crate::SchemaHistory) keeps that, and
 //! an upgrade reads every stored value by both descriptions.
@@ -9,6 +9,9 @@
 //! The last version's shape is enough: when that version took over, all the stored values had the same
 //! meaning for it as for the one before. Early builds recorded no shapes. A value of theirs is taken over
 //! only if it needs none, or if the new version [has the same types](crate::Application::same_types_as).
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use rmpv::Value;
 use serde::Deserialize;
@@ -26,12 +29,18 @@ pub struct Shape(Vec<Node>);
 struct Node {
     /// What the code calls the type. Types may be renamed, but a tuple's must not change places.
     title: Option<String>,
+    /// The same in full, or for the type inside an option, where the title does not say it.
+    type_name: Option<String>,
+    /// The variants that are stored by name. The first that has a name reads it.
+    tags: Vec<Tag>,
     /// An enum's members, with their values. An alias comes after the name that it stands for.
     names: Vec<(String, serde_json::Value)>,
     /// Its integers are sets of those members.
     is_flag: bool,
     /// The variants of an untagged enum, of which the first that fits reads a value.
     untagged: Vec<String>,
+    /// They read every name that is not among the tags. Earlier builds recorded no tags.
+    has_all_tags: bool,
     /// Their types.
     variants: Vec<usize>,
     /// The values that it takes, if an untagged enum depends on that. Without any it takes all.
@@ -43,9 +52,22 @@ struct Node {
     items: Option<usize>,
     /// For a tuple of a fixed length.
     positions: Vec<usize>,
+    /// What each of those is read as if it is not stored.
+    defaults: Vec<Option<Vec<u8>>>,
     keys: Option<usize>,
     values: Option<usize>,
     records: Vec<Record>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Tag {
+    /// What the code calls the variant.
+    code: String,
+    /// The stored names that it reads, unless that is just the one in the code.
+    names: Vec<String>,
+    /// The member that holds the name. Without one, the name is the whole value, or a map's key.
+    key: Option<String>,
 }
 
 /// Some values of one of JSON's types.
@@ -67,6 +89,10 @@ struct Record {
     title: Option<String>,
     /// The key and the value that tell it from a union's other records.
     tag: Option<(String, serde_json::Value)>,
+    /// Other values of the tag that it reads.
+    tag_aliases: Vec<serde_json::Value>,
+    /// It also reads a list that another type has stored, by position.
+    reads_lists: bool,
     /// It is stored as a list, which begins with the tag's value.
     is_positional: bool,
     omits_defaults: bool,
@@ -76,7 +102,13 @@ struct Record {
 
 #[derive(Deserialize)]
 struct Member {
+    /// It is empty if the member is never stored.
     name: String,
+    /// What the code calls it, if that differs.
+    code: Option<String>,
+    /// Other stored names that it reads.
+    #[serde(default)]
+    aliases: Vec<String>,
     node: usize,
     /// A value without it is of another record of the union.
     #[serde(default)]
@@ -86,6 +118,45 @@ struct Member {
     is_omitted: bool,
     /// What it is read as if it is not stored, in MessagePack.
     default: Option<Vec<u8>>,
+}
+
+/// What a shape describes.
+#[derive(Clone, Copy)]
+pub(crate) enum Encoded<'a> {
+    Stored(&'a [u8]),
+    /// A timer's, in JSON.
+    Arguments(&'a [u8]),
+}
+
+impl Encoded<'_> {
+    fn parse(self) -> Result<Value, String> {
+        fn convert(json: serde_json::Value) -> Value {
+            use serde_json::Value::*;
+            match json {
+                Null => Value::Nil,
+                Bool(flag) => flag.into(),
+                Number(it) => (it.as_u64().map(Value::from).or(it.as_i64().map(Value::from)))
+                    .unwrap_or_else(|| it.as_f64().unwrap_or_default().into()),
+                String(text) => text.into(),
+                Array(items) => Value::Array(items.into_iter().map(convert).collect()),
+                Object(all) => {
+                    Value::Map(all.into_iter().map(|(key, it)| (key.into(), convert(it))).collect())
+                }
+            }
+        }
+        match self {
+            Self::Stored(bytes) => parse_stored(bytes),
+            Self::Arguments(json) => serde_json::from_slice(json)
+                .map(convert)
+                .map_err(|error| format!("it cannot be compared: {error}")),
+        }
+    }
+}
+
+/// A map's key, and the number that it would be if JSON had turned that into text.
+fn key_forms(key: &Value) -> impl Iterator<Item = Cow<'_, Value>> {
+    let number = key.as_str().and_then(|text| text.parse::<i64>().ok());
+    [Cow::Borrowed(key)].into_iter().chain(number.map(|it| Cow::Owned(it.into())))
 }
 
 /// Any stored value.
@@ -140,14 +211,16 @@ impl Shape {
         serde_json::from_str(text).map_err(|error| format!("it cannot be compared: {error}"))
     }
 
-    /// Fails if a type of the shape `new` would take a value of this shape for something else.
-    pub(crate) fn check(&self, new: &Self, stored: &[u8]) -> Result<(), String> {
-        Shapes { old: self, new }.check(&parse_stored(stored)?, Some(0), Some(0))
+    /// Fails if a type of the shape `new` would take a value of this shape for something else. It
+    /// `is_return` if its version has run before.
+    pub(crate) fn check(&self, new: &Self, stored: Encoded, is_return: bool) -> Result<(), String> {
+        let is_arguments = matches!(stored, Encoded::Arguments(_));
+        Shapes { old: self, new, is_return, is_arguments }.check(&stored.parse()?, Some(0), Some(0))
     }
 
     /// Fails if another type could have meant something else by `stored`, and this one would not notice.
-    pub(crate) fn check_unambiguous(&self, stored: &[u8]) -> Result<(), String> {
-        self.check_unambiguous_at(&parse_stored(stored)?, Some(0))
+    pub(crate) fn check_unambiguous(&self, stored: Encoded) -> Result<(), String> {
+        self.check_unambiguous_at(&stored.parse()?, Some(0))
     }
 
     fn check_unambiguous_at(&self, stored: &Value, node: Option<usize>) -> Result<(), String> {
@@ -161,7 +234,7 @@ impl Shape {
                 .zip(items)
                 .try_for_each(|(at, item)| self.check_unambiguous_at(item, node.item(record, at))),
             Value::Map(entries) => entries.iter().try_for_each(|(key, value)| {
-                self.check_unambiguous_at(key, node.keys)?;
+                key_forms(key).try_for_each(|key| self.check_unambiguous_at(&key, node.keys))?;
                 self.check_unambiguous_at(value, node.value(record, key))
             }),
             _ => Ok(()),
@@ -181,7 +254,7 @@ impl Shape {
         let record = node.record(stored);
         let tag = record.and_then(|it| Some((&it.tag.as_ref()?.1, it.title.as_ref()?)));
         let absent = record.map(|it| it.absent(stored)).unwrap_or_default();
-        let has_default = |it: &&Member| it.default.is_some();
+        let has_default = |it: &&Member| it.default.is_some() && !it.name.is_empty();
 
         Some(if let Some(part) = node.key_parts.iter().find(|it| ALIKE.contains(&&it[..])) {
             format!("a key's `{part}` is stored as a number")
@@ -282,6 +355,22 @@ impl Shape {
     fn node(&self, index: Option<usize>) -> Option<&Node> {
         self.0.get(index?)
     }
+
+    /// The outermost types with names, in or at this one.
+    fn type_names(&self, index: Option<usize>) -> BTreeSet<&str> {
+        let (mut names, mut seen, mut open) = (BTreeSet::new(), BTreeSet::new(), vec![index]);
+        while let Some(index) = open.pop() {
+            let Some(node) = self.node(index).filter(|_| seen.insert(index)) else { continue };
+            match node.type_name.as_ref().or(node.title.as_ref()) {
+                Some(name) => _ = names.insert(&name[..]),
+                None => {
+                    open.extend([node.items, node.keys, node.values]);
+                    open.extend(node.positions.iter().copied().map(Some));
+                }
+            }
+        }
+        names
+    }
 }
 
 impl Form {
@@ -308,13 +397,16 @@ impl Node {
             (Value::Array(items), tag) if record.is_positional => {
                 tag.iter().all(|(_, tag)| items.first().is_some_and(|it| is_described(it, tag)))
             }
+            (Value::Array(_), _) if record.reads_lists => {
+                self.items.is_none() && self.positions.is_empty()
+            }
             (Value::Map(_), tag) if !record.is_positional => {
                 // A record that has only now been given a tag reads values that lack one.
                 let is_its = |(key, tag): &(String, _)| {
-                    member_of(value, key).is_none_or(|it| is_described(it, tag))
+                    let mut tags = record.tag_aliases.iter().chain([tag]);
+                    member_of(value, key).is_none_or(|it| tags.any(|tag| is_described(it, tag)))
                 };
-                let is_there =
-                    |it: &Member| !it.is_required || member_of(value, &it.name).is_some();
+                let is_there = |it: &Member| !it.is_required || it.is_in(value);
                 tag.iter().all(is_its) && record.members.iter().all(is_there)
             }
             _ => false,
@@ -361,6 +453,36 @@ impl Node {
                 Err("a number would change its sign".into())
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Fails if the name that `stored` has would select another variant of the `new` enum. A variant
+    /// may be renamed: then each of its two names is in the code of only one version.
+    fn check_tags(&self, new: &Self, stored: &Value) -> Result<(), String> {
+        let has = |node: &Self, tag: &Tag| node.tags.iter().any(|it| it.code == tag.code);
+        let all = self.tags.iter().chain(&new.tags);
+        for (key, name) in all.filter_map(|tag| Some((&tag.key, tag.name_in(stored)?))) {
+            let [was, is] = [self, new]
+                .map(|node| node.tags.iter().find(|tag| tag.key == *key && tag.reads(name)));
+            let is_moved = match (was, is) {
+                (Some(was), Some(is)) => was.code != is.code && (has(new, was) || has(self, is)),
+                (Some(_), None) => !new.tags.is_empty() || new.has_all_tags,
+                _ => self.has_all_tags,
+            };
+            if is_moved {
+                let [was, is] = [was, is].map(|it| it.map(|it| format!("`{}`", it.code)));
+                let [was, is] = [was, is].map(|it| it.unwrap_or("another variant".into()));
+                return Err(format!("the stored name `{name}` would pass from {was} to {is}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// What the member at this place of a list is read as if it is not stored.
+    fn default_at(&self, record: Option<&Record>, at: usize) -> Option<Value> {
+        match record {
+            Some(record) => record.at(at)?.default(),
+            None => parse_stored(self.defaults.get(at)?.as_ref()?).ok(),
         }
     }
 
@@ -422,9 +544,30 @@ fn member_of<'a>(record: &'a Value, name: &str) -> Option<&'a Value> {
     record.as_map()?.iter().find(|(key, _)| key.as_str() == Some(name)).map(|(_, value)| value)
 }
 
+impl Tag {
+    fn reads(&self, name: &str) -> bool {
+        self.names.iter().any(|it| it == name) || self.names.is_empty() && self.code == name
+    }
+
+    /// The name of this variant that `stored` has, if any.
+    fn name_in<'a>(&self, stored: &'a Value) -> Option<&'a str> {
+        let if_read = |name: &'a Value| name.as_str().filter(|name| self.reads(name));
+        match (&self.key, stored) {
+            (Some(key), _) => if_read(member_of(stored, key)?),
+            (None, Value::Map(entries)) => entries.iter().find_map(|(key, _)| if_read(key)),
+            (None, _) => if_read(stored),
+        }
+    }
+}
+
 impl Record {
+    /// The member that reads this stored name.
     fn named(&self, name: &str) -> Option<&Member> {
-        self.members.iter().find(|member| member.name == name)
+        self.members.iter().find(|member| member.names().any(|it| it == name))
+    }
+
+    fn in_code(&self, code: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.code() == code)
     }
 
     fn has(&self, key: &Value) -> bool {
@@ -439,12 +582,24 @@ impl Record {
     fn absent(&self, stored: &Value) -> Vec<&Member> {
         match stored {
             Value::Array(items) => (items.len()..).map_while(|at| self.at(at)).collect(),
-            _ => self.members.iter().filter(|it| member_of(stored, &it.name).is_none()).collect(),
+            _ => self.members.iter().filter(|it| !it.is_in(stored)).collect(),
         }
     }
 }
 
 impl Member {
+    fn code(&self) -> &str {
+        self.code.as_ref().unwrap_or(&self.name)
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        [&self.name].into_iter().chain(&self.aliases)
+    }
+
+    fn is_in(&self, stored: &Value) -> bool {
+        self.names().any(|name| member_of(stored, name).is_some())
+    }
+
     fn default(&self) -> Option<Value> {
         parse_stored(self.default.as_ref()?).ok()
     }
@@ -453,6 +608,9 @@ impl Member {
 struct Shapes<'a> {
     old: &'a Shape,
     new: &'a Shape,
+    is_return: bool,
+    /// Nothing else checks that the new type uses all of those.
+    is_arguments: bool,
 }
 
 impl Shapes<'_> {
@@ -462,15 +620,34 @@ impl Shapes<'_> {
         let new = self.new.node(new).unwrap_or(&unknown);
         old.check_reading(new, stored)?;
         self.check_variant(stored, old, new)?;
+        old.check_tags(new, stored)?;
         let (was, is) = (old.record(stored), new.record(stored));
         was.zip(is).map_or(Ok(()), |(was, is)| old.check_tag(new, was, is))?;
-        if stored.is_array() {
-            self.check_places(old, new)?;
+        match stored {
+            Value::Array(items) => {
+                let places = old.positions.iter().zip(&new.positions);
+                self.check_places(places.map(|(was, is)| [Some(*was), Some(*is)]))?;
+                for at in items.len()..old.defaults.len() {
+                    let Some(default) = old.default_at(None, at) else { continue };
+                    let Some(node) = new.item(is, at) else { continue };
+                    if !new.default_at(is, at).is_some_and(|now| includes(&now, &default)) {
+                        return Err(changed_default(&at.to_string()));
+                    }
+                    self.check(&default, old.item(None, at), Some(node))?;
+                }
+            }
+            Value::Map(entries) if !entries.is_empty() => {
+                self.check_places([[old.keys, new.keys], [old.values, new.values]].into_iter())?;
+            }
+            _ => {}
         }
         was.map_or(Ok(()), |was| self.check_absent(stored, was, is))?;
         match stored {
             Value::Array(items) => items.iter().enumerate().try_for_each(|(at, item)| {
                 let name = |record: Option<&Record>| Some(record?.at(at)?.name.clone());
+                if let Some((was, is)) = was.zip(is) {
+                    check_owner([was, is], [was.at(at), is.at(at)])?;
+                }
                 match name(was).zip(name(is)) {
                     Some((was, is)) if was != is => Err(format!(
                         "its part `{was}` is stored by position, and would be read as `{is}`"
@@ -479,7 +656,14 @@ impl Shapes<'_> {
                 }
             }),
             Value::Map(entries) => entries.iter().try_for_each(|(key, value)| {
-                self.check(key, old.keys, new.keys)?;
+                key_forms(key).try_for_each(|key| self.check(&key, old.keys, new.keys))?;
+                if let (Some(was), Some(is), Some(name)) = (was, is, key.as_str()) {
+                    let members = [was.named(name), is.named(name)];
+                    check_owner([was, is], members)?;
+                    if self.is_arguments && matches!(members, [Some(_), None]) && !value.is_nil() {
+                        return Err(format!("its part `{name}` would be lost"));
+                    }
+                }
                 self.check(value, old.value(was, key), new.value(is, key))
             }),
             _ => old.check_member(new, stored),
@@ -503,15 +687,16 @@ impl Shapes<'_> {
         Err(format!("the variant `{last}` of an untagged enum could be read as `{other}`"))
     }
 
-    /// Fails if a type has left its place in a tuple for another.
-    fn check_places(&self, old: &Node, new: &Node) -> Result<(), String> {
-        let places = old.positions.iter().zip(&new.positions).map(|(was, is)| {
-            [self.old.node(Some(*was)), self.new.node(Some(*is))].map(|it| it?.title.as_ref())
-        });
-        let changed = places.filter(|[was, is]| was != is);
-        let mut gone = changed.clone().filter_map(|[was, _]| was);
-        match gone.find(|title| changed.clone().any(|[_, is]| is == Some(title))) {
-            Some(title) => Err(format!("`{title}` has changed its place in a tuple")),
+    /// Fails if a type has left its place in a tuple or in a map's entries for another.
+    fn check_places(&self, places: impl Iterator<Item = [Option<usize>; 2]>) -> Result<(), String> {
+        let (mut left, mut arrived) = (BTreeSet::<&str>::new(), BTreeSet::<&str>::new());
+        for [was, is] in places {
+            let (was, is) = (self.old.type_names(was), self.new.type_names(is));
+            left.extend(was.difference(&is));
+            arrived.extend(is.difference(&was));
+        }
+        match left.intersection(&arrived).next() {
+            Some(name) => Err(format!("`{name}` has changed its place in a tuple")),
             None => Ok(()),
         }
     }
@@ -524,22 +709,26 @@ impl Shapes<'_> {
         is: Option<&Record>,
     ) -> Result<(), String> {
         for old in was.absent(stored) {
-            let (name, Some(default)) = (&old.name, old.default()) else { continue };
+            let (name, Some(default)) = (old.code(), old.default()) else { continue };
             let has_it = |new: &Member| new.default().is_some_and(|now| includes(&now, &default));
             let is_harmless = |new: &Member| was.named(&new.name).is_some() || has_it(new);
-            match is.and_then(|is| is.named(name)) {
+            let by_name = || is?.named(&old.name).filter(|_| !old.name.is_empty());
+            let by_code = is.and_then(|is| is.in_code(name));
+            let is_omitted = was.omits_defaults || old.is_omitted && is.is_some();
+            let is_renamed = |new: &Member| was.named(&new.name).is_none() && has_it(new);
+            let may_go = |is: &Record| {
+                is.members.iter().all(is_harmless)
+                    && (self.is_return || is.members.iter().any(is_renamed))
+            };
+            match by_code.or_else(by_name) {
                 Some(new) if has_it(new) => {
                     self.check(&default, Some(old.node), Some(new.node))?;
                 }
-                Some(_) => {
-                    return Err(format!(
-                        "its part `{name}` is not stored, and would change with its default"
-                    ));
-                }
+                Some(_) => return Err(changed_default(name)),
                 // It may only have been added, and the version from before must be able to return. If
                 // it has been renamed, it must keep its default.
-                None if is.is_some_and(|is| is.members.iter().all(is_harmless)) => {}
-                None if was.omits_defaults || old.is_omitted && is.is_some() => {
+                None if is.is_some_and(may_go) => {}
+                None if is_omitted => {
                     return Err(format!("its part `{name}`, which has its default, would be lost"));
                 }
                 None => {}
@@ -547,6 +736,20 @@ impl Shapes<'_> {
         }
         Ok(())
     }
+}
+
+/// Fails if what is stored for one member has passed to another. As for [variants](Node::check_tags),
+/// that differs from a new name for the same member.
+fn check_owner([old, new]: [&Record; 2], members: [Option<&Member>; 2]) -> Result<(), String> {
+    let [Some(was), Some(is)] = members.map(|it| it.map(Member::code)) else { return Ok(()) };
+    if was != is && (new.in_code(was).is_some() || old.in_code(is).is_some()) {
+        return Err(format!("its part `{was}` would be read as `{is}`"));
+    }
+    Ok(())
+}
+
+fn changed_default(part: &str) -> String {
+    format!("its part `{part}` is not stored, and would change with its default")
 }
 
 /// Whether `new` is `old`, apart from members that records have gained.

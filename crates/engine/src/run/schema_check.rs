@@ -4,20 +4,23 @@
 //! the entries of sorted maps are data of their entity's type.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD};
 use crate::model::row::small_fields;
-use crate::model::schema_history::{fields, shapes_of};
+use crate::model::schema_history::{argument_shapes, fields, shapes_of};
+use crate::model::shape::Encoded;
 use crate::model::timer::{TIMERS, Timer};
 use crate::run::Catalog;
 use crate::run::erasure::ERASED;
 use crate::state::{EntryKey, split_field_key};
 use crate::{
-    Application, Claim, FieldId, FieldSchema, Named, Partition, SchemaHistory, Secret, Shape,
-    TypeSchema,
+    Application, Claim, FieldId, FieldSchema, FunctionId, Named, Partition, SchemaHistory, Secret,
+    Shape, TypeSchema,
 };
 
 /// A stored value that would be lost, be taken for something else, or not fit its field.
@@ -42,6 +45,8 @@ struct StoredType {
     name: String,
     reader: Reader,
     fields: BTreeMap<FieldId, StoredField>,
+    /// The new version's functions by name, and what the arguments of their timers mean.
+    functions: BTreeMap<String, (FunctionId, Result<Meaning, String>)>,
 }
 
 /// The values of one field that have been through the same conversions.
@@ -59,6 +64,7 @@ enum Meaning {
     Compared {
         old: Shape,
         new: Shape,
+        is_return: bool,
     },
     /// The checkpoint, which the version with this hash took, has no shape for it.
     Unrecorded {
@@ -181,12 +187,26 @@ impl SchemaCheck {
 
     /// A timer names two types by their stored names: the one that can cancel it, and the one it calls.
     fn check_timer(&self, owner: &StoredType, timer: &[u8]) -> Result<(), String> {
-        let target = postcard::from_bytes(timer).ok().and_then(|timer: Timer| timer.target);
-        let target = target.and_then(|(tag, _)| self.by_type.get(&tag));
-        match (owner.reader.as_ref()?, target.map(|it| &it.reader)) {
-            (Some(_), Some(Err(problem))) => Err(format!("its timer calls a type, and {problem}")),
-            _ => Ok(()),
+        let timer = postcard::from_bytes::<Timer>(timer).ok();
+        let (Some(_), Some(timer)) = (owner.reader.as_ref()?, timer) else { return Ok(()) };
+        let target = timer.target.map_or(Some(owner), |(tag, _)| self.by_type.get(&tag));
+        let Some(target) = target else { return Ok(()) };
+        target.reader.as_ref().map_err(|it| format!("its timer calls a type, and {it}"))?;
+        // One that no longer fits its function is not misread: it fails when it falls due.
+        let Some((id, meaning)) = target.functions.get(timer.function) else { return Ok(()) };
+        let meaning = meaning.as_ref()?;
+        let fits = || self.application.check_arguments(*id, timer.arguments).is_ok();
+        if matches!(meaning, Meaning::Same)
+            || !catch_unwind(AssertUnwindSafe(fits)).unwrap_or(false)
+        {
+            return Ok(());
         }
+        meaning.check(
+            format_args!("the arguments of its timer for `{}.{}`", target.name, timer.function),
+            Encoded::Arguments(timer.arguments),
+            "Keep the function's old types until its timers have run, and use another function for \
+             the new ones",
+        )
     }
 
     fn with_type(
@@ -217,7 +237,7 @@ impl StoredType {
                         return Ok(None);
                     };
                     check_conversions(old, new, id, is_return)?;
-                    let was = shapes_of(&old_type.parts, old).get(conversions);
+                    let was = shapes_of(&old_type.parts, old).get(conversions).map(String::as_str);
                     meaning = Meaning::new(was, application.shape(name, id), application, history)?;
                     Ok(Some(name.clone()))
                 });
@@ -226,20 +246,32 @@ impl StoredType {
             }
         }
         let reader = new_type.map(|new| new.map(|new| new.name.clone()));
-        Self { name: old_type.name.clone(), reader, fields: by_id }
+        let recorded = argument_shapes(&old_type.parts);
+        let all = (0..).map(FunctionId).zip(application.functions());
+        let own = all.filter(|(_, it)| matches!(&reader, Ok(Some(name)) if *name == it.entity));
+        let functions = BTreeMap::from_iter(own.map(|(id, function)| {
+            let was = recorded.as_ref().map(|it| *it.get(&*function.name).unwrap_or(&Shape::PLAIN));
+            let meaning = Meaning::new(was, application.arguments_shape(id), application, history);
+            (function.name.clone(), (id, meaning))
+        }));
+        Self { name: old_type.name.clone(), reader, fields: by_id, functions }
     }
 }
 
 impl Meaning {
     fn new(
-        was: Option<&String>,
+        was: Option<&str>,
         is: &str,
         application: &dyn Application,
         history: &SchemaHistory,
     ) -> Result<Self, String> {
         Ok(match was.filter(|was| !was.is_empty()) {
             Some(was) if was == is || was == Shape::PLAIN => Self::Same,
-            Some(was) => Self::Compared { old: Shape::parse(was)?, new: Shape::parse(is)? },
+            Some(was) => Self::Compared {
+                old: Shape::parse(was)?,
+                new: Shape::parse(is)?,
+                is_return: history.has_run(application),
+            },
             None if ["", Shape::PLAIN].contains(&is) => Self::Same,
             None if history.has_same_types(application) => Self::Same,
             None => {
@@ -248,29 +280,33 @@ impl Meaning {
             }
         })
     }
-}
 
-impl StoredField {
-    fn check_meaning(&self, value: &[u8]) -> Result<(), String> {
-        let name = &self.name;
-        match &self.meaning {
-            Meaning::Same => Ok(()),
-            Meaning::Compared { old, new } => old.check(new, value).map_err(|problem| {
+    fn check(&self, what: fmt::Arguments, value: Encoded, remedy: &str) -> Result<(), String> {
+        match self {
+            Self::Same => Ok(()),
+            Self::Compared { old, new, is_return } => old
+                .check(new, value, *is_return)
+                .map_err(|problem| format!("{what} would be misread ({problem}). {remedy}")),
+            Self::Unrecorded { version, new } => new.check_unambiguous(value).map_err(|problem| {
                 format!(
-                    "its field `{name}` would be misread ({problem}). Give it its old type back, or \
-                     a conversion from that type"
-                )
-            }),
-            Meaning::Unrecorded { version, new } => new.check_unambiguous(value).map_err(|problem| {
-                format!(
-                    "its field `{name}` could be misread ({problem}), since the build that stored \
-                     it did not record its type. Run the application unchanged on this release \
-                     first. Or, if every stored type is as it was, declare that with \
+                    "{what} could be misread ({problem}), since the build that stored it did not \
+                     record its type. Run the application unchanged on this release first. Or, if \
+                     every stored type is as it was, declare that with \
                      `.same_types_as(\"{version:016x}\")` in Rust, or \
                      `__same_types_as__ = \"{version:016x}\"` in Python"
                 )
             }),
         }
+    }
+}
+
+impl StoredField {
+    fn check_meaning(&self, value: &[u8]) -> Result<(), String> {
+        self.meaning.check(
+            format_args!("its field `{}`", self.name),
+            Encoded::Stored(value),
+            "Give it its old type back, or a conversion from that type",
+        )
     }
 }
 

@@ -1,0 +1,13 @@
+# L21: the Rust check missed map keys, wrapped members of tuples and partly untagged enums
+
+**How it showed.** These upgrades were accepted: a renumbered enum or a changed sign in a map's key; `(Option<Row>, Option<Seat>)` swapped; a new variant that took an untagged one's text; the reordered members of a struct that read a stored tuple.
+
+**Cause.** A shape was made from a type's JSON Schema, which describes what a client may send. It has no keys, no order of members, and no names from the code.
+
+**Fix.** A shape is now made from an outline (`crates/epochwright/src/stored/outline.rs`). That describes the standard containers itself, also behind an alias, and `#[value]` adds a note on every member and variant: its name in the code, the stored names that it reads, its place, its default and its own outline. The macro gets those from serde's own parser. Notes exist only while a shape is made, so neither the OpenAPI document nor the version changes.
+
+**Test.** `an_enum_keeps_its_numbers_wherever_it_is`, `wrapped_types_and_members_that_read_a_list_keep_their_places` and `a_stored_name_stays_with_its_variant_or_member`, in `crates/epochwright/tests/upgrades.rs`.
+
+**Cost.** Every record and enum now has a shape, of about 20 to 40 bytes for each member or variant, in each cut that announces a checkpoint. The format is unchanged.
+
+**Limits.** Shapes of commit 40d9e87 lack these parts, so those are compared from the second upgrade on. Starting an unchanged application on this release records them. [L24](L24.md) says which types stay hidden.

@@ -1,0 +1,13 @@
+# W23: arguments, results and events changed silently on their way
+
+**How it showed.** In Rust, `Some(NaN)` and `Some(None)` reached another function or a timer as `None`, an untagged variant as another, and a skipped member as its default. An event or an export had `null` for a NaN. A timer committed although its function could never read its arguments. In Python a subclass lost its members, an `int` was rounded, an offset lost its seconds, and a timer took arguments of the wrong type.
+
+**Cause.** These values travel as JSON, and only fields were read back and compared ([L4](L4.md)).
+
+**Fix.** The caller reads each argument back from its JSON, and aborts with `unreadable_arguments` if that is another value. A function does the same with its result. A client may well be meant to get a result that hides a member, so such a result only ends with a space, and a caller that is a function then aborts with `unreadable_result`. A NaN or an infinity in a result or an event always aborts. `export` prints one as text. Python lets a value take the declared type, as a list for a tuple, and looks only for losses.
+
+**Test.** `crates/epochwright/tests/passed_values.rs`, the test in `crates/epochwright/src/export.rs`, and the last two tests of `python/tests/test_json_boundary.py`.
+
+**Cost.** Each argument between functions, and each result, is decoded once more and compared. That has not been measured. A Rust result with a NaN used to commit with `null`.
+
+**Limits.** A client and a topic get a value's JSON, which has `null` for `Some(None)`, and in Python an offset in whole minutes.
