@@ -17,6 +17,6 @@ A compaction that is behind reads from the store in faster bursts. We did not me
 
 **Still open.** Ceph cannot tell new data from the writes that free space, and nothing holds calls back while compaction is behind. So a load that writes faster than compaction can run at all can fill the reserve too, with objects that have not been deleted yet. The store then stays full.
 To avoid it, give `--store-gib` room for what is rewritten as well.
-`testing/known-bugs/rewriting-leaves-ceph-full.py` had checkpoints stop for over 30 s. In one run since, on a starved machine, they stopped for at most 17 s, but the store was still growing at its end.
+`testing/known-bugs/rewriting-leaves-ceph-full.py` had checkpoints stop for over 30 s. In two runs since, on a starved machine, they stopped for at most 17 s, but the store had taken most of its reserve.
 
 **Attacked.** An independent check tried to find a live object that would be removed by force, only by reading. Ceph shares parts only between copies of an object, and Epochwright has it make none.

@@ -15,6 +15,9 @@ An OSD's data file has a fixed length. But an OSD or a monitor also needs both o
 **Cost.** An OSD's start took 2 s longer on a busy machine, and that grows with the number of objects.
 Each monitor has a sidecar process. The first start of a monitor's folder from before this fix needs both others, and so does that of an OSD.
 
+**Limits.** Write errors on two monitors at once can leave both databases unreadable, which is the loss of two disks. The store then does not start.
+We saw that under injected errors, where a failed rename took effect and a failed write left some of its bytes.
+
 **Still open.** If an OSD's data file gets earlier contents back before the OSD's process has ended, or below the file system, it can still win against an OSD that is behind while the third is away.
 Such a write leaves the same change time as the OSD's own, and the file has no spare place for a counter of ours. A killed process can take half a second to end on a starved machine. A monitor has the same gap as a broker in L10.
 `testing/known-bugs/osd-goes-back-while-it-is-frozen.py` shows it. To avoid it, change a replica's files only while it is down.
