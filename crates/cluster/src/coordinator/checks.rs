@@ -12,11 +12,39 @@ use super::slowness::Baseline;
 use crate::tuning::TUNING;
 use crate::{Activity, Heartbeat, Member, ProbeReport};
 
+/// Tells one worker's loss of the store from the store's own trouble.
+///
+/// An overloaded store answers some workers and not others, and every new view adds to its load. So
+/// does a store that is back from an outage, until it has taken the checkpoint that waited for it and
+/// the large one that follows. A member that holds those up is left to `stalls`.
+#[derive(Debug, Default)]
+pub(super) struct StoreTrouble {
+    late_checkpoints: u8,
+}
+
+impl StoreTrouble {
+    pub(super) fn checkpoint_announced(&mut self) {
+        self.late_checkpoints = self.late_checkpoints.saturating_sub(1);
+    }
+
+    fn is_shared(&mut self, health: &ClusterHealth<'_>) -> bool {
+        let without = health.heard.iter().filter(|it| !it.self_check.reaches_store).count();
+        let is_shared = without > (health.heard.len() / 16).max(2)
+            || (without > 0 && !health.any_worker(|it| it.self_check.reaches_store));
+        if is_shared {
+            self.late_checkpoints = 2;
+        }
+        let is_saving = health.heard.iter().any(|it| it.condition.checkpoint.is_some());
+        is_shared || (is_saving && self.late_checkpoints > 0)
+    }
+}
+
 /// Returns since when each member, by its incarnation, has failed each check.
 pub(super) fn run(
     now: Duration,
     health: &ClusterHealth<'_>,
     before: &BTreeMap<(u64, Fault), Duration>,
+    store: &mut StoreTrouble,
 ) -> BTreeMap<(u64, Fault), Duration> {
     let mut failed = BTreeMap::new();
     let mut timed_by_probers = |member: &Member, fault, lasted| {
@@ -52,10 +80,8 @@ pub(super) fn run(
     };
     let baseline = Baseline::of(health);
     fail(health.members.iter().filter(|it| baseline.is_slow(it)).collect(), Fault::Slow);
-    // An overloaded store answers some workers and not others, and every new view adds to its load.
-    let without_store = failing(&|it| it.self_check.reaches_store);
-    let is_shared = without_store.len() > (health.heard.len() / 16).max(2);
-    fail(without_store, if is_shared { Fault::ManyLostStore } else { Fault::LostStore });
+    let fault = if store.is_shared(health) { Fault::ManyLostStore } else { Fault::LostStore };
+    fail(failing(&|it| it.self_check.reaches_store), fault);
     let is_not_loading = |it: &Heartbeat| it.condition.activity != Activity::Loading;
     fail(failing(&|it| is_not_loading(it) || !it.self_check.reaches_store), Fault::StuckLoading);
     let behind = failing(&|it| it.self_check.reaches_log && it.condition.view == health.number);

@@ -177,6 +177,7 @@ impl Coordinator {
                 self.suspicions.cut(now);
                 if cut.checkpoint.is_some() {
                     self.suspicions.blame.slow_saves.checkpoint_announced();
+                    self.suspicions.store.checkpoint_announced();
                 }
                 // A cut needs every member, so they are all alive, even if this coordinator cannot
                 // hear them.

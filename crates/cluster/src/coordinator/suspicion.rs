@@ -54,6 +54,7 @@ pub(super) struct Suspicions {
     stalled_for: Duration,
     /// The stalls that each worker was evicted for, and when it was last seen outside the view.
     earlier_stalls: BTreeMap<(u64, Fault), Duration>,
+    pub(super) store: checks::StoreTrouble,
     /// The start of each silence that may still end by itself. Entries are kept after an eviction.
     silences: BTreeMap<u64, Duration>,
     /// As of `examined`.
@@ -76,7 +77,7 @@ impl Suspicions {
         health: &ClusterHealth<'a>,
     ) -> Vec<(&'a Member, Fault)> {
         let stalled = self.blame.examine(now, health, &self.since);
-        self.since = checks::run(now, health, &self.since);
+        self.since = checks::run(now, health, &self.since, &mut self.store);
         self.since.extend(stalled);
         self.earlier_stalls.retain(|(worker, _), seen| {
             if health.member(*worker).is_none() && health.was_heard_after(*worker, *seen) {

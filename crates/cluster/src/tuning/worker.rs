@@ -18,6 +18,10 @@ pub(crate) struct Worker {
     /// The most time that one epoch adds to the estimate of a replay, beyond the workers' busy time. A
     /// longer epoch was waiting for something, and its replay would not.
     pub(crate) max_epoch_wait: Duration,
+    /// After an outage of the store, the epochs after the checkpoint that holds it may take this fraction of
+    /// [`Settings::unsaved_time`](super::Settings::unsaved_time), however much that checkpoint holds.
+    /// It is about twice as long as the largest such checkpoint takes to encode and store.
+    pub(crate) catch_up_divisor: u32,
     /// Input stops once the epochs that no spilled redo log covers have taken this fraction of
     /// [`Settings::unsaved_time`](super::Settings::unsaved_time), which is later than spills begin,
     pub(crate) unspilled_divisor: u32,
@@ -126,6 +130,7 @@ pub(super) const WORKER: Worker = Worker {
     hurry_divisor: 200,
     max_gap_factor: 4,
     max_epoch_wait: Duration::from_secs(1),
+    catch_up_divisor: 4,
     unspilled_divisor: 6,
     replay_divisor: 3,
     timer_share: 0.25,

@@ -167,6 +167,38 @@ fn a_store_that_fails_many_workers_for_a_while_evicts_nobody() {
 }
 
 #[test]
+fn a_store_that_catches_up_after_an_outage_may_answer_a_few_workers_late() {
+    for workers in [2, 8] {
+        let mut rig = Rig::running(workers);
+        rig.workers.iter_mut().for_each(|it| it.has_saved = Some(false));
+        rig.frozen = vec![Store];
+        assert_eq!(rig.run(25_000), 0);
+        rig.frozen.clear();
+        // The checkpoint that has waited, and then the one that holds the whole outage.
+        for _ in 0..2 {
+            rig.separate(&[Store], &[Worker(1)]);
+            assert_eq!(rig.run(5000), 0);
+            rig.cuts.clear();
+            assert_eq!(rig.run(500), 0);
+            rig.announce_checkpoint();
+        }
+        rig.separate(&[Store], &[Worker(1)]);
+        assert_eq!(rig.run(3300), 1, "the store has caught up");
+    }
+}
+
+#[test]
+fn a_worker_for_which_the_store_does_not_return_is_evicted() {
+    let mut rig = Rig::running(8);
+    rig.workers.iter_mut().for_each(|it| it.has_saved = Some(false));
+    rig.frozen = vec![Store];
+    assert_eq!(rig.run(25_000), 0);
+    rig.frozen.clear();
+    rig.separate(&[Store], &[Worker(1)]);
+    assert_eq!((rig.run(15_000), rig.members().contains(&1)), (1, false));
+}
+
+#[test]
 fn a_new_view_does_not_restart_the_probation_of_a_spare() {
     let mut rig = Rig::running(5);
     for _ in 0..4 {

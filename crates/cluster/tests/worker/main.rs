@@ -148,6 +148,7 @@ scenarios! {
     planned_move
     stalled_store
     too_much_to_replay
+    the_store_returns
     long_epochs
     gap_in_a_redo_log
     trimming

@@ -29,6 +29,8 @@ pub(crate) struct CheckpointSchedule {
     /// The time taken by the epochs in the checkpoint in flight, and by those after it.
     time_in_flight: Duration,
     time_since: Duration,
+    /// The time taken by the epochs that ran while the last announced checkpoint was in flight.
+    backlog: Duration,
     /// For each epoch since the last announced checkpoint, the sums over this view's epochs before it.
     sums_before: VecDeque<(Epoch, Effort)>,
     sum: Effort,
@@ -113,6 +115,15 @@ impl CheckpointSchedule {
         self.time_in_flight + self.time_since
     }
 
+    /// Whether the unsaved epochs have taken longer than `limit`. After an outage of the store, the
+    /// checkpoint in flight can hold that much by itself. But the one before it has just got through, so
+    /// input goes on for a while instead of waiting for it.
+    pub(crate) fn has_run_too_long(&self, limit: Duration) -> bool {
+        let allowance = limit / TUNING.worker.catch_up_divisor;
+        let is_catching_up = self.backlog > allowance && self.time_since <= allowance;
+        self.unsaved_time() > limit && !is_catching_up
+    }
+
     pub(crate) fn taken(&mut self, epoch: Epoch, now: Duration) {
         assert!(self.flight.is_none(), "two checkpoints in flight");
         (self.flight, self.changed) = (Some((epoch, Part::Saving)), false);
@@ -174,7 +185,7 @@ impl CheckpointSchedule {
             );
         }
         let (epoch, _) = self.flight.take_if(|_| status.saved == workers)?;
-        self.time_in_flight = Duration::ZERO;
+        (self.time_in_flight, self.backlog) = (Duration::ZERO, self.time_since);
         while self.sums_before.pop_front_if(|(other, _)| *other <= epoch).is_some() {}
         Some(epoch)
     }
