@@ -245,3 +245,28 @@ fn a_reader_without_the_log_and_the_coordinators_is_evicted_although_its_hub_rel
         world.network.borrow_mut().troubles.clear();
     });
 }
+
+#[test]
+fn cuts_go_on_without_coordinators_although_a_worker_has_lost_the_log() {
+    under_load(3, 25, async |world| {
+        let shards = world.config.shards;
+        let reads = |place| (0..shards).any(|it| shard_reader(it, shards.into(), WORKERS) == place);
+        // The second worker of each machine gets the cuts from the first.
+        let spoke = [1, 3, 5].into_iter().find(|place| !reads(*place)).expect("one has no shard");
+        let members = members(world);
+        let without_log =
+            NetworkFault::BrokenLink(Node::Worker(members[usize::from(spoke)]), Node::Log);
+        let unheard =
+            |it: &usize| NetworkFault::BrokenLink(Node::Worker(*it), Node::Coordinator(0));
+        let without_log_too = NetworkFault::BrokenLink(Node::Coordinator(0), Node::Log);
+        world.network.borrow_mut().troubles =
+            members.iter().map(unheard).chain([without_log, without_log_too]).collect();
+        let epoch = || world.log.borrow().control.last_cut().map(|cut| cut.epoch);
+        for _ in 0..20 {
+            world.sleep_random(1000..1001).await;
+            let before = epoch();
+            within(world, 500, "the next cut", || epoch() > before).await;
+        }
+        world.network.borrow_mut().troubles.clear();
+    });
+}

@@ -216,7 +216,8 @@ impl Stalls {
     }
 
     /// A member that no coordinator hears cannot report that it needs a new view, or has lost the
-    /// log. So it is blamed if there are no cuts, unless the others' recovery explains that.
+    /// log. So it is blamed if there are no cuts, unless the others' recovery explains that. Cuts
+    /// can also go on without the calls in its shards, if its hub relays them. It tells its peers then.
     fn unheard(&self, health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Blamed {
         let beats = || heard.values().map(|entry| &entry.heartbeat);
         // The steps of a redo belong to epoch 0, and wait for no load.
@@ -230,7 +231,9 @@ impl Stalls {
         {
             return Blamed::new();
         }
-        let progressed = heard.values().map(|it| it.replayed).fold(self.last_cut, Duration::max);
+        let is_cut_off = beats().any(|it| it.condition.is_anyone_cut_off);
+        let last_cut = if is_cut_off { Duration::ZERO } else { self.last_cut };
+        let progressed = heard.values().map(|it| it.replayed).fold(last_cut, Duration::max);
         let unheard = (0..health.members.len()).filter(|index| !heard.contains_key(index));
         unheard.map(|index| (index, Fault::Unheard, progressed)).collect()
     }

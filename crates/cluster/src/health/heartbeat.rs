@@ -42,6 +42,8 @@ pub struct Condition {
     pub state_bytes: u64,
     /// It is running, and knows that the store has lost part of the newest checkpoint.
     pub misses_checkpoint: bool,
+    /// It is running, and some member has told it that it reaches neither the log nor a coordinator.
+    pub is_anyone_cut_off: bool,
     pub wait: Wait,
     /// The last hop whose frames it has sent in this view.
     pub sent: Option<Position>,

@@ -117,7 +117,7 @@ pub struct Detection {
     pub engine_pulse: Duration,
     /// A member that has not been heard for this long cannot be judged by its last heartbeat.
     pub(crate) unheard: Duration,
-    /// A member that neither the log nor a coordinator has answered for this long stops its epochs.
+    /// A member that neither the log nor a coordinator has answered for this long tells its peers.
     pub(crate) cut_off: Duration,
     /// A new record in the control log shows for this long that the log works.
     pub(crate) log_test_timeout: Duration,

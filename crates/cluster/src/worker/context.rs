@@ -44,6 +44,8 @@ pub(super) struct Context {
     pub(super) progress: ProgressCounter,
     /// It can neither read its shards nor tell a coordinator so.
     pub(super) is_cut_off: bool,
+    /// Some member said that of itself in the last epoch.
+    pub(super) is_anyone_cut_off: bool,
     pub(super) pressure: Pressure,
     pub(super) mailbox: Mailbox<PeerSummary>,
     pub(super) effects: VecDeque<Effect>,
@@ -70,6 +72,7 @@ impl Context {
             store: StoreWatch::default(),
             relay: ControlRelay::default(),
             is_cut_off: false,
+            is_anyone_cut_off: false,
             reads: ReadQueue::default(),
             planned_view: None,
             draining_until: Duration::ZERO,

@@ -215,6 +215,7 @@ impl Worker {
             state_bytes: self.context.settings.state_bytes as u64,
             misses_checkpoint: activity == Activity::Running
                 && StoreWatch::knows_of_loss(&self.context),
+            is_anyone_cut_off: activity == Activity::Running && self.context.is_anyone_cut_off,
             wait: self.wait().unwrap_or_default(),
             sent: membership.and_then(Membership::sent),
             read: caught_up.then(|| self.context.history.next_offset()),

@@ -39,6 +39,8 @@ pub(crate) struct EpochStatus {
     pub(crate) lost: Vec<(PartitionId, u8)>,
     /// Some worker knows that the store would not do for a recovery, so the cluster drains.
     pub(crate) is_store_unsound: bool,
+    /// Some worker reaches neither the log nor a coordinator, so the others report that for it.
+    pub(crate) is_cut_off: bool,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(crate) saved: u16,
     /// The largest number of earlier epochs whose replies one worker still holds.
@@ -73,6 +75,7 @@ impl Merge for PeerSummary {
         ours.hands_over |= theirs.hands_over;
         ours.lost.extend(&theirs.lost);
         ours.is_store_unsound |= theirs.is_store_unsound;
+        ours.is_cut_off |= theirs.is_cut_off;
         ours.busy_permille += theirs.busy_permille;
         ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
         ours.draining += theirs.draining;
