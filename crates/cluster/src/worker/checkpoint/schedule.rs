@@ -115,13 +115,14 @@ impl CheckpointSchedule {
         self.time_in_flight + self.time_since
     }
 
-    /// Whether the unsaved epochs have taken longer than `limit`. After an outage of the store, the
+    /// Whether the unsaved epochs have taken longer than their limit. After an outage of the store, the
     /// checkpoint in flight can hold that much by itself. But the one before it has just got through, so
     /// input goes on for a while instead of waiting for it.
-    pub(crate) fn has_run_too_long(&self, limit: Duration) -> bool {
-        let allowance = limit / TUNING.worker.catch_up_divisor;
-        let is_catching_up = self.backlog > allowance && self.time_since <= allowance;
-        self.unsaved_time() > limit && !is_catching_up
+    pub(crate) fn has_run_too_long(&self, settings: &Settings) -> bool {
+        let allowance = settings.unsaved_time / TUNING.worker.catch_up_divisor;
+        let follows_outage = self.backlog > allowance.max(settings.checkpoint_gap);
+        self.unsaved_time() > settings.unsaved_time
+            && !(follows_outage && self.time_since <= allowance)
     }
 
     pub(crate) fn taken(&mut self, epoch: Epoch, now: Duration) {
