@@ -18,6 +18,8 @@ where they used to go on for 20 s.
 **Still open.** A cluster may always run for 3.3 s without cover, or large ones would stall between ordinary checkpoints. If more
 than about seven fully busy workers are replaced by one, that replay can still take over 30 s.
 A lower limit would stop a large, healthy cluster between its checkpoints. `testing/known-bugs/one-worker-replays-for-many.py` shows it.
+No limit on input can end it. In that script one call on each worker is already 24 s of work, and an epoch's cost is known only once it has run.
+Each cut would have to wait until its epoch's writes are in the log, which puts a second append before every reply. We have not tried that.
 
 **Attacked.** An independent check tried sixteen workers with calls of 1.5 s, a store that was down and a gap in a redo log. The one
 worker that returned had not resumed commits after 32 s. Without the outage and the gap it resumed after 17 s.

@@ -24,16 +24,33 @@ At most 7 calls were refused during the outage. Times are seconds into the load.
 In the last run the workers also entered new views from 39 s on, although nothing had harmed one. We did not keep the reason for the first of them.
 Commits resumed only after the load had ended, and the slowest call took 29.6 s.
 
-**Cause.** Not confirmed. Each gap ends at about the time that the workers store a late checkpoint. There is no gap in the run whose store came back first.
-That fits [the limit of 20 s on the running time of unsaved epochs](../../docs/guide/guarantees.md), or the lower one of [H38](H38.md): input waits until checkpoints have caught up.
-We did not record which limit, if any, was reached. The first gaps began 28 to 33 s after the outage did.
-It would also explain why 4561f66 stalls more often, since its store seems to return [a few seconds later](costs.md#the-store-is-down-for-20-s). It does not explain the new views.
+**Cause.** There are two gaps, and then the new views.
 
-**Fix.** None was attempted.
+- The first gap is the outage itself. The bundled Ceph takes its first write 9 to 13 s after its OSDs are started, of which about 3 s are [the check of their disks](L13.md).
+  So an outage of 20 s lasts for about 30, and input stops at [the limit of 20 s of running time](../../docs/guide/guarantees.md#when-the-store-is-down).
+- Once the store had taken the checkpoint that waited for it, the next one held the whole outage, 50 MB on each worker. That alone was over the limit, so input stopped again for the 3 s that it took.
+- No worker was evicted in six more runs without another fault. But when we froze one worker during that checkpoint, a healthy one was evicted 1.8 s later for `LostLog`, and commits all but stopped for 15 s.
+  It was the frozen worker's backup. A worker encoded its redo logs before its heartbeats showed the new view, and a member that stays in an old view for 1.5 s counts as having lost the log.
+- One or two workers whose probes a returning store answered 3 s late would be evicted too, for `LostStore`. Only a test has shown that. We do not know what caused the first view of the run above.
 
-**Test.** None. The commands above need Kafka, Ceph and a whole machine.
+**Fix.** After a checkpoint that was long overdue, input goes on for 5 s of running time while the next one is saved. A worker reports a new view before it encodes its redo logs.
+Until the store has taken two checkpoints after an outage, a failed probe counts as the store's trouble. A worker that still cannot write is evicted once it has held up a checkpoint for 13 s.
 
-**Cost.** None.
+These runs took turns on a quiet machine, with the load above for 50 s or more. The check passed in all of them. "After" lacks the earlier report of a new view.
 
-**Still open.** After an outage of the store at peak load, commits can stop for 10 s and millions of calls can be refused, while the store is already returning.
-We saw no gap near 30 s. But the longest one ended only after its load had, so we have not shown that it stays under 30 s if the load goes on.
+| | commit 40d9e87 | after |
+|---|---|---|
+| 20 s: longest gap | 4.3, 2.4, 2.8, 2.7 s | 2.9, 2.9, 1.1, 3.4 s |
+| 20 s: second gap, while the store served | 1.1, 1.5, 1.8, 2.0 s | none |
+| 20 s: calls refused, of 12.5 million | 3.3, 1.8, 1.7, 1.7 million | 8, 7, 5, 1.1 million |
+| 30 s: longest gap | 14.6 s | 11.1 s |
+| 20 s, then a frozen worker: later gaps | 4.5 and 3.6 s | 3.2, 2.6 and 0.5 s |
+| 30 s, then a frozen worker: later gaps | 4.3 and 3.6 s | 0.7, 2.2 and 0.5 s |
+
+In each run after the fix, commits resumed within 1 s of the first write that worker 0 got through.
+
+**Test.** The scenario `the_store_returns`, and `a_store_that_catches_up_after_an_outage_may_answer_a_few_workers_late`. Every scenario checks that a worker sends no frame in a view that it has not yet reported.
+
+**Cost.** The unsaved epochs can take 25 s instead of 20, if the store fails again at once. A worker for which alone the store does not return is evicted after 15 s instead of 3.
+
+**Limits.** Calls are still refused while an outage outlasts the limits, and until the cluster has worked off its clients' retries. Input does wait for the large checkpoint if the limit on unsaved bytes was reached, or that of [H38](H38.md).

@@ -57,7 +57,7 @@ They come about 3.5 s later than before. A likely cause is that each OSD's disk 
 
 ## The load goes on while the store returns
 
-Here the load lasts for 20 s after Ceph is started again. [U10](U10.md) has the commands and the details. The check passed in all six runs.
+Here the load lasts for 20 s after Ceph is started again. [U10](U10.md) has the commands, the details and the later fix. The check passed in all six runs.
 
 | | 3d6868b | 4561f66 |
 |---|---|---|

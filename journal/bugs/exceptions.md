@@ -37,7 +37,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 
 | exception | verdict |
 |---|---|
-| Very large state takes over 30 s to recover. | **Unavoidable** for a system that loads its state, since that takes time in proportion to its size. Standby copies of every partition would avoid it, and are **not yet examined**. |
+| Very large state takes over 30 s to recover. | **Unavoidable** for a system that loads its state, since that takes time in proportion to its size. Standby copies would double the memory, and would not help once all workers are lost. |
 | Starved machines take over 30 s. | **Unavoidable.** No time can be promised without CPU time. |
 | A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless fewer than a seventh of the busy workers are left. That is a **known issue**. |
 | A broker of your own Kafka with a slow disk slows or stops commits. | **Known issue.** [H30](H30.md) says why an election does not help. |
@@ -45,9 +45,9 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | The watchdog does not help if only Epochwright's nodes cannot reach a broker. | **Removed** by [H30](H30.md). |
 | After a crash of all three brokers, your own Kafka may need all three. | **Known issue.** |
 | A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |
-| A busy cluster may place partitions by load, up to 20% above the average. | **Not yet examined.** It is deliberate, and affects no reply. |
+| A busy cluster may place partitions by load, up to 20% above the average. | **Unavoidable** if a skewed load is to be spread. With three hot partitions of 1,024 on eight workers, as in `hot_partitions_are_parted_once_and_counts_return_when_they_cool`, equal counts leave some worker 28% above the mean load. Counts stay equal under an even load, and become so again when the skew ends. |
 | An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). A call that has another process kill its worker is then only held, which is **unavoidable**: nothing tells that from an operator's kill. |
-| A worker stays within its memory limit only if that is at least 1 GiB. | **Not yet examined.** Some minimum is unavoidable, but a lower limit is accepted, and we have not found the least that holds. |
+| A worker stays within its memory limit only if that is at least 1 GiB. | **Unavoidable** for some minimum. With 256, 320 and 512 MiB, two workers stayed within the limit through a sale, 300 MB of profiles and a kill, in one run each. With 192 and 128 MiB they did too, but did not finish the loads. With 64 MiB they took 100. A limit below 512 MiB is accepted with a warning. |
 
 ## Time, timers and events
 

@@ -89,9 +89,9 @@ impl Redo {
             shard,
             from: from[usize::from(shard)],
         }));
-        let mut redo = Self { stage: Stage::Reading { shards, authors }, ..Self::default() };
-        redo.send_batches(cx, membership);
-        redo
+        // Encoding the batches can take seconds. It is left to the next turn, so that the heartbeats
+        // show the new view meanwhile. A member that stays in an old one is evicted.
+        Self { stage: Stage::Reading { shards, authors }, ..Self::default() }
     }
 
     /// Takes the next record of a shard that is being read, or `None` at its end.

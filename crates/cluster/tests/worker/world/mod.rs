@@ -232,9 +232,15 @@ impl World {
         }
         node.read_shards(&self.shards);
         let now = Now { elapsed: Duration::from_millis(self.millis), unix_micros: self.millis };
+        let reported_view = node.worker.condition().view;
         let heard = node.events.drain(..).map(|event| node.worker.handle(now, event)).count();
         let wake = node.worker.advance(now);
         let effects = Vec::from_iter(std::iter::from_fn(|| node.worker.next_effect()));
+        assert!(
+            node.worker.condition().view == reported_view
+                || !effects.iter().any(|effect| matches!(effect, Effect::Send(_))),
+            "{name} worked in a view before it could report that view"
+        );
         let busy = heard > 0 || !effects.is_empty() || wake == Ok(Some(now.elapsed));
         effects.into_iter().for_each(|effect| self.carry_out(name, effect));
         if let Err(halt) = wake {
