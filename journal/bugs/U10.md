@@ -49,7 +49,7 @@ These runs took turns on a quiet machine, with the load above for 50 s or more. 
 
 In each run after the fix, commits resumed within 1 s of the first write that worker 0 got through.
 
-**Test.** The scenario `the_store_returns`, and `a_store_that_catches_up_after_an_outage_may_answer_a_few_workers_late`. Every scenario checks that a worker sends no frame in a view that it has not yet reported.
+**Test.** The scenario `the_store_returns`, and `a_store_that_catches_up_after_an_outage_may_answer_a_few_workers_late`. No test fails without the earlier report of a new view, and no run has confirmed that it prevents that eviction.
 
 **Cost.** The unsaved epochs can take 25 s instead of 20, if the store fails again at once. A worker for which alone the store does not return is evicted after 15 s instead of 3.
 
