@@ -29,6 +29,8 @@ def find_loss(sent: Any, read: Any) -> str | None:
     if isinstance(sent, _SEQUENCES) and isinstance(read, _SEQUENCES):
         return _first_loss(sent, read)
     if isinstance(sent, dict) and isinstance(read, dict):
+        if len(read) < len(sent):
+            return "an entry of a `dict` would be lost"
         return _first_loss([*sent, *sent.values()], [*read, *read.values()])
     if isinstance(sent, _SEQUENCES + _SETS) and isinstance(read, _SETS):
         # The items have lost their order. Only the types of what was read matter here.

@@ -45,6 +45,7 @@ PASSED: dict[str, list[Any]] = {
     "number": [2**53, 2**53 + 1],
     "seats": [[Seat(1)], (Box(1, 2),), "text"],
     "chosen": [[Seat(2), Seat(1)], {Box(1, 2)}],
+    "anything": [{1: 2}, {1: 2, "1": 3}],
     "time": [datetime(2030, 1, 1, tzinfo=timezone(timedelta(seconds=it))) for it in (60, 30)],
 }
 
@@ -56,6 +57,7 @@ class Relay(Entity):
         seats: tuple[Seat, ...] = (),
         chosen: frozenset[Seat] = frozenset(),
         time: datetime | None = None,
+        anything: Any = None,
     ) -> None:
         pass
 

@@ -51,7 +51,11 @@ pub(crate) fn decode_whole<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
     unknown: Parts,
 ) -> Result<T, String> {
-    let value = decode(bytes, unknown)?;
+    let value = match decode(bytes, unknown) {
+        // Serde's ignored parts cannot be tracked under a key such as a tuple. The comparison needs no help.
+        Err(problem) if problem == "non-string key" => stored::read(bytes)?,
+        decoded => decoded?,
+    };
     if let Parts::Refuse = unknown {
         stored::check_kept(bytes, &value)?;
     }
