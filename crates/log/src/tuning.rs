@@ -36,6 +36,8 @@ pub(crate) struct EmbeddedTuning {
     /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
     /// number.
     pub(crate) append_overhead_bytes: usize,
+    /// How many earlier starts of the server its folder remembers.
+    pub(crate) max_starts: usize,
     /// The most appends in one group commit, and the most unacknowledged appends on one connection.
     /// One connection can therefore fill a group.
     pub(crate) max_group: usize,
@@ -121,6 +123,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         heartbeat: Duration::from_secs(1),
         reconnect_pause: Duration::from_millis(50),
         append_overhead_bytes: 256,
+        max_starts: 100,
         max_group: 4096,
         segment_bytes: 32 << 20,
         clock_interval: Duration::from_secs(5),

@@ -12,9 +12,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::wire::{self, Incoming, Outgoing, Remote, Request};
+use super::folder::Identity;
+use super::wire::{self, Action, Incoming, Outgoing, Remote, Request};
 use crate::tuning::TUNING;
-use crate::{LogError, MAX_RECORD_BYTES, Offset};
+use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
 
 struct Waiter {
     deadline: Instant,
@@ -32,9 +33,14 @@ pub(super) struct Appender {
 
 impl Appender {
     /// Connects only once there is something to append.
-    pub(super) fn start(runtime: &Handle, server: Remote, request: Request) -> Appender {
+    pub(super) fn start(
+        runtime: &Handle,
+        server: Remote,
+        identity: Identity,
+        stream: Stream,
+    ) -> Appender {
         let (queue, appends) = mpsc::unbounded_channel();
-        runtime.spawn(async move { run(&server, &request, appends).await });
+        runtime.spawn(async move { run(&server, identity, stream, appends).await });
         Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)) }
     }
 
@@ -59,21 +65,25 @@ impl Appender {
     }
 }
 
-async fn run(server: &Remote, request: &Request, mut queue: Queue) {
+async fn run(server: &Remote, identity: Identity, stream: Stream, mut queue: Queue) {
+    let request = Request::Use(identity, stream, Action::Append);
     while let Some((record, waiter)) = queue.recv().await {
         let mut cause = LogError::unavailable("the server does not answer");
         let connection = loop {
             if Instant::now() >= waiter.deadline {
                 break Err(cause);
             }
-            match wire::dial(server, request).await {
+            match wire::dial(server, &request).await {
                 Ok(connection) => break Ok(connection),
                 Err(error) => cause = error,
             }
             sleep(TUNING.embedded.reconnect_pause).await;
         };
         match connection {
-            Ok(connection) => pipeline(connection, (record, waiter), &mut queue).await,
+            Ok((connection, run)) => {
+                let confirm = |offset: &Offset| server.seen.record(stream, *offset, run);
+                pipeline(connection, (record, waiter), &mut queue, confirm).await
+            }
             Err(error) => drop(waiter.outcome.send(Err(error))),
         }
     }
@@ -84,6 +94,7 @@ async fn pipeline(
     (mut incoming, mut outgoing): (Incoming, Outgoing),
     first: (Bytes, Waiter),
     queue: &mut Queue,
+    confirm: impl Fn(&Offset),
 ) {
     let (sent, mut in_flight) = mpsc::unbounded_channel::<Waiter>();
     let outgoing = &mut outgoing;
@@ -106,7 +117,8 @@ async fn pipeline(
             };
             let Some(waiter) = waiter else { return Ok(()) };
             let answer = timeout_at(waiter.deadline, incoming.receive()).await;
-            let _ = waiter.outcome.send(answer.map_err(LogError::unavailable)??);
+            let outcome: Result<Offset, LogError> = answer.map_err(LogError::unavailable)??;
+            let _ = waiter.outcome.send(outcome.inspect(&confirm));
         }
     };
     if let Err(error) = tokio::try_join!(send, receive) {

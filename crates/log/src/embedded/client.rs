@@ -9,7 +9,6 @@ use bytes::Bytes;
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{FutureExt, TryFutureExt};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -41,10 +40,7 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
         .map_err(|e| AttemptError::Transient(e.to_string()))?;
     let runtime = Handle::current();
     let appenders = Stream::all(identity.shards)
-        .map(|stream| {
-            let request = Request::Use(identity, stream, Action::Append);
-            (stream, Appender::start(&runtime, server.clone(), request))
-        })
+        .map(|stream| (stream, Appender::start(&runtime, server.clone(), identity, stream)))
         .collect();
     let topics = Arc::new(TopicClient::new(server.clone(), identity));
     Ok(Arc::new(Client { server, identity, appenders, topics, runtime }))
@@ -61,9 +57,7 @@ impl Log for Client {
         stream: Stream,
         record: Bytes,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        let seen = self.server.seen.clone();
-        let appended = self.appenders[&stream].append(record);
-        appended.inspect_ok(move |&offset| seen.record(stream, offset)).boxed()
+        self.appenders[&stream].append(record)
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
@@ -105,7 +99,7 @@ pub(super) async fn ask<T: DeserializeOwned>(
     request: &Request,
 ) -> Result<T, LogError> {
     let exchange = async {
-        let (mut incoming, _outgoing) = wire::dial(server, request).await?;
+        let ((mut incoming, _outgoing), _) = wire::dial(server, request).await?;
         incoming.answer().await
     };
     timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?
@@ -114,13 +108,13 @@ pub(super) async fn ask<T: DeserializeOwned>(
 /// Feeds a reader from one connection, until the reader is dropped or the connection fails.
 async fn follow(server: &Remote, identity: Identity, feed: &mut Feed) -> Result<(), LogError> {
     let request = Request::Use(identity, feed.stream(), Action::Read { from: feed.next() });
-    let (mut incoming, _outgoing) = wire::dial(server, &request).await?;
+    let ((mut incoming, _outgoing), run) = wire::dial(server, &request).await?;
     while !feed.is_abandoned() {
         let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
         let mut frames = answer.map_err(LogError::unavailable)??;
         let records: Vec<_> = std::iter::from_fn(|| frame::decode(&mut frames)).collect();
         if let Some(last) = records.last() {
-            server.seen.record(feed.stream(), last.offset);
+            server.seen.record(feed.stream(), last.offset, run);
         }
         feed.deliver(records).await?;
         if !frames.is_empty() {

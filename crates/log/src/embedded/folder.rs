@@ -85,6 +85,11 @@ impl Folder {
         self.path.child("clock")
     }
 
+    /// It holds the streams' ends at the last starts of the server.
+    pub(super) fn starts(&self) -> LogPath {
+        self.path.child("starts")
+    }
+
     /// It has a note of each topic's end.
     pub(super) fn topic_ends(&self) -> LogPath {
         self.path.child("topic-ends")

@@ -15,7 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::folder::{Folder, Identity};
-use super::stale_copy::{Ends, StaleCopyAlarm};
+use super::stale_copy::{Ends, StaleCopyAlarm, Starts};
 use super::topics::{Threads, TopicServer};
 use super::wire::{self, Action, Incoming, Outgoing, Request};
 use super::writer::Writer;
@@ -57,12 +57,14 @@ pub struct Server {
     address: SocketAddr,
     acceptor: JoinSet<()>,
     writers: Threads,
+    folder: Arc<Folder>,
 }
 
 struct Streams {
     identity: Identity,
     writers: BTreeMap<Stream, Writer>,
     topics: TopicServer,
+    starts: Starts,
     alarm: StaleCopyAlarm,
 }
 
@@ -80,7 +82,7 @@ impl Server {
         event_retention: Duration,
     ) -> io::Result<Server> {
         let path = dir.to_owned();
-        let (streams, writers) = spawn_blocking(move || Streams::open(&path, shards))
+        let (streams, writers, folder) = spawn_blocking(move || Streams::open(&path, shards))
             .await?
             .map_err(|error| explain(error, format!("cannot open the log in {}", dir.display())))?;
         let listener = when_port_is_free(listen, || TcpListener::bind(listen))
@@ -91,7 +93,7 @@ impl Server {
         let streams = Arc::new(streams);
         acceptor.spawn(accept(listener, links, streams.clone()));
         acceptor.spawn(async move { match streams.topics.expire(event_retention).await {} });
-        Ok(Server { address, acceptor, writers })
+        Ok(Server { address, acceptor, writers, folder })
     }
 
     pub fn address(&self) -> LogAddress {
@@ -105,6 +107,10 @@ impl Server {
         for writer in writers {
             let _ = spawn_blocking(|| writer.join()).await;
         }
+        // A connection that was aborted, or its blocking work, may still hold the folder.
+        while Arc::get_mut(&mut self.folder).is_none() {
+            tokio::time::sleep(TUNING.embedded.reconnect_pause).await;
+        }
     }
 }
 
@@ -113,22 +119,24 @@ fn explain(error: io::Error, context: String) -> io::Error {
 }
 
 impl Streams {
-    fn open(dir: &Path, shards: u16) -> io::Result<(Streams, Threads)> {
+    fn open(dir: &Path, shards: u16) -> io::Result<(Streams, Threads, Arc<Folder>)> {
         let folder = Arc::new(Folder::open(dir, shards)?);
         let alarm = StaleCopyAlarm::open(dir)?;
         let threads = Threads::default();
         let (identity, topics) =
             (folder.identity, TopicServer::new(folder.clone(), threads.clone()));
-        let mut streams = Streams { identity, writers: BTreeMap::new(), topics, alarm };
+        let (mut writers, mut ends) = (BTreeMap::new(), BTreeMap::new());
         let recovered: Vec<_> = Stream::all(folder.identity.shards)
             .map(|stream| Ok((stream, folder.recover(stream)?)))
             .collect::<io::Result<_>>()?;
         for (stream, files) in recovered {
             let (writer, thread) = Writer::start(folder.clone(), stream.to_string(), files)?;
-            streams.writers.insert(stream, writer);
+            ends.insert(stream, writer.confirmed.borrow().bounds().end);
+            writers.insert(stream, writer);
             threads.lock().push(thread);
         }
-        Ok((streams, threads))
+        let starts = Starts::add(&folder.starts(), ends);
+        Ok((Streams { identity, writers, topics, starts, alarm }, threads, folder))
     }
 
     /// Fails unless this is the log that the client knows, with all that the client has seen of it.
@@ -137,9 +145,8 @@ impl Streams {
             let message = "it was replaced by another at the same address; restore its folder";
             return Err(LogError::Corrupt(message.into()));
         }
-        for (&stream, writer) in &self.writers {
-            let end = writer.confirmed.borrow().bounds().end;
-            if let Some(&seen) = seen.get(&stream).filter(|&&seen| seen > end) {
+        for (&stream, &(seen, run)) in seen {
+            if self.starts.end_after(run, stream).is_some_and(|end| end < seen) {
                 self.alarm.raise(stream, seen);
             }
         }
@@ -178,6 +185,7 @@ async fn serve_connection(
 ) -> Result<(), LogError> {
     let link = links.accept(socket).await.map_err(LogError::unavailable)?;
     let (mut incoming, mut outgoing) = wire::split(link);
+    outgoing.send(&streams.starts.present()).await?;
     let (request, seen) =
         timeout(TUNING.timeout, incoming.receive()).await.map_err(LogError::unavailable)??;
     let (identity, stream, action) = match request {

@@ -1,8 +1,9 @@
 //! Detects that the log's folder was replaced by an older copy.
 //!
 //! There is no second replica to compare with, but the clients remember. Whenever a client
-//! connects, it reports how far it has seen every stream. If that is beyond the end, the log has
-//! lost records and would reuse their offsets, so it refuses all requests from then on.
+//! connects, it reports how far it has seen every stream, and in which [`Run`] of the server. If the
+//! next run began with less than that, the log has lost records and reuses their offsets. So it refuses
+//! all requests from then on. Its present ends would not show that, since it may have grown back.
 //!
 //! A copy that is put back while no client is running is not detected. That is a restore from a
 //! backup.
@@ -13,27 +14,75 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
-use super::folder::save;
+use super::folder::{load, save};
 use super::log_path::LogPath;
+use crate::tuning::TUNING;
 use crate::{LogError, Offset, Stream};
 
-pub(super) type Ends = BTreeMap<Stream, Offset>;
+/// The life of one server process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Run {
+    /// It counts the starts. An old copy uses numbers again.
+    number: u64,
+    nonce: u64,
+}
 
-/// The end of each stream, as far as one client has seen it.
+/// The end of each stream as far as a client has seen it, and the run in which it saw that.
+pub(super) type Ends = BTreeMap<Stream, (Offset, Run)>;
+
 #[derive(Clone, Default)]
 pub(super) struct SeenOffsets(Arc<Mutex<Ends>>);
 
 impl SeenOffsets {
-    pub(super) fn record(&self, stream: Stream, offset: Offset) {
+    pub(super) fn record(&self, stream: Stream, offset: Offset, run: Run) {
         let mut ends = self.0.lock();
-        let end = ends.entry(stream).or_default();
-        *end = (*end).max(offset + 1);
+        if ends.get(&stream).is_none_or(|(end, _)| *end <= offset) {
+            ends.insert(stream, (offset + 1, run));
+        }
     }
 
     pub(super) fn ends(&self) -> Ends {
         self.0.lock().clone()
+    }
+}
+
+type Start = (Run, BTreeMap<Stream, Offset>);
+
+/// The ends of the streams at the start of each run.
+pub(super) struct Starts {
+    /// The oldest is first.
+    earlier: Vec<Start>,
+    present: Start,
+}
+
+impl Starts {
+    /// Begins a run. Any later start holds all that a client may have seen before, so a file that
+    /// is lost or cannot be saved only weakens the check, and does not stop the log.
+    pub(super) fn add(file: &LogPath, ends: BTreeMap<Stream, Offset>) -> Starts {
+        let mut earlier: Vec<Start> = load(file).unwrap_or_default();
+        earlier.drain(..earlier.len().saturating_sub(TUNING.embedded.max_starts));
+        let number = earlier.last().map_or(0, |(run, _)| run.number + 1);
+        let mut present = (Run { number, nonce: rand::random() }, ends);
+        if let Err(error) = save(file, &Vec::from_iter(earlier.iter().chain([&present]))) {
+            tracing::warn!(%error, "cannot note this start in {}", file.display());
+            // No start in the file may be taken for a later one.
+            present.0.number = u64::MAX;
+        }
+        Starts { earlier, present }
+    }
+
+    pub(super) fn present(&self) -> Run {
+        self.present.0
+    }
+
+    /// The end of `stream` at the first known start after `run`, unless that run is the present one.
+    pub(super) fn end_after(&self, run: Run, stream: Stream) -> Option<Offset> {
+        let is_later = |(other, _): &&Start| *other != run && other.number >= run.number;
+        let (_, ends) = self.earlier.iter().find(is_later).unwrap_or(&self.present);
+        ends.get(&stream).copied().filter(|_| run != self.present())
     }
 }
 

@@ -1,5 +1,6 @@
 //! The protocol between client and server. A connection carries one [`Request`] and the messages
-//! that follow from it, so a slow reader or a busy stream delays nothing else.
+//! that follow from it, so a slow reader or a busy stream delays nothing else. The server begins by
+//! naming its [`Run`].
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
-use super::stale_copy::{Ends, SeenOffsets};
+use super::stale_copy::{Ends, Run, SeenOffsets};
 use super::topics::TopicRequest;
 use crate::tuning::TUNING;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
@@ -62,18 +63,23 @@ pub(super) struct Remote {
     pub(super) seen: SeenOffsets,
 }
 
-/// Opens a connection, and sends `request` and the stream ends that this client has seen.
+/// Opens a connection, and sends `request` and the stream ends that this client has seen. Also returns
+/// the run that answers.
 pub(super) async fn dial(
     Remote { links, address: server, seen }: &Remote,
     request: &Request,
-) -> Result<(Incoming, Outgoing), LogError> {
-    let link = tokio::time::timeout(TUNING.embedded.heartbeat, links.dial(server))
+) -> Result<((Incoming, Outgoing), Run), LogError> {
+    let open = async {
+        let link = links.dial(server).await;
+        let (mut incoming, mut outgoing) =
+            split(link.map_err(|error| LogError::unavailable(format!("{server}: {error}")))?);
+        outgoing.send(&(request, seen.ends())).await?;
+        let run = incoming.receive().await?;
+        Ok(((incoming, outgoing), run))
+    };
+    tokio::time::timeout(TUNING.embedded.heartbeat, open)
         .await
         .map_err(|_| LogError::unavailable(format!("{server} does not answer")))?
-        .map_err(|error| LogError::unavailable(format!("{server}: {error}")))?;
-    let (incoming, mut outgoing) = split(link);
-    outgoing.send(&(request, seen.ends())).await?;
-    Ok((incoming, outgoing))
 }
 
 impl Incoming {

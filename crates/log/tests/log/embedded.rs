@@ -299,6 +299,59 @@ async fn a_log_that_was_rolled_back_serves_nobody_once_a_client_has_seen_more() 
 }
 
 #[tokio::test]
+async fn an_old_copy_is_noticed_although_it_has_grown_back_and_been_restarted() {
+    // The copy is from before the client's run of the server, or from that run, or nothing is put back.
+    for (copied_in, restarts) in [0, 1, 2].into_iter().flat_map(|run| [(run, 1), (run, 3)]) {
+        let (dir, listen) = (log_with([numbered(0)]).await, free_address());
+        let files = [segments(&dir).remove(0), dir.path().join("starts")];
+        let copy = || files.each_ref().map(|file| fs::read(file).unwrap_or_default());
+        let before = copy();
+        let mut server = Server::start(&listen, dir.path(), 1).await.unwrap();
+        let copies = [before, copy()];
+        let paused = connect(&server.address()).await.unwrap();
+        assert_eq!(paused.append(Stream::Control, numbered(1)).await, Ok(1));
+        let mut old = copies.get(copied_in);
+        for _ in 0..restarts {
+            server.stop().await;
+            for (file, bytes) in files.iter().zip(old.take().into_iter().flatten()) {
+                fs::write(file, bytes).unwrap();
+            }
+            server = Server::start(&listen, dir.path(), 1).await.unwrap();
+            let newcomer = connect(&server.address()).await.unwrap();
+            newcomer.append(Stream::Control, numbered(2)).await.unwrap();
+        }
+        for client in [paused, connect(&server.address()).await.unwrap()] {
+            let is_refused =
+                matches!(client.bounds(Stream::Shard(0)).await, Err(LogError::Corrupt(_)));
+            assert_eq!(is_refused, copied_in < 2, "{copied_in} {restarts}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_log_whose_note_of_its_starts_is_lost_or_cannot_be_saved_serves_its_old_clients() {
+    let (dir, listen) = (log_with([]).await, free_address());
+    let (starts, draft) = (dir.path().join("starts"), dir.path().join("starts.draft"));
+    let mut clients = Vec::new();
+    for run in 0..7 {
+        match run {
+            2 => fs::create_dir(&draft).unwrap(),
+            3 => fs::remove_dir(&draft).unwrap(),
+            4 => fs::write(&starts, "damaged").unwrap(),
+            _ => {}
+        }
+        let server = Server::start(&listen, dir.path(), 1).await.unwrap();
+        let client = connect(&server.address()).await.unwrap();
+        assert_eq!(client.append(Stream::Control, numbered(run)).await, Ok(run));
+        clients.push(client);
+        for client in &clients {
+            assert_eq!(client.bounds(Stream::Control).await, Ok(0..run + 1));
+        }
+        server.stop().await;
+    }
+}
+
+#[tokio::test]
 async fn a_topic_keeps_its_incarnation_until_it_is_made_again() {
     let dir = tempdir().unwrap();
     let incarnation = async || {

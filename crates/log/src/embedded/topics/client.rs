@@ -52,7 +52,7 @@ impl Topics for TopicClient {
             let request = self.request(TopicRequest::Publish(topic.into()));
             let (mut incoming, mut outgoing) = match idle {
                 Some((incoming, outgoing, _)) => (incoming, outgoing),
-                None => wire::dial(&self.server, &request).await?,
+                None => wire::dial(&self.server, &request).await?.0,
             };
             outgoing.send(&Vec::from_iter(messages.iter().map(|message| &message.value))).await?;
             let end = incoming.answer().await?;
@@ -81,7 +81,7 @@ impl Topics for TopicClient {
         let (server, from) = (self.server.clone(), from[0]);
         let request = self.request(TopicRequest::Read(topic.into(), from));
         let connect = async move {
-            let connection = wire::dial(&server, &request).await?;
+            let (connection, _) = wire::dial(&server, &request).await?;
             Ok(stream::try_unfold((connection, from), async |(mut connection, mut next)| {
                 let records = receive(&mut connection.0, &mut next).await?;
                 Ok(Some((records, (connection, next))))
