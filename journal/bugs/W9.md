@@ -14,7 +14,8 @@ not count.
 
 The store may share the worker's wrong clock. So coordinators carry the time too, and show it in their answers to heartbeats. If
 one has outlived the workers, its time counts, and no wall clock does. Otherwise the coordinators' wall clocks are a third
-opinion, and the earliest of the three counts.
+opinion, and the earliest of the three counts. Neither rule applies if both the store and a coordinator on another host agree with
+the worker's clock. Two machines then show that it is right.
 
 Seed 27011707 showed another cause. A worker was paused in its first epoch, and then took its peers' old readings for fresh,
 because its own last step was. It stayed behind by the whole pause, and held the time back once half of the machines were absent.
@@ -30,7 +31,7 @@ and a store that shares the wrong clock.
 only once the store takes a write. A
 checkpoint's cut in such a cluster has one more field at its end; older cuts still load. The frames between workers have new
 fields, and so has the answer to a heartbeat. After a full stop, a coordinator's clock that is behind can hold the time back, as
-the store's can.
+the store's can, unless a coordinator on another host than the worker's is right.
 
 **Still open.** No system can keep all three promises if every process was stopped, and only one clock is in reach afterwards.
 Compare a stop of a year with right clocks, and a stop of a minute after which that clock is a year ahead. The processes see the
@@ -38,7 +39,8 @@ same in both. The first needs the time to move by a year, the second forbids it,
 clock, since a long stop is the common case, and a process cannot tell whether the store's clock is its own.
 `one_machine_cannot_move_the_time_although_the_store_shares_its_clock` and `testing/known-bugs/store-shares-the-one-wrong-clock.py`
 show it, and are expected to fail.
-Two clocks that differ are no better: either may be the wrong one. We take the earlier, since a time that is behind catches up when
+Two clocks that differ are no better: either may be the wrong one. The store does not settle that, since it may share either.
+`the_only_remote_coordinator_cannot_hold_the_time_back_after_a_full_stop` is expected to fail. We take the earlier, since a time that is behind catches up when
 more machines return. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
 original fault. It is not followed until more machines return, or the workers and coordinators restart.
 
@@ -47,3 +49,7 @@ first fix had caused a new bug there: calls committed with a time 12 hours behin
 believed any clock that was ahead by under 15 minutes. The store's clock replaces both rules. With real processes and a folder
 store, the time was then right to 20 ms after that stop, also with two machines of five, and with a lone clock that was five
 minutes or a year ahead. The simulator no longer excuses a minority of clocks that has been alone for long.
+A second check found that the coordinators' clocks had caused two new bugs, with all other clocks right. One coordinator of two
+held the time back after a full stop, if its clock was behind. So did one that had been suspended while the workers were lost. The
+rule of two machines mends both: `of_two_coordinators_neither_moves_the_time_after_a_full_stop` and
+`a_coordinator_that_was_suspended_does_not_hold_the_time_back`. These ran only on the model of the clocks.

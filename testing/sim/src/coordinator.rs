@@ -2,11 +2,10 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use epochwright_cluster::ControlRecord;
 use epochwright_cluster::coordinator::{Coordinator, Reason, Settings};
-use epochwright_cluster::worker::{CoordinatorClock, Now};
+use epochwright_cluster::worker::{Now, ReceivedClock};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -54,10 +53,11 @@ impl World {
     }
 
     /// The clocks of the coordinators that are running. Their wall clocks are right.
-    pub(crate) fn coordinator_clocks(&self) -> Vec<(CoordinatorClock, Duration)> {
+    pub(crate) fn coordinator_clocks(&self) -> Vec<ReceivedClock> {
         let (all, now) = (self.coordinators.borrow(), self.true_now());
         let running = all.values().filter(|it| !it.scope.has_ended() && !it.scope.is_paused());
-        running.map(|it| (it.coordinator.borrow_mut().read_clock(now), now.elapsed)).collect()
+        let clocks = running.map(|it| it.coordinator.borrow_mut().read_clock(now));
+        clocks.map(|clock| ReceivedClock { clock, at: now.elapsed, is_remote: true }).collect()
     }
 
     fn true_now(&self) -> Now {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
-use super::{CoordinatorClock, Loss, LostStack, PeerFrame, PeerMessage, Pressure};
+use super::{Loss, LostStack, PeerFrame, PeerMessage, Pressure, ReceivedClock};
 use crate::{Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -95,8 +95,8 @@ pub enum Event {
     Inspected(Result<Epoch, String>),
     /// The store's clock, in microseconds since 1970, or nothing if it could not be read.
     StoreClock(Option<u64>),
-    /// The last clock that each coordinator has shown, and when that was, as in [`Now::elapsed`].
-    CoordinatorClocks(Vec<(CoordinatorClock, Duration)>),
+    /// The last clock that each coordinator has shown.
+    CoordinatorClocks(Vec<ReceivedClock>),
     Audited {
         view: ViewNumber,
         checkpoint: Epoch,

@@ -48,7 +48,7 @@ pub use crate::tuning::Settings;
 pub use checkpoint::store_watch::{Loss, LostStack, Witness};
 pub use effect::{Effect, TrimPoint};
 pub(crate) use epoch::clock::Clock;
-pub use epoch::clock::CoordinatorClock;
+pub use epoch::clock::{CoordinatorClock, ReceivedClock};
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::status::{PeerFrame, PeerSummary};
 pub use event::{Event, Now};

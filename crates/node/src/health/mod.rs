@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use epochwright_cluster::worker::CoordinatorClock;
+use epochwright_cluster::worker::{CoordinatorClock, ReceivedClock};
 use epochwright_cluster::{
     Activity, Condition, EngineState, Handshake, HeartbeatAnswer, Liveness, Load, Member,
     ProgressCounter, Service, TUNING, View,
@@ -43,6 +43,7 @@ pub(crate) struct HealthReporter {
 struct Shared {
     links: Links,
     incarnation: u64,
+    address: String,
     started: Instant,
     liveness: Mutex<Liveness>,
     condition: Mutex<Condition>,
@@ -72,6 +73,7 @@ impl HealthReporter {
         let shared = Arc::new(Shared {
             links,
             incarnation: me.incarnation,
+            address: me.address.clone(),
             started: Instant::now(),
             liveness: Mutex::new(Liveness::new(me)),
             condition: Mutex::default(),
@@ -136,12 +138,15 @@ impl HealthReporter {
     }
 
     /// The coordinators' clocks, each with the time from `origin` to its arrival.
-    pub(crate) fn coordinator_clocks(
-        &self,
-        origin: std::time::Instant,
-    ) -> Vec<(CoordinatorClock, Duration)> {
+    pub(crate) fn coordinator_clocks(&self, origin: std::time::Instant) -> Vec<ReceivedClock> {
         let clocks = self.shared.clocks.lock();
-        clocks.values().map(|(clock, at)| (*clock, at.into_std() - origin)).collect()
+        let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+        let received = clocks.iter().map(|(address, &(clock, at))| ReceivedClock {
+            clock,
+            at: at.into_std() - origin,
+            is_remote: host(address) != host(&self.shared.address),
+        });
+        received.collect()
     }
 
     /// Whether neither the log nor any coordinator has answered for a while.

@@ -19,8 +19,9 @@
 //! A worker that has just started knows only the time of the last cut, and not how long ago that was. It
 //! is *sure* of the time once its own clock has agreed with the cuts, or a sure worker has told it. If
 //! machines are absent and no worker is sure, a long outage looks the same as a clock that is ahead. Input
-//! then waits a while for the other machines. After that other clocks decide between the two. Coordinators
-//! carry the time too, so one that has outlived the workers knows it. Otherwise the earliest of the
+//! then waits a while for the other machines. After that other clocks decide between the two. The
+//! worker's clock is right if both the store and a coordinator on another host agree with it. Failing that,
+//! a coordinator that has outlived the workers has carried the time. Otherwise the earliest of the
 //! worker's, the store's and the coordinators' clocks counts, since any of them may share a machine.
 
 use std::collections::BTreeMap;
@@ -51,6 +52,16 @@ pub struct CoordinatorClock {
     carried: Option<u64>,
 }
 
+/// A coordinator's clock, as a worker has received it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReceivedClock {
+    pub clock: CoordinatorClock,
+    /// When it arrived, as in [`Now::elapsed`].
+    pub at: Duration,
+    /// Whether that coordinator's address has another host than the worker's.
+    pub is_remote: bool,
+}
+
 /// One process's knowledge of the cluster's time. It outlives views.
 #[derive(Debug, Default)]
 pub(crate) struct Clock {
@@ -65,8 +76,7 @@ pub(crate) struct Clock {
     unsure_since: Option<Duration>,
     is_in_doubt: bool,
     store: StoreClock,
-    /// Each with the reading of the monotonic clock at which it arrived.
-    coordinators: Vec<(CoordinatorClock, Duration)>,
+    coordinators: Vec<ReceivedClock>,
     /// Since when the clocks of a view that lacks machines have agreed with the cluster's time.
     agrees_since: Option<Duration>,
 }
@@ -160,30 +170,34 @@ impl Clock {
         Reading { worker, wall: now.unix_micros, carried: self.carried(now), is_sure: self.is_sure }
     }
 
-    /// The time that the coordinators have carried, or else the earliest of this machine's clock, the
-    /// store's and theirs. One that is behind the last cut is wrong, and does not count.
+    /// The last paragraph of this module's description has the rules. A clock that is behind the last
+    /// cut is wrong, and does not count.
     fn time_after_outage(&self, now: Now) -> Option<u64> {
         let advance = |time: u64, at| time.saturating_add(micros(now.elapsed.saturating_sub(at)));
         let (wall, carried) = (now.unix_micros, self.carried(now));
         let theirs = |clock: fn(&CoordinatorClock) -> Option<u64>| {
             let times =
-                self.coordinators.iter().filter_map(|(it, at)| Some(advance(clock(it)?, *at)));
+                self.coordinators.iter().filter_map(|it| Some(advance(clock(&it.clock)?, it.at)));
             median(times.filter(|time| *time >= carried || is_close(*time, carried)).collect())
         };
         let unless_close = |time| if is_close(wall, time) { wall } else { time };
-        if let Some(time) = theirs(|it| it.carried) {
-            return Some(unless_close(time));
-        }
-        let StoreClock::Known { time, between } = self.store else { return None };
+        let carried_by_them = theirs(|it| it.carried).map(unless_close);
+        let StoreClock::Known { time, between } = self.store else { return carried_by_them };
         let [latest, earliest] = between.map(|at| advance(time, at));
-        let latest =
-            latest + micros(TUNING.worker.store_clock_step + TUNING.worker.clock_tolerance);
+        let tolerance = micros(TUNING.worker.clock_tolerance);
+        let latest = latest + micros(TUNING.worker.store_clock_step) + tolerance;
+        let agrees =
+            |it: &ReceivedClock| it.is_remote && is_close(wall, advance(it.clock.wall, it.at));
+        let earliest_allowed = carried.max(earliest.saturating_sub(tolerance));
+        if (earliest_allowed..=latest).contains(&wall) && self.coordinators.iter().any(agrees) {
+            return Some(wall);
+        }
         let clocks = [
             (wall >= carried).then_some(wall),
             (latest >= carried && !(carried..=latest).contains(&wall)).then_some(earliest),
             theirs(|it| Some(it.wall)).map(unless_close),
         ];
-        Some(clocks.into_iter().flatten().min().unwrap_or(wall))
+        carried_by_them.or(clocks.into_iter().flatten().min()).or(Some(wall))
     }
 
     /// What a coordinator tells the workers.
@@ -192,7 +206,7 @@ impl Clock {
         CoordinatorClock { wall: now.unix_micros, carried: self.is_sure.then(|| self.carried(now)) }
     }
 
-    pub(crate) fn coordinators_answered(&mut self, clocks: Vec<(CoordinatorClock, Duration)>) {
+    pub(crate) fn coordinators_answered(&mut self, clocks: Vec<ReceivedClock>) {
         self.coordinators = clocks;
     }
 
@@ -305,7 +319,7 @@ mod tests {
         last_cut: (Epoch, u64),
         /// By how much the store's clock is wrong, or nothing if it does not answer.
         store: Option<i64>,
-        /// Each with the error of its clock.
+        /// Each with the error of its clock. The first is on the first machine, and the others are not.
         coordinators: Vec<(Clock, i64)>,
     }
 
@@ -341,9 +355,11 @@ mod tests {
                 self.last_cut.0 += 1;
                 let stored = self.store.map(|error| self.now(error).unix_micros);
                 let mut coordinators = std::mem::take(&mut self.coordinators);
-                let shown = Vec::from_iter(coordinators.iter_mut().map(|(clock, error)| {
-                    (clock.show(self.now(*error)), Duration::from_secs(self.second))
-                }));
+                let shown =
+                    Vec::from_iter((0..).zip(&mut coordinators).map(|(n, (clock, error))| {
+                        let now = self.now(*error);
+                        ReceivedClock { clock: clock.show(now), at: now.elapsed, is_remote: n > 0 }
+                    }));
                 for (clock, now) in self.clocks.iter_mut().zip(nows) {
                     clock.coordinators_answered(shown.clone());
                     if clock.asks_store(now) {
@@ -469,6 +485,37 @@ mod tests {
                 assert_eq!(cluster.run(15, |_| vec![worker]), Some(0), "{wrong} {right:03b}");
             }
         }
+    }
+
+    #[test]
+    fn of_two_coordinators_neither_moves_the_time_after_a_full_stop() {
+        for (shared, near, far) in [(0, -5, 0), (0, -3600, 0), (YEAR, YEAR, 0), (0, 0, YEAR)] {
+            let mut cluster = Cluster { store: Some(shared), ..Cluster::new() };
+            cluster.restart(12 * 3600, shared);
+            cluster.coordinators = vec![(Clock::default(), near), (Clock::default(), far)];
+            assert_eq!(cluster.run(15, |_| vec![shared]), Some(0), "{shared} {near} {far}");
+        }
+    }
+
+    #[test]
+    fn a_coordinator_that_was_suspended_does_not_hold_the_time_back() {
+        let mut cluster = Cluster::new();
+        let mut suspended = std::mem::take(&mut cluster.coordinators[0].0);
+        cluster.restart(3600, 0);
+        // Its monotonic clock has stood still for the hour.
+        suspended.anchor.as_mut().unwrap().1 += Duration::from_secs(3600);
+        cluster.coordinators.push((suspended, 0));
+        assert_eq!(cluster.run(15, |_| vec![0]), Some(0));
+    }
+
+    /// A known issue: see journal/bugs/W9.md. It looks as if only that coordinator were right.
+    #[test]
+    #[should_panic = "one clock held the time back"]
+    fn the_only_remote_coordinator_cannot_hold_the_time_back_after_a_full_stop() {
+        let mut cluster = Cluster::new();
+        cluster.restart(12 * 3600, 0);
+        cluster.coordinators.push((Clock::default(), -3600));
+        assert_eq!(cluster.run(15, |_| vec![0]), Some(0), "one clock held the time back");
     }
 
     /// A known issue: see journal/bugs/W9.md. The only coordinator shares that clock too.
