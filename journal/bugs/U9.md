@@ -15,3 +15,5 @@ Mirrors are in the simulator's `--shared-reads` runs. They are often behind, sho
 **Cost.** None.
 
 **Still open.** The fence for a slow Kafka controller is in no simulation. The four tests that failed at a load average of over 100 have not been traced.
+
+**Attacked.** An independent check found that any later eviction of a worker excused its repeated report. Now the eviction must lie between the two runs.

@@ -71,10 +71,11 @@ fn check_retry_elsewhere(rig: &Rig, crash_kind: &str) {
     let reports = reports(rig, crash_kind);
     let (retries, runs): (Vec<_>, Vec<_>) = reports.iter().partition(|(.., is_retry)| *is_retry);
     for attempts in [&runs, &retries] {
-        let (_, repeated) = attempts.split_last().unwrap_or_else(|| panic!("{reports:?}"));
-        let was_evicted =
-            |(view, name, _): &&(u64, String, _)| evictions(rig, name).last() > Some(view);
-        assert!(repeated.iter().all(was_evicted), "{reports:?}");
+        assert!(!attempts.is_empty(), "{reports:?}");
+        for ((view, name, _), (next_view, ..)) in attempts.iter().zip(&attempts[1..]) {
+            let was_evicted = evictions(rig, name).iter().any(|it| view < it && it <= next_view);
+            assert!(was_evicted, "{reports:?}");
+        }
     }
     let (view, judge, _) = retries[0];
     let others = ["worker-0", "worker-1", "worker-2"].into_iter().filter(|name| name != judge);
