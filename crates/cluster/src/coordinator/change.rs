@@ -50,6 +50,7 @@ impl Coordinator {
             return None;
         }
         let faults = self.suspicions.examine(now, &health);
+        self.probation.put_off(&self.moves.stuck_newcomers(now, &health));
         let ready = self.probation.examine(now, &health);
         if let Some(change) = self.failed_upgrade(&health, !faults.is_empty()) {
             return Some(change);

@@ -5,7 +5,8 @@
 //! the intent to happen or to expire.
 //!
 //! Only a finished preload shows that a view fits in memory, and will load in time. So a view that
-//! is not ready is never forced, however long that takes.
+//! is not ready is never forced, however long that takes. But a newcomer whose preload is stuck does not
+//! hold up the other changes for ever. It drops out, and tries again later.
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ struct SeenIntent {
     fingerprint: u64,
     /// Since when it has been ready, and no worker has reported a reason not to force it.
     ready_since: Option<Duration>,
+    first_read: Duration,
     last_read: Duration,
 }
 
@@ -34,7 +36,14 @@ impl Moves {
         let fingerprint = intent.fingerprint();
         let same = self.seen(now).filter(|seen| seen.fingerprint == fingerprint);
         let ready_since = same.and_then(|it| it.ready_since).or(intent.ready.then_some(now));
-        let seen = SeenIntent { intent: intent.clone(), fingerprint, ready_since, last_read: now };
+        let first_read = same.map_or(now, |seen| seen.first_read);
+        let seen = SeenIntent {
+            intent: intent.clone(),
+            fingerprint,
+            ready_since,
+            first_read,
+            last_read: now,
+        };
         *self = Self { current: Some(seen), quiet_until: now };
     }
 
@@ -68,21 +77,41 @@ impl Moves {
         Some(record)
     }
 
+    /// The incarnations of the newcomers whose preloads are stuck, if other changes wait only for them.
+    pub(super) fn stuck_newcomers(&self, now: Duration, health: &ClusterHealth<'_>) -> Vec<u64> {
+        let is_resize = |seen: &&SeenIntent| seen.intent.view.version() == health.version;
+        let Some(seen) = self.seen(now).filter(is_resize) else { return Vec::new() };
+        let (stuck, others): (Vec<_>, Vec<_>) =
+            seen.intent.view.members.iter().partition(|member| {
+                let advanced = health.lately(member).map_or(now, |it| it.advanced);
+                !health.members.contains(member)
+                    && !seen.is_prepared(member, health)
+                    && now - advanced.max(seen.first_read) >= TUNING.views.stuck_preload
+            });
+        let others_wait = !others.is_empty()
+            && (others.len() != health.members.len()
+                || others.iter().any(|it| !health.members.contains(it)))
+            && others.iter().all(|member| seen.is_prepared(member, health));
+        stuck.iter().filter(|_| others_wait).map(|member| member.incarnation).collect()
+    }
+
     fn seen(&self, now: Duration) -> Option<&SeenIntent> {
         self.current.as_ref().filter(|seen| now - seen.last_read < TUNING.views.intent_ttl)
     }
 }
 
 impl SeenIntent {
+    fn is_prepared(&self, member: &Member, health: &ClusterHealth<'_>) -> bool {
+        health.any_worker(|worker| {
+            worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
+        })
+    }
+
     fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
         let has_been_ready = |time| self.ready_since.is_some_and(|since| now - since >= time);
         let is_overdue = has_been_ready(TUNING.views.ready_timeout);
-        let is_prepared = |member: &Member| {
-            health.any_worker(|worker| {
-                worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
-            })
-        };
+        let is_prepared = |member| self.is_prepared(member, health);
         let has_waited = (is_overdue && view.adds_to(health.members))
             || has_been_ready(TUNING.views.intent_timeout);
         // Only worker 0 knows when another version can take over.

@@ -65,6 +65,15 @@ impl Probation {
         }
     }
 
+    /// Makes these spares begin again, with the longest wait.
+    pub(super) fn put_off(&mut self, spares: &[u64]) {
+        for spare in spares {
+            let record = self.records.entry(*spare).or_default();
+            record.failures = record.failures.max(TUNING.views.stuck_preload_failures);
+            (record.healthy_since, record.has_passed) = (None, false);
+        }
+    }
+
     pub(super) fn was_evicted(&self, member: &Member) -> bool {
         self.records.get(&member.incarnation).is_some_and(|record| record.was_evicted)
     }

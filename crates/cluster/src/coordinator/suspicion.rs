@@ -20,6 +20,8 @@
 //! A stall stops all commits until its timeout, and the next recovery may meet another one. So the
 //! timeouts of stalls shrink with the time that earlier ones have taken since the last cut. They are
 //! at their shortest for a worker that has just returned from an eviction for the same stall.
+//! What may be long work still gets as long as its view had lasted, since an eviction repeats that
+//! recovery. Otherwise a slow recovery would lose one healthy worker after another.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,6 +54,7 @@ pub(super) struct Suspicions {
     pub(super) blame: Stalls,
     /// For how long the stalls that ended in an eviction have stopped commits, since the last cut.
     stalled_for: Duration,
+    view_began: Duration,
     /// The stalls that each worker was evicted for, and when it was last seen outside the view.
     earlier_stalls: BTreeMap<(u64, Fault), Duration>,
     pub(super) store: checks::StoreTrouble,
@@ -111,6 +114,7 @@ impl Suspicions {
             }
         }
         self.stalled_for += longest;
+        self.view_began = now;
     }
 
     pub(super) fn cut(&mut self, now: Duration) {
@@ -146,7 +150,10 @@ impl Suspicions {
     fn level(&self, now: Duration, key: (u64, Fault), alarms: usize) -> f32 {
         let Some(mut timeout) = timeout(key.1) else { return 1.0 };
         if key.1.stops_commits() {
-            timeout.base = timeout.base.mul_f32(self.share_of_timeout(key));
+            let shrunk = timeout.base.mul_f32(self.share_of_timeout(key));
+            let recovery = self.since[&key].saturating_sub(self.view_began);
+            let least = if key.1.may_be_long_work() { recovery } else { Duration::ZERO };
+            timeout.base = least.clamp(shrunk.min(timeout.base), timeout.base);
         }
         timeout.base = timeout.base.max(TUNING.detection.noise_factor * self.noise);
         now.saturating_sub(self.since[&key]).div_duration_f32(timeout.after(alarms))

@@ -50,6 +50,10 @@ pub struct Views {
     /// many bytes a second.
     pub(crate) min_preload_rate: u64,
     pub(crate) max_intent_timeout: Duration,
+    /// A newcomer whose preload has made no progress for this long lets the other changes go ahead.
+    pub(crate) stuck_preload: Duration,
+    /// It then waits as after this many failures.
+    pub(crate) stuck_preload_failures: usize,
     /// How often a command repeats its request for an upgrade or a drain, so that it does not
     /// expire.
     pub request_interval: Duration,
@@ -105,6 +109,8 @@ pub(super) const VIEWS: Views = Views {
     min_preload_rate: 32_000_000,
     max_intent_timeout: Duration::from_secs(3600),
     request_interval: Duration::from_millis(200),
+    stuck_preload: Duration::from_secs(45),
+    stuck_preload_failures: 6,
     request_ttl: Duration::from_secs(2),
     lease_interval: Duration::from_secs(1),
     lease_ttl: Duration::from_secs(30),

@@ -521,6 +521,42 @@ fn a_newcomer_that_is_too_small_stays_out_and_does_not_keep_others_out() {
 }
 
 #[test]
+fn a_newcomer_whose_preload_is_stuck_does_not_hold_up_other_changes() {
+    for (is_leaving, expected) in [(false, vec![0, 1, 3]), (true, vec![0])] {
+        let mut rig = Rig::running(2);
+        rig.start(2);
+        rig.workers[2].preloads = false;
+        assert_eq!(rig.run(100_000), 0);
+        if is_leaving {
+            rig.workers[1].leaving = true;
+        } else {
+            rig.start(3);
+        }
+        assert!((0..600).any(|_| rig.run(100) > 0), "the other change is held up");
+        assert_eq!(rig.members(), expected);
+        if is_leaving {
+            rig.kill(1);
+        }
+        rig.workers[2].preloads = true;
+        rig.run(33_000);
+        assert!(rig.members().contains(&2));
+    }
+}
+
+#[test]
+fn a_newcomer_whose_preload_advances_is_waited_for() {
+    let mut rig = Rig::running(2);
+    rig.start(2);
+    rig.workers[2].preloads = false;
+    assert_eq!(rig.run(2000), 0);
+    rig.workers[1].leaving = true;
+    for _ in 0..5 {
+        assert_eq!(rig.run(40_000), 0);
+        rig.advance_recovery(2);
+    }
+}
+
+#[test]
 fn a_member_that_is_out_of_memory_is_evicted_if_the_others_have_much_more() {
     let mut rig = Rig::running(3);
     (rig.workers[1].stuck, rig.workers[1].state_bytes) = (Some(Activity::OutOfMemory), 1 << 28);

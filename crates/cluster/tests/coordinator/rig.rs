@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
     Activity, Checkpoint, CheckpointPart, Condition, ControlLog, ControlRecord, Cut, EngineState,
-    Intent, Liveness, Load, Member, Service, TUNING, Upgrade, View,
+    Intent, Liveness, Load, Member, Service, TUNING, Upgrade, View, Wait,
 };
 use epochwright_engine::Secret;
 
@@ -37,6 +37,7 @@ pub(crate) struct Worker {
     pub(crate) engine_share: f64,
     pub(crate) cpu_probe_share: f64,
     pub(crate) stuck: Option<Activity>,
+    pub(crate) wait: Wait,
     pub(crate) leaving: bool,
     pub(crate) preloads: bool,
     /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
@@ -151,6 +152,7 @@ impl Rig {
             engine_share: 1.0,
             cpu_probe_share: 1.0,
             stuck: None,
+            wait: Wait::default(),
             leaving: false,
             preloads: true,
             lacks_memory: false,
@@ -243,6 +245,7 @@ impl Rig {
         let condition = Condition { lacks_memory, state_bytes, misses_checkpoint, ..condition };
         let part = |is_saved| CheckpointPart { epoch: 1, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
+        let condition = Condition { wait: worker.wait, ..condition };
         worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);

@@ -1,6 +1,7 @@
 //! Whom a stall is blamed on. The simulator has the stalls that need real workers.
 
 use epochwright_cluster::EngineState::{Blocked, Calling, Computing, Responsive};
+use epochwright_cluster::{Activity, Wait};
 
 use crate::COORDINATORS;
 use crate::rig::Node::{Log, Store, Worker};
@@ -38,6 +39,25 @@ fn stalls_that_show_one_after_another_take_under_30_seconds_in_all() {
         rig.run(1000);
         rig.workers[11].engine = Blocked;
         assert_eq!(rig.run(6500), 0, "after a cut, a stall gets its full time again");
+    }
+}
+
+#[test]
+fn a_slow_recovery_after_a_long_stall_evicts_nobody() {
+    let mut rig = Rig::running(4).quiet();
+    rig.workers[3].engine = Computing;
+    assert!(time_to_next_view(&mut rig) > 17_000);
+    rig.kill(3);
+    // Each read takes 3 s, and the workers need two, three and four of them.
+    for worker in &mut rig.workers {
+        (worker.stuck, worker.wait) = (Some(Activity::Loading), Wait::Store);
+    }
+    for reads in 1..=4_usize {
+        assert_eq!(rig.run(3000), 0, "in read {reads}");
+        (0..3).for_each(|worker| rig.advance_recovery(worker));
+        if let Some(worker) = reads.checked_sub(2) {
+            rig.workers[worker].wait = Wait::Cluster;
+        }
     }
 }
 

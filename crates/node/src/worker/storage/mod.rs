@@ -347,7 +347,11 @@ impl Storage {
         from: Checkpoint,
         ids: Vec<PartitionId>,
         schema: Option<&SchemaHistory>,
+        is_spare: bool,
     ) {
+        // In a member, this progress would hide a stall of its epochs.
+        let counter = if is_spare { self.progress.clone() } else { ProgressCounter::default() };
+        let [shared, direct] = [(); 2].map(|()| LoadProgress::new(&counter));
         let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
         let (rate, ramp) = (self.preload_rate, TUNING.store.preload_ramp);
         let paced = move |store| PacedStore::new(store, rate, ramp);
@@ -358,15 +362,17 @@ impl Storage {
             if let Some(check) = &check {
                 for part in ids.chunks(TUNING.store.load_part_partitions) {
                     retry.until_available(|| slow.check(&from, part, check)).await?;
+                    counter.advance();
                 }
             }
             if let Ok(sharing) = snapshots.sharing(&from, &ids, peers).await
                 && let Ok(partitions) =
-                    sharing.through(paced).load_without_values(&from, &ids).await
+                    shared.attempt(&sharing.through(paced)).load_without_values(&from, &ids).await
             {
                 return Ok(partitions);
             }
-            retry.until_available(|| slow.load_without_values(&from, &ids)).await
+            let attempt = || async { direct.attempt(&slow).load_without_values(&from, &ids).await };
+            retry.until_available(attempt).await
         });
     }
 
