@@ -5,8 +5,12 @@ use std::fmt;
 use std::ops::RangeBounds;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::de::{Error, Unexpected, Visitor};
+use serde::de::{Error, MapAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Asked for a newtype of this name, `serde_json` gives a value's text, in a map with this one key. That
+/// is how its `RawValue` works, and the only way to get a number that is too large for a float.
+const JSON_TEXT: &str = "$serde_json::private::RawValue";
 
 /// A whole number, even one far too large for any machine type.
 ///
@@ -39,7 +43,10 @@ impl Serialize for Integer {
 
 impl<'de> Deserialize<'de> for Integer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_i64(AnySize)
+        match deserializer.is_human_readable() {
+            true => deserializer.deserialize_newtype_struct(JSON_TEXT, AnySize),
+            false => deserializer.deserialize_i64(AnySize),
+        }
     }
 }
 
@@ -57,13 +64,35 @@ impl JsonSchema for Integer {
     }
 }
 
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
 struct AnySize;
 
-impl Visitor<'_> for AnySize {
+impl<'de> Visitor<'de> for AnySize {
     type Value = Integer;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a whole number")
+    }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, inner: D) -> Result<Integer, D::Error> {
+        inner.deserialize_i64(self)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Integer, A::Error> {
+        let entry = map.next_entry::<Text<'_>, Text<'_>>()?;
+        let Some((_, Text(json))) = entry.filter(|(key, _)| key.0 == JSON_TEXT) else {
+            return Err(Error::invalid_type(Unexpected::Map, &self));
+        };
+        if let Ok(value) = json.parse::<i64>() {
+            return Ok(value.into());
+        } else if json.parse().is_ok_and(f64::is_infinite) {
+            return Ok(Integer(None));
+        }
+        let value = serde_json::from_str::<serde_json::Value>(&json);
+        value.and_then(|value| value.deserialize_i64(self)).map_err(Error::custom)
     }
 
     fn visit_i64<E: Error>(self, value: i64) -> Result<Integer, E> {
@@ -80,5 +109,37 @@ impl Visitor<'_> for AnySize {
             return Err(E::invalid_type(Unexpected::Float(value), &self));
         }
         Ok(Integer(None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Buffered {
+        Fee { amount: Integer },
+    }
+
+    #[test]
+    fn a_whole_number_of_any_size_is_read_and_nothing_else() {
+        let read = |json: &str| serde_json::from_str::<Integer>(json).map_err(|it| it.to_string());
+        assert_eq!(read(" -5"), Ok(Integer(Some(-5))));
+        for huge in ["9223372036854775808", "1e309", "-1e5000", &"9".repeat(400)] {
+            assert_eq!(read(huge), Ok(Integer(None)));
+        }
+        for other in ["1.5", "1e-5000", "\"5\"", "\"inf\"", "null", "[1]", "{}"] {
+            assert!(read(other).unwrap_err().contains("expected a whole number"), "{other}");
+        }
+    }
+
+    #[test]
+    fn it_is_read_from_other_sources_than_json_text_too() {
+        let amount = Integer::from(5);
+        assert_eq!(Integer::deserialize(serde_json::json!(5)).unwrap(), amount);
+        assert_eq!(rmp_serde::from_slice::<Integer>(&[5]).unwrap(), amount);
+        let buffered = serde_json::from_str::<Buffered>(r#"{"kind":"Fee","amount":5}"#);
+        assert_eq!(buffered.unwrap(), Buffered::Fee { amount });
     }
 }

@@ -34,8 +34,11 @@ fn people_and_programs_can_call_a_cluster() -> Result<(), Box<dyn std::error::Er
     assert_eq!(run("request first --json", &cluster), (true, reply));
     assert!(!run("request second", &cluster).0);
     assert!(run("call wallet ada transfer to=bo amount=20", &cluster).0);
-    let (succeeded, reply) = run(r#"call wallet ada deposit {"amount":1e30} --json"#, &cluster);
-    assert_eq!((succeeded, &parse(&reply)["error"]["code"]), (false, &json!("bad_amount")));
+    for huge in ["1e30", "1e309", &"9".repeat(400)] {
+        let deposit = format!(r#"call wallet ada deposit {{"amount":{huge}}} --json"#);
+        let (succeeded, reply) = run(&deposit, &cluster);
+        assert_eq!((succeeded, &parse(&reply)["error"]["code"]), (false, &json!("bad_amount")));
+    }
     assert_eq!(parse(&run("call wallet bo get --read", &cluster).1)["balance"], 20);
     assert!(run("status", &cluster).1.contains("worker-1"));
     assert_eq!(parse(&run("status --json", &cluster).1)["partitions"], 1024);
