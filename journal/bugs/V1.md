@@ -30,3 +30,5 @@ A flood is cleared at four times the port's size each second, which is 80,000 co
 **Attacked.** An independent check tried 2,000 connections with 350 KB of unfinished headers each, which took 1.1 GiB, and now take 230 MiB. It also found that the deadline cut off healthy readers: Linux reports
 progress only after over a megabyte, so one that read 32 KiB a second lost its stream. Sockets now queue only 16 KiB of unsent bytes (`a_slow_reader_that_keeps_reading_is_not_cut_off`), and one that reads 8 KiB a second
 gets all of it. That costs more writes for a large response to a slow client.
+A second check ran a port that was full of clients but for two places, with eight newcomers that each needed 0.5 s, as for a distant TLS handshake. They displaced each other, and 2 requests were served in 15 s instead of 66.
+Now strangers get 2 s while they hold under a tenth of the places (`a_slow_newcomer_among_many_clients_gets_time_for_its_handshake`). A flood on such a port is cleared that much more slowly.

@@ -22,3 +22,4 @@ The budget for bodies has grown from 256 to 320 MiB, so that one token keeps wha
 **Limits.** Many small calls are an ordinary overload, which is shed by function and key, and not by token.
 
 **Attacked.** An independent check tried to find, by reading the code, a way to hold one without sending on, and found none.
+A second check reran the original case, which holds, and only read the new thresholds. The largest batch still fits an idle gateway, and a call that arrives in one piece is never refused for another's body.

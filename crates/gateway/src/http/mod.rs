@@ -122,7 +122,7 @@ async fn accept_at_most(
             }
         };
         while connections.len() >= most {
-            let wait = port.strangers.dismiss_oldest();
+            let wait = port.strangers.dismiss_oldest(most);
             let _ = timeout(wait, connections.join_next()).await;
         }
         turn = (turn + 1) % threads.len();

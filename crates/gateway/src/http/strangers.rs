@@ -34,8 +34,14 @@ pub(super) struct Strangers {
 
 impl Strangers {
     /// Closes the oldest, unless it has had no time to show a token. Returns when to try again.
-    pub(super) fn dismiss_oldest(&self) -> Duration {
-        let (mut all, grace) = (self.by_number.lock(), TUNING.http.stranger_grace);
+    pub(super) fn dismiss_oldest(&self, connections: usize) -> Duration {
+        let mut all = self.by_number.lock();
+        // A few among many clients are no flood. If they were hurried, distant ones would only
+        // displace each other in their handshakes.
+        let grace = match all.len() * 10 < connections {
+            true => TUNING.http.timeout_when_short,
+            false => TUNING.http.stranger_grace,
+        };
         let Some(oldest) = all.first_entry() else { return grace };
         let left = grace.saturating_sub(oldest.get().0.elapsed());
         if !left.is_zero() {
@@ -216,6 +222,17 @@ mod tests {
         assert_eq!(answered, Ok(false));
         ask(&mut known, 1).await;
         assert!(is_answered(&mut known).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_newcomer_among_many_clients_gets_time_for_its_handshake() {
+        let port = Arc::new(Port::default());
+        let (_newcomer, mut dismissed) = Visitor::new(port.clone());
+        for (milliseconds, is_dismissed) in [(1500, false), (1000, true)] {
+            tokio::time::advance(Duration::from_millis(milliseconds)).await;
+            port.strangers.dismiss_oldest(256);
+            assert_eq!(dismissed.try_recv().is_ok(), is_dismissed);
+        }
     }
 
     /// The flood is six times what the port takes.
