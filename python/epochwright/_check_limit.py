@@ -6,6 +6,7 @@ which is no verdict that a worker could contradict.
 
 Each check has an allowance. Beyond that it draws on a reserve, which refills slowly. So a slow
 check passes now and then, while a stream of them costs each little more than its allowance.
+Retries would keep the reserve empty, so a stopped check runs again only once it can get more time.
 """
 
 import functools
@@ -24,6 +25,11 @@ _ALLOWANCE_SECONDS_PER_BYTE = 0.2 / 2**20
 _RESERVE_SECONDS = 2.0
 #: The share of the time by which the reserve refills.
 _REFILL = 0.25
+#: A check's time is its CPU time, or this share of the wall time if it is blocked.
+_SHARE_OF_WALL_TIME = 0.1
+_MAX_REMEMBERED = 1024
+#: Taken before they are guarded, since the signal's handler runs inside the check.
+_CLOCKS = (time.monotonic, time.thread_time)
 
 _Check = Callable[[bytes], str | None]
 
@@ -54,6 +60,11 @@ class _Checker:
     def __init__(self) -> None:
         self._questions: queue.SimpleQueue[tuple[_Check, bytes, Any]] = queue.SimpleQueue()
         self._is_checking = self._was_stopped = False
+        self._reserve, self._limit = _RESERVE_SECONDS, 0.0
+        #: When the latest check began, by both clocks, and the wall time at which it ended.
+        self._began, self._ended = [0.0, 0.0], _CLOCKS[0]()
+        #: By the hash of arguments whose check was stopped: the reserve that they wait for.
+        self._needed: dict[int, float] = {}
 
     def ask(self, check: _Check, arguments: bytes) -> str | None:
         answers: queue.SimpleQueue[tuple[str | None, bool]] = queue.SimpleQueue()
@@ -64,24 +75,39 @@ class _Checker:
         return problem
 
     def interrupt(self, *_: object) -> None:
-        if self._is_checking:
+        if self._is_checking and self._used() >= self._limit:
             self._was_stopped = True
             raise _TimeIsUp
 
     def serve(self) -> NoReturn:
-        reserve, ended = _RESERVE_SECONDS, time.monotonic()
         while True:
             check, arguments, answers = self._questions.get()
-            began = time.monotonic()
-            reserve = min(reserve + (began - ended) * _REFILL, _RESERVE_SECONDS)
-            allowance = _ALLOWANCE_SECONDS + _ALLOWANCE_SECONDS_PER_BYTE * len(arguments)
-            answers.put(self._run(check, arguments, allowance + reserve))
-            ended = time.monotonic()
-            reserve = max(reserve - max(ended - began - allowance, 0), 0)
+            answers.put(self.answer(check, arguments))
 
-    def _run(self, check: _Check, arguments: bytes, seconds: float) -> tuple[str | None, bool]:
-        problem, self._was_stopped = None, False
-        # The signal repeats, in case the code catches everything.
+    def answer(self, check: _Check, arguments: bytes) -> tuple[str | None, bool]:
+        """What is wrong with the arguments, and whether the check was stopped."""
+        self._began = [clock() for clock in _CLOCKS]
+        idle, self._ended = self._began[0] - self._ended, self._began[0]
+        self._reserve = had = min(self._reserve + idle * _REFILL, _RESERVE_SECONDS)
+        if had < self._needed.get(key := hash(arguments), 0):
+            return None, True
+        allowance = _ALLOWANCE_SECONDS + _ALLOWANCE_SECONDS_PER_BYTE * len(arguments)
+        problem = self._run(check, arguments, allowance + had)
+        self._reserve = max(had - max(self._used() - allowance, 0), 0)
+        self._ended = _CLOCKS[0]()
+        if self._was_stopped:
+            self._needed[key] = min(2 * (allowance + had), _RESERVE_SECONDS)
+            if len(self._needed) > _MAX_REMEMBERED:
+                del self._needed[next(iter(self._needed))]
+        return problem, self._was_stopped
+
+    def _used(self) -> float:
+        wall, cpu = (clock() - began for clock, began in zip(_CLOCKS, self._began, strict=True))
+        return max(cpu, wall * _SHARE_OF_WALL_TIME)
+
+    def _run(self, check: _Check, arguments: bytes, seconds: float) -> str | None:
+        problem, self._limit, self._was_stopped = None, seconds, False
+        # The signal repeats, in case time is left or the code catches everything.
         signal.setitimer(signal.ITIMER_REAL, seconds, _ALLOWANCE_SECONDS)
         try:
             self._is_checking = True
@@ -91,4 +117,4 @@ class _Checker:
         finally:
             self._is_checking = False
         signal.setitimer(signal.ITIMER_REAL, 0)
-        return problem, self._was_stopped
+        return problem

@@ -1,6 +1,7 @@
 """An argument that makes the application's own check slow does not stop a gateway."""
 
 import json
+import signal
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,7 +10,7 @@ from typing import Any
 import pytest
 
 from cluster import up
-from epochwright import Client, Rejected
+from epochwright import Client, Rejected, _check_limit
 
 APP = """
 import re
@@ -67,3 +68,37 @@ def test_a_slow_check_gets_retry_and_other_calls_go_on(tmp_path: Path) -> None:
         assert [reply["outcome"] for reply in slow.result()] == ["retry"] * 60
         with pytest.raises(Rejected, match="not a code"):
             door.enter(code={"text": "b"})
+
+
+class Machine:
+    """Stands in for the clocks. Its checks need as many CPU seconds as their bytes say."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, slowdown: float) -> None:
+        self.wall = self.cpu = 0.0
+        self._slowdown = slowdown
+        monkeypatch.setattr(_check_limit, "_CLOCKS", (lambda: self.wall, lambda: self.cpu))
+        monkeypatch.setattr(signal, "setitimer", lambda *_: None)
+        self._checker = _check_limit._Checker()
+
+    def passes(self, seconds: bytes) -> bool:
+        return not self._checker.answer(self._work, seconds)[1]
+
+    def _work(self, seconds: bytes) -> None:
+        for _ in range(int(float(seconds) * 100)):
+            self.wall += 0.01 * self._slowdown
+            self.cpu += 0.01
+            self._checker.interrupt()
+
+
+def test_a_busy_machine_does_not_stop_a_valid_check(monkeypatch: pytest.MonkeyPatch) -> None:
+    machine = Machine(monkeypatch, slowdown=8)
+    assert machine.passes(b"1.5")
+    assert not machine.passes(b"60")
+
+
+def test_slow_checks_that_are_retried_pass_in_the_end(monkeypatch: pytest.MonkeyPatch) -> None:
+    machine, waiting = Machine(monkeypatch, slowdown=1), [b"1.5", b"1.6", b"1.7"]
+    for _ in range(60):
+        waiting = [it for it in waiting if not machine.passes(it)]
+        machine.wall += 1
+    assert not waiting
