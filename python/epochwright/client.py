@@ -49,6 +49,7 @@ class Event(msgspec.Struct, frozen=True):
     #: The type and the key of the entity that emitted it.
     entity: str
     key: str
+    #: JSON that Python cannot decode, such as `1e999`, is given as a `msgspec.Raw`.
     value: Any
 
 
@@ -68,9 +69,21 @@ class _Undecoded(msgspec.Struct):
 
 _read_undecoded = msgspec.json.Decoder(_Undecoded).decode
 _read_reply: Callable[[str], Reply | None] = msgspec.json.Decoder(Reply | None).decode
-_read_events = msgspec.json.Decoder(list[Event]).decode
+_read_events_with_texts = msgspec.json.Decoder(list[Event]).decode
 _read_backlog = msgspec.json.Decoder(Backlog).decode
 _read_status = msgspec.json.Decoder(dict[str, Any]).decode
+
+
+def _read_events(text: str) -> list[Event]:
+    events = _read_events_with_texts(text)
+    return [msgspec.structs.replace(event, value=_read_value(event.value)) for event in events]
+
+
+def _read_value(text: str) -> Any:
+    try:
+        return msgspec.json.decode(text)
+    except (msgspec.DecodeError, RecursionError):
+        return msgspec.Raw(text)
 
 
 def _send(connection: Connection, call: Call, id: str | None, as_read: bool = False) -> Future[Any]:

@@ -14,15 +14,13 @@ from datetime import datetime, timedelta
 from types import ModuleType
 from typing import Any, TypeVar, overload
 
-import msgspec
-
 from . import _caches, _native
 from ._application import application, is_entity_type
 from ._entity import START_OF_TIME, Entity
 from ._errors import Aborted, Rejected
 from ._remote import Call, Remote
 from ._replica import Replicas
-from .client import Event
+from .client import Event, _read_events
 
 E = TypeVar("E", bound=Entity)
 
@@ -104,7 +102,7 @@ class _Cluster:
         return finished
 
     def events(self, topic: str) -> list[Event]:
-        return msgspec.json.decode(self._native.events(topic), type=list[Event])
+        return _read_events(self._native.events(topic))
 
     def advance(self, by: int) -> int:
         if self._replicas:

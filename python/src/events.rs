@@ -5,6 +5,7 @@ use std::sync::Arc;
 use epochwright::client::{Error, Event, Events};
 use pyo3::prelude::*;
 use serde::Serialize;
+use serde_json::value::to_raw_value;
 use tokio::sync::{Mutex, watch};
 
 #[derive(Serialize)]
@@ -14,8 +15,13 @@ pub(crate) struct EventWithId {
     event: Event,
 }
 
+/// Each value is given as its JSON text, so that one which Python cannot decode spoils no other.
 pub(crate) fn with_ids(events: Vec<Event>) -> Vec<EventWithId> {
-    events.into_iter().map(|event| EventWithId { id: event.id(), event }).collect()
+    let with_id = |mut event: Event| {
+        event.value = to_raw_value(event.value.get()).expect("any text can be a JSON string");
+        EventWithId { id: event.id(), event }
+    };
+    events.into_iter().map(with_id).collect()
 }
 
 /// Dropping it ends a wait for its events.

@@ -87,3 +87,11 @@ def test_a_result_that_would_lose_a_part_is_only_for_clients() -> None:
     assert relay.give().row == 1
     with pytest.raises(Aborted, match="unreadable_result"):
         relay.fetch()
+
+
+@pytest.mark.parametrize("text", ['"\\ud800"', "1e999", "[" * 20_000 + "]" * 20_000], ids=len)
+def test_an_event_that_python_cannot_decode_does_not_block_the_next(text: str) -> None:
+    kit = Kit(Document)
+    for value in (text, '"next"'):
+        kit.entity(Document, "a").announce(value)
+    assert [it.value for it in kit.events("documents")] == [msgspec.Raw(text), "next"]
