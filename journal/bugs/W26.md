@@ -11,3 +11,5 @@
 **Cost.** Loading reads the imported files of libraries once more.
 
 **Limits.** These modules are not copied, so a worker that restarts after an edit waits for the upgrade.
+
+**Attacked.** An independent check ran the original case, which holds. Of its side notes, `ssl.RAND_bytes` and `resource.getrusage` now abort. `os.getpid` and a log record's time are open under [W5](W5.md), and the type of a default is a limit of [W15](W15.md).

@@ -17,6 +17,7 @@ import io
 import itertools
 import os
 import random
+import resource
 import socket
 import ssl
 import sys
@@ -29,10 +30,13 @@ from collections.abc import Callable, Iterator
 from multiprocessing.pool import Pool
 from typing import Any
 
+import msgspec
+
 from . import _caches, _environment, _native
 from ._connection import Connection
 from ._native import is_running
 from ._reference import is_call_between_entities
+from ._sharing import is_sealed
 
 _CLOCK = "would differ in a replay; use self.now()"
 _CLOCKS = "time monotonic perf_counter process_time thread_time clock_gettime"
@@ -78,6 +82,7 @@ _EXEMPT_MODULES = frozenset(
 _CACHING_FUNCTIONS = {"re": "_compile _compile_repl _compile_template", "_strptime": "_strptime"}
 
 _ENVIRONMENT = "may differ between workers and in a replay; read it while the module loads"
+_SEALED = "a field's `Value` cannot be changed; assign it `msgspec.structs.replace(value, ...)`"
 #: The names of the application's modules.
 own_modules: set[str] = set()
 
@@ -126,6 +131,19 @@ class _CrashInFunctions(_Guard):
         return os.abort() if is_running() else self._original(*args, **kwargs)
 
 
+class _NotOnStoredValues(_Guard):
+    """For `force_setattr`. Its change would not be stored, and other runs may share the value."""
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        caller = sys._getframe(1)
+        # Looking through a large field is slow, and a record that is being made cannot be in one.
+        is_new = caller.f_code.co_name == "__post_init__" and caller.f_locals.get("self") is args[0]
+        if not is_new and is_sealed(args[0]):
+            _native.abort("bad_field", self._problem)
+            raise TypeError(self._problem)
+        return self._original(*args, **kwargs)
+
+
 def _refuse(problem: str) -> None:
     """Aborts the transaction, even if the exception is caught, unless exempt code is running."""
     frame = inspect.currentframe()
@@ -159,6 +177,7 @@ def _install() -> None:
     _guard_environment()
     sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "", 0)
     os._exit = _CrashInFunctions(os._exit, "", 0)
+    msgspec.structs.force_setattr = _NotOnStoredValues(msgspec.structs.force_setattr, _SEALED, 0)
     # Under this name `pickle` finds it.
     globals()["RecursionError"] = _native.watch_recursion()
 
@@ -199,6 +218,7 @@ def _guard_clock() -> None:
         _guard_function(time, name, _CLOCK)
         _guard_function(time, f"{name}_ns", _CLOCK)
     _guard_function(os, "times", _CLOCK)
+    _guard_function(resource, "getrusage", _CLOCK)
     for name, arguments in _CONVERTERS.items():
         _guard_function(time, name, _CLOCK, arguments)
     _guard_method(datetime.datetime, "now", _CLOCK)

@@ -17,7 +17,7 @@ from msgspec import inspect as kinds
 from . import _native, _schema, _stored
 from ._collisions import careful_decoder
 from ._entity import Abort, Entity
-from ._hashing import check_sets, class_of
+from ._hashing import all_parts, check_sets, class_of
 from ._json import to_json as to_json
 from ._passed import find_loss
 from ._reference import reference_type
@@ -138,11 +138,16 @@ def _field(
         raise TypeError(f"{where} cannot be stored with this type and default: {error}") from None
     check_sets(where, hint)
     check_records(where, hint)
+    records = [class_of(kind) for kind in all_parts(hint) if isinstance(kind, kinds.StructType)]
+    # A record with a `__dict__` may keep something mutable there, so runs must not share it.
+    has_dict = any(record.__struct_config__.dict for record in records)
+    is_immutable = _is_immutable(kinds.type_info(hint)) and not has_dict
     return _native.Field(
         schema=to_json(schema),
         default=default,
         codec=codec,
-        watch=None if _is_immutable(kinds.type_info(hint)) else watch,
+        watch=None if is_immutable else watch,
+        is_sealed=is_immutable and bool(records),
         converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
         check_parts=functools.partial(_schema.refuse_lost_parts, shape=shape(hint)),
     )

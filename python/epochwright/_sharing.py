@@ -1,4 +1,4 @@
-"""Finds mutable objects that belong to a class, and so would be shared by all keys and runs."""
+"""Finds mutable objects that keys or runs would share: a class's, and a stored value's parts."""
 
 import dataclasses
 import inspect
@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
+from . import _native
 from ._hashing import all_parts, class_of
 
 
@@ -22,6 +23,19 @@ def is_mutable(value: Any) -> bool:
         kind: Any = type(value)
         return not kind.__dataclass_params__.frozen or is_mutable(parts)
     return isinstance(value, MutableSequence | MutableMapping | MutableSet)
+
+
+def is_sealed(record: object) -> bool:
+    """Whether it is a part of an immutable field that the running function has read or saved."""
+    values, parts = _native.sealed_values()
+    while values:
+        value = values.pop()
+        if isinstance(value, tuple | frozenset):
+            values += value
+        elif isinstance(value, msgspec.Struct) and id(value) not in parts:
+            parts[id(value)] = value
+            values += msgspec.structs.astuple(value)
+    return id(record) in parts
 
 
 def check_records(where: str, hint: Any) -> None:

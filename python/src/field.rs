@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use epochwright_engine::{FieldId, FieldSchema, Scope, Stop, Stored, StoredEntity};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyList};
+use pyo3::types::{PyBytes, PyDict, PyList};
 use smallvec::SmallVec;
 
 use crate::application::{bad_json, exit_if_out_of_memory};
@@ -31,6 +31,8 @@ pub(crate) struct Field {
     default: Py<PyBytes>,
     /// `None` if its type allows no change in place, however deep.
     watch: Option<Py<PyAny>>,
+    /// Its type is immutable but has a record, which `force_setattr` could change all the same.
+    is_sealed: bool,
     /// Raises if a decoded value lacks a part of the stored one.
     check_parts: Py<PyAny>,
     /// These three are the methods of a `Codec`, in `_stored.py`.
@@ -42,12 +44,13 @@ pub(crate) struct Field {
 #[pymethods]
 impl Field {
     #[new]
-    #[pyo3(signature = (*, schema, default, codec, watch, converters, check_parts))]
+    #[pyo3(signature = (*, schema, default, codec, watch, is_sealed, converters, check_parts))]
     fn new(
         schema: &[u8],
         default: Py<PyBytes>,
         codec: &Bound<'_, PyAny>,
         watch: Option<Py<PyAny>>,
+        is_sealed: bool,
         converters: Vec<Py<PyAny>>,
         check_parts: Py<PyAny>,
     ) -> PyResult<Self> {
@@ -62,6 +65,7 @@ impl Field {
             converters,
             default,
             watch,
+            is_sealed,
             check_parts,
             store: method("store")?,
             decode: method("decode")?,
@@ -266,6 +270,20 @@ pub(crate) struct Fields {
     current: SmallVec<[Slot; 4]>,
     /// Mutable values that a call which came back has replaced. The function may still hold them.
     outdated: Vec<Slot>,
+    /// The values of sealed fields that it has read or saved, until [`sealed_values`] takes them.
+    sealed: Vec<Py<PyAny>>,
+    sealed_parts: Option<Py<PyDict>>,
+}
+
+/// The running function's sealed values since the last call of this, and a dict for notes about them.
+#[pyfunction]
+pub(crate) fn sealed_values(py: Python<'_>) -> (Vec<Py<PyAny>>, Py<PyDict>) {
+    let (mut values, mut parts) = (Vec::new(), PyDict::new(py).unbind());
+    Frame::if_running(|Frame { fields, .. }| {
+        values = std::mem::take(&mut fields.sealed);
+        parts = fields.sealed_parts.get_or_insert_with(|| parts.clone_ref(py)).clone_ref(py);
+    });
+    (values, parts)
 }
 
 impl Fields {
@@ -275,6 +293,9 @@ impl Fields {
         }
         let slot = Field::load(field, scope)?;
         let value = slot.value.clone_ref(field.py());
+        if field.get().is_sealed {
+            self.sealed.push(value.clone_ref(field.py()));
+        }
         self.current.push(slot);
         Ok(value)
     }
@@ -340,6 +361,9 @@ impl Fields {
                 field.ids[..field.converters.len()].iter().for_each(|id| scope.erase(FieldId(*id)));
                 (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);
                 slot.as_read = Some(read);
+                if field.is_sealed {
+                    self.sealed.push(slot.value.clone_ref(py));
+                }
             }
             slot.set = false;
         }

@@ -91,7 +91,7 @@ mod _native {
         collisions::{collides, json_entries},
         compare::Comparer,
         events::EventReader,
-        field::Field,
+        field::{Field, sealed_values},
         frame::{
             Aborting, AuditHook, Pending, abort, call_apart, cancel_timer, delete, emit,
             is_running, key, note_collection, now, random,

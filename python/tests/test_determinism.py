@@ -5,6 +5,7 @@ import itertools
 import logging
 import os
 import random
+import resource
 import secrets
 import time
 import uuid
@@ -24,6 +25,7 @@ AMBIENT = {
     "time.monotonic()": "self.now()",
     "time.gmtime()": "self.now()",
     "time.strftime('%Y')": "self.now()",
+    "resource.getrusage(0)": "self.now()",
     "datetime.now(UTC)": "self.now()",
     "datetime.today()": "self.now()",
     "date.today()": "self.now()",
@@ -34,7 +36,7 @@ AMBIENT = {
     "secrets.token_hex()": "self.random.randbytes()",
     "uuid.uuid4()": "self.random.getrandbits(128)",
 }
-USED_BY_EVAL = (os, random, secrets, time, uuid, UTC, date, datetime)
+USED_BY_EVAL = (os, random, resource, secrets, time, uuid, UTC, date, datetime)
 counter = itertools.count()
 
 
@@ -74,6 +76,17 @@ def test_an_ambient_source_aborts_inside_a_function_only(expression: str) -> Non
         Kit(Oracle).entity(Oracle, "a").evaluate(expression)
     assert AMBIENT[expression] in aborted.value.message
     eval(expression)
+
+
+@pytest.mark.xfail(strict=True, reason="W5: these are allowed for the sake of log lines")
+@pytest.mark.parametrize("expression", ["os.getpid()", "logging.makeLogRecord({}).created"])
+def test_what_is_meant_for_a_log_cannot_become_a_result(expression: str) -> None:
+    class Teller(Entity):
+        def tell(self) -> float:
+            return float(eval(expression))
+
+    with pytest.raises(Aborted, match="not_deterministic"):
+        Kit(Teller).entity(Teller, "a").tell()
 
 
 def test_deterministic_uses_are_allowed() -> None:
