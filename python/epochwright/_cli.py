@@ -21,6 +21,7 @@ from ._application import application, is_entity_type, log
 from ._declaration import declare
 from ._entity import Entity
 from ._fingerprint import fingerprints
+from ._influence import Influence
 from ._sources import Sources
 
 #: So that the order of a set, and local time, are the same on every worker.
@@ -29,6 +30,8 @@ WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
 _SOURCES_OPTION = "--sources="
 #: A worker's process ID, and the descriptor of such a copy. Both outlast the worker's own restart.
 _SOURCES_VARIABLE = "EPOCHWRIGHT_OWN_SOURCES"
+#: Set for a process that loads the application a second time.
+_RELOADED_VARIABLE = "EPOCHWRIGHT_RELOADED"
 _NEED_AN_APPLICATION = {
     "up",
     "upgrade",
@@ -54,8 +57,13 @@ def main() -> NoReturn:
         given = [word for word in words if word.startswith(_SOURCES_OPTION)]
         words = [word for word in words if word not in given]
         sources = _find_sources(again[-1], given[0] if given else "")
-        environment = dict(os.environ)
-        app, version = _load(sources)
+        is_first_load = not os.environ.pop(_RELOADED_VARIABLE, "") and not sources.is_complete
+        environment, folder = dict(os.environ), os.open(".", os.O_PATH)
+        app, version, may_have_filled_a_cache = _load(sources)
+        if is_first_load and may_have_filled_a_cache:
+            os.chdir(folder)
+            os.execve(sys.executable, sys.orig_argv, environment | {_RELOADED_VARIABLE: "1"})
+        os.close(folder)
         encoded = msgspec.json.encode(sources)
         copy = (f"{hashlib.blake2b(encoded, digest_size=8).hexdigest()}.json", encoded)
         if "worker" in words:
@@ -127,8 +135,11 @@ def _keep_for_restart(encoded: bytes) -> None:
     os.environ[_SOURCES_VARIABLE] = f"{os.getpid()}:{descriptor}"
 
 
-def _load(sources: Sources) -> tuple[_native.Application, str]:
-    """Imports the file as a module, with its folder first on the path, as `python FILE` has it."""
+def _load(sources: Sources) -> tuple[_native.Application, str, bool]:
+    """Imports the file as a module, with its folder first on the path, as `python FILE` has it.
+
+    Also returns its version, and whether loading may have filled a cache that is missing from that.
+    """
     file = Path(sources.main)
     sys.path.insert(0, str(file.parent))
     sources.install()
@@ -143,18 +154,19 @@ def _load(sources: Sources) -> tuple[_native.Application, str]:
             sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
 
         sources.complete(entities)
-        keep(sources.modules)
+    matters = Influence(sources, entities).reaches_functions
     _ambient.own_modules.update(sources.modules)
-    files = data.finish(sources.packages)
+    read = [*data.finish(sources.packages, matters), *keep(sources.modules, matters)]
     imported = [module for name, module in sys.modules.items() if name not in before]
     release = getattr(module, "__version__", "0")
     version, early_version = (
         f"{release}+{sys.implementation.cache_tag}.{code}"
-        for code in fingerprints(sources, files, imported, entities)
+        for code in fingerprints(sources, read, imported, entities)
     )
     same_types_as = [early_version, getattr(module, "__same_types_as__", "")]
     dropped = getattr(module, "__dropped__", ())
-    return application(entities, version, dropped, same_types_as), version
+    app = application(entities, version, dropped, same_types_as)
+    return app, version, data.may_have_filled_a_cache(matters)
 
 
 def _check_in_another_process(

@@ -1,8 +1,8 @@
 """The data files that an application reads while it loads.
 
-What it reads decides what its functions do, so those files are in its version, and in the copy of
-its code. Most are read through `open`, which then gives out the copy. The others, such as an SQLite
-database, are only seen in an audit event. They are hashed, and stay where they are.
+Those that can reach its functions are in its version, and in the copy of its code. Most are read
+through `open`, which then gives out the copy. The others, such as an SQLite database, are only seen
+in an audit event. They are hashed, and stay where they are.
 
 The version has what this process has really read, so other data cannot pass for the copy's.
 """
@@ -15,6 +15,8 @@ import urllib.parse
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+
+from ._where import Place, place
 
 #: A larger file is not copied.
 MAX_COPIED_BYTES = 16 << 20
@@ -30,6 +32,8 @@ class DataFiles:
         self._hashes: dict[str, str] = {}
         self._others: set[str] = set()
         self._written: set[str] = set()
+        #: Where each file was opened, by its absolute path.
+        self._places: dict[str, set[Place]] = {}
         self._is_reading = False
         self.is_loading = True
 
@@ -38,7 +42,7 @@ class DataFiles:
         path = _path(file)
         if not self.is_loading or not path or os.path.abspath(path) in self._written:
             return None
-        if path not in self._copies and self._is_own(path):
+        if path not in self._copies and self._is_own_file(path):
             self._copy(path)
         if path in self._copies:
             self._hashes[path] = hashlib.blake2b(self._copies[path]).hexdigest()
@@ -50,14 +54,15 @@ class DataFiles:
         path = _path(args[0])
         if event == "sqlite3.connect" and path.startswith("file:"):
             path = urllib.parse.unquote(urllib.parse.urlparse(path).path)
+        self._places.setdefault(os.path.abspath(path), set()).add(place())
         if event == "open" and args[2] & (os.O_WRONLY | os.O_RDWR):
             self._written.add(os.path.abspath(path))
-        elif path and path not in self._hashes and self._is_own(path):
+        elif path and path not in self._hashes and self._is_own_file(path):
             self._hash(path)
         elif path and not path.endswith(_CODE):
             self._others.add(path)
 
-    def finish(self, packages: list[str]) -> list[str]:
+    def finish(self, packages: list[str], matters: Callable[[Place], bool]) -> list[str]:
         """Returns their part of the version. The files in `packages` count even if installed."""
         self.is_loading = False
         modules = (sys.modules[name] for name in packages if name in sys.modules)
@@ -66,16 +71,28 @@ class DataFiles:
             if any(map(Path(path).is_relative_to, folders)) and os.path.isfile(path):
                 self._copy(path)
                 self._hash(path)
-        # What it has written is its output, even if it has read that too.
         for path in list(self._hashes):
-            if os.path.abspath(path) in self._written:
+            # What it has written is its output, even if it has read that too.
+            is_output = os.path.abspath(path) in self._written
+            if is_output or not self._matters(path, matters):
                 del self._hashes[path]
-                self._copies.pop(path, None)
+                # A node that runs in another folder finds a relative path only in the copy.
+                if is_output or os.path.isabs(path):
+                    self._copies.pop(path, None)
         return [*{f"{Path(path).name} {digest}" for path, digest in self._hashes.items()}]
 
+    def may_have_filled_a_cache(self, matters: Callable[[Place], bool]) -> bool:
+        """The next process would read that file, and so have it in its version."""
+        written = (it for it in self._written if not os.path.isdir(it))
+        return any(self._is_own(it) and self._matters(it, matters) for it in written)
+
+    def _matters(self, path: str, matters: Callable[[Place], bool]) -> bool:
+        return any(map(matters, self._places.get(os.path.abspath(path), [()])))
+
+    def _is_own_file(self, path: str) -> bool:
+        return not path.endswith(_CODE) and os.path.isfile(path) and self._is_own(path)
+
     def _is_own(self, path: str) -> bool:
-        if path.endswith(_CODE) or not os.path.isfile(path):
-            return False
         file = Path(os.path.abspath(path))
         folders = [it for it in file.parents if it not in self._main.parents]
         # Libraries keep their caches in hidden folders.

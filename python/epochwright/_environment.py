@@ -1,7 +1,7 @@
 """Environment variables, which may differ between workers and in a replay.
 
-Those that the application's own modules read while loading are in its version and in the copy of
-its code, like data files. Its functions may read none. Libraries may read any, and many do.
+Those that the application's own modules read while loading are in the copy of its code, and in its
+version if they can reach its functions. Its functions may read none. Libraries may read any.
 """
 
 import contextlib
@@ -10,6 +10,12 @@ import sys
 from collections.abc import Callable, Container, Iterator
 from typing import Any
 
+from ._where import Place, place
+
+#: These describe the machine or the shell, so they are in no version.
+_OF_THE_MACHINE = frozenset(
+    "HOME HOST HOSTNAME LOGNAME OLDPWD PATH PWD SHELL TERM TMPDIR USER VIRTUAL_ENV".split()
+)
 #: Code that only passes a read on.
 _GO_BETWEENS = ("os", "collections.abc", "epochwright._ambient", __name__)
 
@@ -23,8 +29,13 @@ def reader() -> str:
 
 
 @contextlib.contextmanager
-def watching(kept: dict[str, str | None]) -> Iterator[Callable[[Container[str]], None]]:
-    """Sets the variables in `kept`. Yields a function that keeps what some modules have read."""
+def watching(
+    kept: dict[str, str | None],
+) -> Iterator[Callable[[Container[str], Callable[[Place], bool]], set[str]]]:
+    """Sets the variables in `kept`.
+
+    Yields a function that keeps what some modules have read, and returns its part of the version.
+    """
     for name, value in kept.items():
         if value is None:
             os.environ.pop(name, None)
@@ -32,7 +43,7 @@ def watching(kept: dict[str, str | None]) -> Iterator[Callable[[Container[str]],
             os.environ[name] = value
     before, owner = dict(os.environ), type(os.environ)
     get_item, iterate = owner.__getitem__, owner.__iter__
-    reads: set[tuple[str, str]] = set()
+    reads: set[tuple[str, str, str | None, Place]] = set()
     #: For each module, the names that it has listed and not yet read. A copy of the whole
     #: environment says nothing about what matters, and is never the same twice.
     listed: dict[str, set[Any]] = {}
@@ -41,18 +52,21 @@ def watching(kept: dict[str, str | None]) -> Iterator[Callable[[Container[str]],
         if name in (unread := listed.get(module := reader(), set())):
             unread.remove(name)
         else:
-            reads.add((module, os.fsdecode(name)))
+            value = None
+            with contextlib.suppress(KeyError):
+                value = os.fsdecode(get_item(environment, name))
+            reads.add((module, os.fsdecode(name), value, place()))
         return get_item(environment, name)
 
     def iterate_watched(environment: Any) -> Any:
         listed[reader()] = {*iterate(environment)}
         return iterate(environment)
 
-    def keep(modules: Container[str]) -> None:
+    def keep(modules: Container[str], matters: Callable[[Place], bool]) -> set[str]:
+        own = [it[1:] for it in reads if it[0] in modules and not it[1].startswith("EPOCHWRIGHT_")]
         kept.clear()
-        for module, name in sorted(reads):
-            if module in modules and not name.startswith("EPOCHWRIGHT_"):
-                kept[name] = before.get(name)
+        kept.update({name: before.get(name) for name in sorted(it[0] for it in own)})
+        return {repr(it[:2]) for it in own if it[0] not in _OF_THE_MACHINE and matters(it[2])}
 
     with contextlib.ExitStack() as undo:
         for name, stand_in in (("__getitem__", get_watched), ("__iter__", iterate_watched)):

@@ -35,7 +35,7 @@ _READS_OWN_TEXT = re.compile(rb"\b__doc__\b|^\s*(import|from)\b.*\b(traceback|in
 
 def fingerprints(
     sources: Sources,
-    data_files: Iterable[str],
+    files_and_variables: Iterable[str],
     imported: Sequence[ModuleType],
     entities: Sequence[type[Entity]],
 ) -> tuple[str, str]:
@@ -53,7 +53,7 @@ def fingerprints(
         text = repr(source.code) if is_reflective else _essence(source.code)
         own.append(("" if source.path == sources.main else name) + text)
     own += [f"{n}{_essence(code)}" for n, code in enumerate(sources.files.values())]
-    own += [*data_files, *_libraries(sources, imported), *map(repr, sources.environment.items())]
+    own += [*files_and_variables, *_libraries(sources, imported)]
     parts = []
     for entity in entities:
         declare(entity)

@@ -34,7 +34,7 @@ NOT_THE_APPLICATIONS = {*sys.stdlib_module_names, "epochwright"}
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _NEVER_TRUE = {"TYPE_CHECKING", "typing.TYPE_CHECKING", "__name__ == '__main__'"}
 #: With these, code may call a function that it does not name.
-_FINDS_FUNCTIONS = frozenset(
+FINDS_FUNCTIONS = frozenset(
     "getattr globals locals vars eval exec __dict__ getmembers attrgetter methodcaller".split()
 )
 
@@ -167,7 +167,7 @@ class Sources(msgspec.Struct):
             seen.update(names)
             for name in names:
                 statements |= dict.fromkeys(ast.parse(self.modules[name].code).body, name)
-            for statement in _reachable(statements):
+            for statement in reachable(statements):
                 if statement not in done:
                     done.add(statement)
                     self._import_early(statements[statement], statement)
@@ -217,7 +217,7 @@ class Sources(msgspec.Struct):
         if any(_is_importer(it) and id(it) not in callees for it in ast.walk(tree)):
             # It is renamed or passed on, so its calls cannot be found.
             self._cover("")
-        for node in _in_functions(tree, False):
+        for node in in_functions(tree, False):
             match node:
                 case ast.Import(names=aliases):
                     for alias in aliases:
@@ -313,16 +313,16 @@ def _library_instead(name: str, path: Sequence[str] | None) -> ModuleSpec:
     raise ModuleNotFoundError(f"No module named {name!r}", name=name)
 
 
-def _in_functions(node: ast.AST, is_inside: bool) -> Iterator[ast.AST]:
+def in_functions(node: ast.AST, is_inside: bool) -> Iterator[ast.AST]:
     """The nodes that may run after the module has been imported."""
     if is_inside:
         yield node
     is_dead = isinstance(node, ast.If) and ast.unparse(node.test) in _NEVER_TRUE
     for child in getattr(node, "orelse", ()) if is_dead else ast.iter_child_nodes(node):
-        yield from _in_functions(child, is_inside or isinstance(node, _FUNCTIONS))
+        yield from in_functions(child, is_inside or isinstance(node, _FUNCTIONS))
 
 
-def _reachable(statements: Iterable[ast.stmt]) -> list[ast.stmt]:
+def reachable(statements: Iterable[ast.stmt]) -> list[ast.stmt]:
     """All but the plain functions that nothing names, such as a script's `main`."""
     waiting = {
         it: it.name
@@ -332,13 +332,13 @@ def _reachable(statements: Iterable[ast.stmt]) -> list[ast.stmt]:
     named: set[str] = set()
     found: list[ast.stmt] = [it for it in statements if it not in waiting]
     while found:
-        for node in (node for statement in found for node in _in_functions(statement, True)):
+        for node in (node for statement in found for node in in_functions(statement, True)):
             match node:
                 case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name):
                     named.add(name)
                 case ast.Constant(value=str(text)):
                     named.add(text)
-        found = [it for it, name in waiting.items() if name in named or named & _FINDS_FUNCTIONS]
+        found = [it for it, name in waiting.items() if name in named or named & FINDS_FUNCTIONS]
         waiting = {it: name for it, name in waiting.items() if it not in found}
     return [it for it in statements if it not in waiting]
 

@@ -293,7 +293,7 @@ FEES = [{}]
 
 @pytest.mark.parametrize("how", [*READERS[1:3], "os.open(PATH, 0)", "sqlite3.connect(PATH)"])
 def test_a_data_file_is_in_the_version(tmp_path: Path, how: str) -> None:
-    source = READING.format(how) + ENTITY.format("pass")
+    source = READING.format(how) + ENTITY.format("return FEES")
     write(tmp_path, {"app.py": source, "bank/__init__.py": "", "bank/fee.txt": "1"})
     before = version(tmp_path / "app.py")
     write(tmp_path, {"bank/unread.txt": ""})
@@ -308,7 +308,7 @@ open("/proc/self/stat").read()
 with open(PATH, "a") as log: log.write("started")
 with tempfile.NamedTemporaryFile() as scratch: open(scratch.name).read()
 """
-    source = READING.format("PATH.read_text()") + noise + ENTITY.format("pass")
+    source = READING.format("PATH.read_text()") + noise + ENTITY.format("return FEES, log, scratch")
     write(tmp_path, {"app.py": source, "bank/__init__.py": "", "bank/fee.txt": ""})
     assert version(tmp_path / "app.py") == version(tmp_path / "app.py")
 
@@ -317,7 +317,8 @@ def test_libraries_and_the_data_of_an_installed_application_are_in_the_version(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     release = "Metadata-Version: 2.1\nName: rates\nVersion: {}\n"
-    till = "import rates, loose\nFEE = open(__file__ + '.txt').read()\n" + ENTITY.format("pass")
+    till = "import rates, loose\nFEE = open(__file__ + '.txt').read()\n"
+    till += ENTITY.format("return FEE")
     write(tmp_path, {"app.py": "import bank.till"})
     write(site := tmp_path / "site-packages", {"bank/till.py": till, "rates.py": ""})
     write(site, {"rates.dist-info/top_level.txt": "rates"})
@@ -413,3 +414,64 @@ def test_a_module_in_an_archive_or_among_libraries_is_in_the_version(
             write(tmp_path / place, {"fees.py": code})
         versions.add(version(tmp_path / "app.py"))
     assert len(versions) == 2
+
+
+SETTINGS = """
+import logging, os, pathlib, sqlite3
+HERE = pathlib.Path(__file__).parent
+log = logging.getLogger(os.environ.get("NODE"))
+log.setLevel(getattr(logging, os.environ.get("LOG_LEVEL", "INFO")))
+HOST = os.environ.get("HOSTNAME")
+NODE = os.environ.get("NODE")
+PASSWORD = (HERE / "password").read_text()
+orders = sqlite3.connect(HERE / "orders.db")
+FEE = 1
+"""
+
+
+def test_what_no_function_depends_on_is_not_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = "import settings\nfrom settings import log\n"
+    source += ENTITY.format("log.info(f'{settings.NODE}'); return settings.HOST and settings.FEE")
+    source += "\nif __name__ == '__main__': Till(settings.PASSWORD)"
+    write(tmp_path, {"app.py": source, "settings.py": SETTINGS})
+    versions = set()
+    for text in ("INFO", "DEBUG"):
+        write(tmp_path, {"password": text, "orders.db": text})
+        for name in ("LOG_LEVEL", "HOSTNAME", "NODE"):
+            monkeypatch.setenv(name, text)
+        versions.add(version(tmp_path / "app.py"))
+    assert len(versions) == 1
+
+
+@pytest.mark.parametrize(
+    ("how", "used"),
+    [
+        ("RAW = read()\nFEE = RAW * 2", "FEE"),
+        ("FEES = {}\nFEES.update(a=read())", "FEES"),
+        ("def load():\n global FEE\n FEE = read()\nload()", "FEE"),
+        ("if read() == '1':\n def fee(): return 1\nelse:\n def fee(): return 2", "fee()"),
+        ("from settings import FEE as COST", "COST"),
+        ("import settings", "getattr(settings, 'FE' + 'E')"),
+        ("exec(f'FEE = {read()}')", "FEE"),
+        ("os.environ['COST'] = read()\nFEE = os.environ['COST']", "FEE"),
+    ],
+)
+def test_what_reaches_a_function_indirectly_is_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str, used: str
+) -> None:
+    read = "import os\nread = lambda: os.environ['X']\n"
+    source = f"{read}{how}\n" + ENTITY.format(f"return {used}")
+    write(tmp_path, {"app.py": source, "settings.py": f"{read}FEE = read()"})
+    monkeypatch.setenv("X", "1")
+    before = version(tmp_path / "app.py")
+    monkeypatch.setenv("X", "2")
+    assert version(tmp_path / "app.py") != before
+
+
+def test_the_start_that_fills_a_cache_has_the_version_of_the_next(tmp_path: Path) -> None:
+    cache = "if PATH.exists(): FEES = PATH.read_text()\nelse: PATH.write_text(FEES := '1')\n"
+    source = READING.format("") + cache + ENTITY.format("return FEES")
+    write(tmp_path, {"app.py": source, "bank/__init__.py": ""})
+    assert version(tmp_path / "app.py") == version(tmp_path / "app.py")

@@ -1,0 +1,108 @@
+"""Tells whether something that an application reads while it loads can reach its functions.
+
+Applications also read a log level, a node's name or a password for their other parts. Those differ
+between healthy nodes, and from one start to the next, so they must not change the version.
+
+This is a backward slice over the modules' top-level statements, starting from the entity types. It
+goes by names alone, so it takes in too much rather than too little.
+"""
+
+import ast
+import sys
+from collections.abc import Iterable, Iterator
+from logging import Logger
+from pathlib import PurePath
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any
+
+from ._sources import FINDS_FUNCTIONS, NOT_THE_APPLICATIONS, Sources, in_functions, reachable
+from ._where import Place
+
+_DEFINITIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef)
+#: With these, a statement may set any name.
+_SETS_ANY_NAME = frozenset("exec globals locals vars setattr __dict__".split())
+#: Using one of these in one statement changes nothing for another.
+_INERT = (str, bytes, int, float, type(None), PurePath, Logger)
+
+
+class Influence:
+    def __init__(self, sources: Sources, entities: Iterable[type]) -> None:
+        loaded = sources.modules.keys() & sys.modules.keys()
+        self._bodies = {name: ast.parse(sources.modules[name].code).body for name in loaded}
+        live = reachable([it for body in self._bodies.values() for it in body])
+        values = [item for module in loaded for item in vars(sys.modules[module]).items()]
+        changeable = {name for name, value in values if _is_changeable(value, sources)}
+        logs = {"print", "logging", *(name for name, it in values if issubclass(type(it), Logger))}
+        logs -= changeable
+        names = {it: ({*_bound(it)}, {*_mentioned(it, logs)}) for it in live}
+        types = {base for it in entities for base in it.__mro__ if base.__module__ in loaded}
+        needed = {it.__name__ for it in types}
+        is_known = bool(needed) and all(any(it in b for b, _ in names.values()) for it in needed)
+        self._slice: set[ast.stmt] = set()
+        while found := [
+            statement
+            for statement, (bound, mentioned) in names.items()
+            if bound & needed or mentioned & needed & changeable or mentioned & _SETS_ANY_NAME
+        ]:
+            self._slice.update(found)
+            for statement in found:
+                bound, mentioned = names.pop(statement)
+                needed |= mentioned | bound & changeable
+        self._is_known = is_known and not sources.files and needed.isdisjoint(FINDS_FUNCTIONS)
+
+    def reaches_functions(self, place: Place) -> bool:
+        for module, line in place if self._is_known else ():
+            if module in self._bodies:
+                body = self._bodies[module]
+                there = [it for it in body if it.lineno <= line <= (it.end_lineno or line)]
+                return not there or not self._slice.isdisjoint(there)
+        return True
+
+
+def _bound(statement: ast.stmt) -> Iterator[str]:
+    """The names and attributes that it may set, other than a function's local variables."""
+    is_function = isinstance(statement, ast.FunctionDef | ast.AsyncFunctionDef)
+    for node in in_functions(statement, True):
+        match node:
+            case ast.Name(id=name, ctx=ast.Store()) if not is_function:
+                yield name
+            case ast.Attribute(attr=name, ctx=ast.Store()):
+                yield name
+            case ast.Global(names=names):
+                yield from names
+            case ast.alias(name=name, asname=alias):
+                yield alias or name.partition(".")[0]
+            case _ if isinstance(node, _DEFINITIONS):
+                yield node.name
+
+
+def _mentioned(statement: ast.stmt, logs: set[str]) -> Iterator[str]:
+    """The names that it uses, other than those that it only hands to one of `logs`."""
+    logged: set[ast.AST] = set()
+    for node in in_functions(statement, True):
+        match node:
+            case _ if node in logged:
+                pass
+            case ast.Expr(ast.Call(func=ast.Name(id=log) | ast.Attribute(ast.Name(id=log)))):
+                parts = [*ast.walk(node)]
+                if log in logs and sum(isinstance(it, ast.Call) for it in parts) == 1:
+                    logged.update(parts)
+            case ast.Name(id=name) | ast.Attribute(attr=name) | ast.Constant(value=str(name)):
+                yield name
+            case ast.alias(name=name, asname=str()):
+                yield name
+
+
+def _is_changeable(value: Any, sources: Sources) -> bool:
+    kind = type(value)
+    if issubclass(kind, ModuleType):
+        # Its own modules' members are followed by their names.
+        name = str(vars(value).get("__name__"))
+        return name not in sources.modules and not _is_runtime(name)
+    if issubclass(kind, type | FunctionType | BuiltinFunctionType):
+        return not _is_runtime(str(value.__module__))
+    return not issubclass(kind, _INERT)
+
+
+def _is_runtime(module: str) -> bool:
+    return module.partition(".")[0] in {*NOT_THE_APPLICATIONS, "msgspec"}
