@@ -19,3 +19,5 @@ It costs about 20 bytes for each plain field in a cut that announces a checkpoin
 **Limits.** A declaration is believed. Without the old shape, nothing shows that a member which was never stored, because it had its default, has been removed from its record.
 
 **Attacked.** An independent check renumbered the tags of a Python union, and a stored `Paid` was read as `Cancelled`. That is now refused, as [L5](L5.md) describes.
+A second check took checkpoints with sorted maps from commit 40d9e87 and from this build. A renumbered enum and a key that became a time were refused. Unchanged code, a new member with a default, and a conversion went through, and read right.
+It also ran the hash of commit 3d6868b on Larkspur and on an application with several files, and got the one by which unchanged code is recognized.
