@@ -6,18 +6,19 @@ worker, although it then got its first reply.
 **Cause.** A new call runs at its root in the same step in which the owner of its ID checks it.
 
 **Fix.** The root's owner remembers about its last two million calls, in 4 MiB. One that it has seen is held back for the check,
-and so is not run if it is a repeat. After a worker has loaded a partition, it holds back its next 4,096 new calls in the same way, since clients send calls again just then.
-It does not while input is [suspected of killing workers](../bad-input.md): the simulator showed that strikes cannot keep out a call that is already deferred.
+and so is not run if it is a repeat.
 
 **Test.** `a_repeat_is_not_run` in `crates/engine/tests/limits.rs`.
 
 **Cost.** 4 MiB for each worker, and one memory access for each call. One new call in 65,000 is mistaken for a repeat, and takes
-one more epoch. So do the first 4,096 on each worker after a recovery, a move or a restart.
+one more epoch.
 
-**Still open.** A repeat still runs first if it comes after those 4,096 calls and its first attempt came before the load, or if its slot has been taken by a later call.
-It gets its first reply and has no effect. If it hangs a worker, that is contained like any run on guessed state, and the restarted worker holds calls back again.
-The root's owner could know every repeat only from a second list of all IDs ever used, or from the ID's owner, which adds a step to the three of an epoch. A step takes 4 to 8 ms between machines, and every call would pay it.
-`testing/known-bugs/old-repeat-runs-before-its-check.py` shows it.
+**Still open.** A repeat still runs first if its root's partition has been loaded by another process since, or if its slot has
+been taken by a later call. The root's owner could know every repeat only from a second list of all IDs ever used, or from the ID's owner. That adds a step to the three of an epoch, and every call would pay it.
+`testing/known-bugs/repeat-runs-after-restart.py` shows it. The repeat still gets its first reply, and has no effect.
+
+One attempt failed, and was undone. After a load, a worker held back its next 4,096 new calls for the check. That committed bad calls to the log's history as deferred, without running them,
+so each recovery met them again in its replay: beside hundreds of hanging calls, commits stopped for 91 s. It also slowed every failover by an epoch, and a later repeat still ran.
 
 **Attacked.** An independent check tried a repeat after a restart, which does run. It read that a replay ignores the filter. The
 filter had also hidden most repeats that run, and are then cancelled, from the tests. So about half of the seeds in

@@ -20,7 +20,7 @@ BUGS = [
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("H22", "too-many-timers-to-delete.py"),
-    Bug("H23", "old-repeat-runs-before-its-check.py"),
+    Bug("H23", "repeat-runs-after-restart.py"),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("H38", "one-worker-replays-for-many.py"),
     Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),

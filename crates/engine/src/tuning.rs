@@ -159,9 +159,6 @@ pub struct Retention {
     /// One ID in this many is treated as possibly old without cause, so that a small simulation
     /// exercises what takes a real cluster millions of calls. Zero for none.
     pub mistake_one_in: u64,
-    /// After a load, this many new calls wait an epoch for their IDs to be checked. That is more than
-    /// most clients have to send again, and a busy worker is through them in a few epochs.
-    pub doubted_calls: u32,
 }
 
 impl Default for Retention {
@@ -171,7 +168,6 @@ impl Default for Retention {
             repeat_bytes: 32 << 20,
             decoded_bytes: 128 << 20,
             mistake_one_in: 0,
-            doubted_calls: 4096,
         }
     }
 }

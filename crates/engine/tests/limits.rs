@@ -668,12 +668,4 @@ fn a_repeat_is_not_run() {
         assert!(answers(&cluster.epoch(Some(twice))).values().eq(["0"; 2]));
     }
     assert!(!HAS_RUN_TWICE.load(Relaxed));
-
-    let partitions = cluster.engines.engines.iter_mut().flat_map(Engine::leave);
-    let mut heir = Lockstep { epoch: cluster.engines.epoch, ..engines(1) };
-    partitions.collect::<Vec<_>>().into_iter().for_each(|it| heir.engines[0].install(it));
-    cluster.engines = heir;
-    let again = batch([("id".into(), "root", "once", "0".into())]);
-    assert!(answers(&cluster.epoch(Some(again))).values().eq(["0"]));
-    assert!(!HAS_RUN_TWICE.load(Relaxed), "after another process has loaded its root");
 }

@@ -90,8 +90,6 @@ impl RunConfig {
                 retention: Retention {
                     reply_bytes: pick(rng, &[0, 0, 2000, usual.retention.reply_bytes]),
                     mistake_one_in: pick(rng, &[0, 4, 20]),
-                    // Few, so that some repeats still run before they are cancelled.
-                    doubted_calls: 8,
                     ..usual.retention
                 },
                 load_pause: millis(rng, &[20, 500]),

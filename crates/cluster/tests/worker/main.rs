@@ -35,7 +35,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::worker::Settings;
-use epochwright_engine::Retention;
 use goldenscript::{Command, Runner};
 
 use crate::counter::Counter;
@@ -64,7 +63,6 @@ impl Runner for World {
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
                         .map_or(Duration::MAX, Duration::from_millis),
-                    retention: Retention { doubted_calls: 0, ..Retention::default() },
                     ..Settings::default()
                 };
                 let application = Arc::new(Counter::new(version, stride));

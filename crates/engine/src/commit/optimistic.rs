@@ -122,8 +122,8 @@ impl Optimistic {
     ) -> Option<Run> {
         let view = &mut view(entities, &self.copies);
         // A replay also gets the calls that the first run refused.
-        let may_be_repeat = attempt.status != Status::Elsewhere
-            && cx.policy.may_be_repeat(&attempt.transaction, cx.directives.may_defer_any());
+        let may_be_repeat =
+            attempt.status != Status::Elsewhere && cx.policy.may_be_repeat(&attempt.transaction);
         if attempt.status != Status::Ready || attempt.is_suspect {
             attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;

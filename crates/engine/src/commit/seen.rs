@@ -5,9 +5,6 @@
 //!
 //! Each request has one slot, which holds a few bits of its hash until another request takes it. A
 //! request that is mistaken for a repeat only loses an epoch.
-//!
-//! A worker has not seen the calls that came to a partition before it loaded that. Clients send calls
-//! again just then, so it takes the next few thousand calls all for repeats.
 
 use std::collections::VecDeque;
 
@@ -18,14 +15,12 @@ pub(crate) struct SeenRequests {
     slots: Vec<u16>,
     /// The requests that each of the latest epochs has added. Those epochs may yet be abandoned.
     recent: VecDeque<(Epoch, Vec<RequestHash>)>,
-    /// How many more calls are taken for repeats.
-    doubted: u32,
 }
 
 impl Default for SeenRequests {
     fn default() -> Self {
         // The memory is taken only as it is used.
-        Self { slots: vec![0; TUNING.commit.seen_requests], recent: VecDeque::new(), doubted: 0 }
+        Self { slots: vec![0; TUNING.commit.seen_requests], recent: VecDeque::new() }
     }
 }
 
@@ -39,16 +34,6 @@ impl SeenRequests {
             self.recent.pop_front();
         }
         self.recent.push_back((epoch, Vec::new()));
-    }
-
-    /// Says that this worker has taken over entities whose calls it has not seen.
-    pub(crate) fn doubt(&mut self, calls: u32) {
-        self.doubted = calls;
-    }
-
-    /// Whether a call that seems to be new may have been missed.
-    pub(crate) fn doubts_next(&mut self) -> bool {
-        self.doubted.checked_sub(1).inspect(|left| self.doubted = *left).is_some()
     }
 
     /// Returns whether it was there already.

@@ -96,12 +96,6 @@ impl Directives {
         self.replay.is_some()
     }
 
-    /// Whether new calls may be deferred as a precaution. Not while input is suspected of killing
-    /// workers, since a strike cannot keep out a call that a cut has admitted.
-    pub(crate) fn may_defer_any(&self) -> bool {
-        !self.is_replay() && self.cool_down.timers.is_none()
-    }
-
     /// The plan's hints. There are none outside a replay.
     pub(crate) fn hints(&self) -> impl Iterator<Item = CopyRequest<'_>> {
         self.hints.0.iter()
