@@ -10,6 +10,7 @@ cache from the bottom up. So a tall result counts for less, and lasts only until
 import contextvars
 import dataclasses
 import functools
+import operator
 import sys
 import sysconfig
 import threading
@@ -21,7 +22,8 @@ from typing import Any
 from ._native import call_with_full_limit, is_running
 
 _MAX_NESTING = 1000
-_TALL = 16
+#: Most recursions stay below this, and a loop that fills a cache still has room for large steps.
+_TALL = 400
 _LIBRARIES = tuple(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib"))
 
 _functools: Any = functools
@@ -60,8 +62,11 @@ class _Cache:
     def call(self, /, *args: Any, **kwargs: Any) -> Any:
         key, nesting = _functools._make_key(args, kwargs, self.typed), _own_nesting()
         for table in (self.loaded, self.shared, nesting.tall.get(self)):
-            if table and (entry := table.pop(key, None)):
-                table[key] = entry
+            if table and (entry := table.get(key)):
+                try:
+                    table.move_to_end(key)
+                except KeyError:
+                    pass  # Another thread has just dropped it.
                 self.hits += 1
                 break
         else:
@@ -78,9 +83,10 @@ class _Cache:
         outer, nesting.height = nesting.height, 0
         nesting.depth += 1
         try:
-            if is_running() or sys.getrecursionlimit() <= _MAX_NESTING:
-                return call_with_full_limit(lambda run: run(), compute), nesting.height
-            return compute(), nesting.height
+            # Outside functions, a higher limit applies until this module's frames would use it up.
+            if not is_running() and sys.getrecursionlimit() > _MAX_NESTING + 4 * nesting.depth:
+                return compute(), nesting.height
+            return call_with_full_limit(operator.call, compute), nesting.height
         finally:
             # The caller may catch an exception, and then its result depends on all this.
             nesting.height = max(outer, min(nesting.height + 1, _TALL))
@@ -129,7 +135,7 @@ def lru_cache(maxsize: Any = 128, typed: bool = False) -> Any:
 
     def decorate(function: Callable[..., Any]) -> Any:
         is_own = isinstance(function, FunctionType) and not _is_of_library(function)
-        if not is_own or (maxsize is not None and maxsize <= 0):
+        if not is_own or _is_of_one_run(function) or (maxsize is not None and maxsize <= 0):
             return usual(function)
         cache = _Cache(function, maxsize, typed)
         # A cache of no size, so that the type is the usual one.
@@ -145,6 +151,11 @@ def _is_of_library(function: FunctionType) -> bool:
     """A library's caches are left alone, since it may depend on their speed."""
     file = function.__globals__.get("__file__")
     return isinstance(file, str) and file.startswith(_LIBRARIES)
+
+
+def _is_of_one_run(function: Callable[..., Any]) -> bool:
+    """Such a cache begins empty each time, and the usual one is many times as fast."""
+    return is_running() and "<locals>" in function.__qualname__
 
 
 def install() -> None:

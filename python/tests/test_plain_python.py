@@ -60,6 +60,14 @@ for _frames in range(0, 3001, 300):
     loaded(_frames)
 
 
+def frames_in_a_local_cache() -> int:
+    @functools.cache
+    def frames() -> int:
+        return len(traceback.extract_stack())
+
+    return frames() - len(traceback.extract_stack())
+
+
 class Fan(Entity):
     balance: int = 0
     profile: Profile = Profile()
@@ -227,6 +235,38 @@ def test_a_cache_still_helps_within_a_call_and_with_what_was_loaded() -> None:
     misses = remembered.cache_info().misses
     assert fan().evaluate("remembered(3)") == 3 and remembered.cache_info().misses == misses
     assert pickle.loads(pickle.dumps(remembered)) is remembered
+
+
+def test_an_ordinary_recursion_is_remembered_between_calls() -> None:
+    fan().evaluate("remembered(350)")
+    misses = remembered.cache_info().misses
+    assert fan().evaluate("remembered(350)") == 350 and remembered.cache_info().misses == misses
+
+
+def test_a_cache_that_a_function_makes_for_itself_is_the_usual_one() -> None:
+    assert fan().evaluate("frames_in_a_local_cache()") == 1
+
+
+def test_a_result_stays_in_its_cache_while_it_is_being_used() -> None:
+    only = functools.cache(lambda: object())
+    first, seen = only(), []
+    # It stands for another thread, which may look between any two steps.
+    sys.setprofile(lambda *_: seen.append(only()))
+    try:
+        only()
+    finally:
+        sys.setprofile(None)
+    assert set(seen) == {first}
+
+
+def test_a_cache_takes_no_more_of_a_raised_limit_outside_functions() -> None:
+    deep: Any = functools.cache(lambda n: n and deep(n - 1) + 1)
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(2000)
+    try:
+        assert deep(800) == 800
+    finally:
+        sys.setrecursionlimit(limit)
 
 
 def test_each_call_gets_its_own_default_argument() -> None:
