@@ -12,3 +12,5 @@
 
 **Limits.** The upload itself cannot be prevented. Its bytes are in a frozen process or in the network, where no command reaches them. A worker can freeze after any check that it makes, and a plain PUT cannot be refused in advance.
 A purge cannot wait for that worker either, since it cannot tell it from a dead one. A stopped cluster deletes the object once it runs again.
+
+**Attacked.** An independent check put such an object into an idle cluster that had just recovered from a crash, and it was gone after 4 s. The guide to deletion has always made this exception, so no promise became weaker.

@@ -30,3 +30,4 @@ needs snapshots that can delete a range of keys. `testing/known-bugs/too-many-ti
 **Attacked.** An independent check tried small timers instead of large ones. With 2.7 million of them, the deletion aborted with
 `transaction_too_large`, which led to the limit. It read the rest. Of one function's calls that free memory only on other workers,
 a worker looks at four in an epoch, and the others get `retry`.
+A second check let 18 callers on two workers race for an entity's last three places, with each name set three times. Nine committed, and replays on one and on three workers agreed.

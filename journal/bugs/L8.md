@@ -20,5 +20,8 @@ The scrub makes up to 20 requests and reads up to 8 MB a second in the whole clu
 
 **Limits.** The store can be damaged just after any check, and no check can read all of it at once. So calls are confirmed until the next audit, or until the scrub gets there: 5 s for a small state, and about four hours for 100 GB.
 Damage that is beyond the parity, and is followed by the loss of its owner within that time, needs a backup. Checking each object before a trim would not help, since it can be damaged afterwards. The scrub does not read the parity itself.
+Each view begins a new scrub, so a few calls can commit before it finds the same damage again. Memory has only the hashes of old replies, so the loss of those hashes in the store drains the cluster until they are put back.
 
 **Attacked.** An independent check tried the tests above three times with all their clusters on one core, and they passed. It only read the audit, and found no way for an incomplete listing to raise a false alarm.
+A second check took the store away for 7 s, which raised no alarm. It ruined one worker's objects and then killed the other worker. With the state in memory, all 682 later calls survived a crash.
+Without it, one call committed as the view changed, and then none. By reading, a repair that races with a clean-up can only bring back the same bytes, which [the next clean-up](B16.md) deletes.

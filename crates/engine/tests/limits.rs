@@ -418,8 +418,12 @@ fn an_entity_with_a_million_timers_can_be_deleted() {
     for _ in 0..10 {
         assert_eq!(cluster.call(&key, "remind", 100_000), "0");
     }
-    assert_eq!(cluster.call(&key, "remind", TIMERS - 1_000_000 - 1), "0");
+    assert_eq!(cluster.call(&key, "remind", TIMERS - 1_000_000 - 4), "0");
     assert_eq!(cluster.call(&key, "name", 1), "0");
+    // Callers race for the last three places, and each name is set three times.
+    let (replies, _) = cluster.each("name_in_full", (0..18).map(|n| (n.to_string(), 10 + n % 6)));
+    assert_eq!(replies.iter().filter(|it| *it == "0").count(), 9, "{replies:?}");
+    assert!(replies[..6] == replies[6..12] && replies[..6] == replies[12..], "{replies:?}");
     // It may have no more than that, although a caller on another worker sees only some of them.
     for caller in ["a", "b", "c", "d", "e", "f"] {
         assert_eq!(cluster.call(caller, "name_in_full", 1), "0");

@@ -68,6 +68,23 @@ fn any_byte_or_any_4_kib_in_a_row_may_be_damaged() {
 }
 
 #[test]
+fn an_object_of_the_wrong_length_is_read_correctly_or_refused_by_name() {
+    let cluster = cluster(Tuning::DEFAULT, 1);
+    let sound = read(&cluster.store.objects, FIRST);
+    for at in (0..sound.len()).step_by(499) {
+        let (head, tail) = sound.split_at(at);
+        for parts in [[head, &[]], [tail, &[]], [head, &sound], [&sound, head], [head, &tail[1..]]]
+        {
+            block_on(cluster.store.objects.put(FIRST, parts.concat().into())).unwrap();
+            match cluster.load_newest() {
+                Err(Error::Corrupt { object, .. }) => assert_eq!(object, FIRST),
+                loaded => assert!(loaded.unwrap() == cluster.state, "at {at}"),
+            }
+        }
+    }
+}
+
+#[test]
 fn ten_pages_of_a_stripe_are_repaired_and_eleven_are_refused_by_name() {
     let cluster = cluster(Tuning::DEFAULT, 9);
     let sound = read(&cluster.store.objects, FIRST);

@@ -40,14 +40,29 @@ fn in_files<'a>(path: &Path, skipped: &[&Path], secrets: &[&'a str]) -> BTreeSet
 }
 
 fn in_store<'a>(cluster: &Cluster, secrets: &[&'a str]) -> BTreeSet<&'a str> {
+    in_objects(cluster, "", secrets)
+}
+
+fn in_objects<'a>(cluster: &Cluster, suffix: &str, secrets: &[&'a str]) -> BTreeSet<&'a str> {
     let worker = cluster.manifest().with_role(Role::Worker).next().unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let store = epochwright_snapshot::open(&worker.option("--store").unwrap().parse().unwrap())
             .unwrap();
-        let mut found = BTreeSet::new();
-        for object in store.list().await.unwrap().into_iter().filter(|object| object.bytes > 0) {
+        let (mut found, mut seen) = (BTreeSet::new(), BTreeSet::new());
+        let mut waiting = store.list().await.unwrap();
+        while let Some(object) = waiting.pop() {
+            if object.bytes == 0
+                || !object.name.ends_with(suffix)
+                || !seen.insert(object.name.clone())
+            {
+                continue;
+            }
             let bytes = match store.get(&object.name, Part::Last(object.bytes)).await {
-                Err(Error::Missing { .. }) => continue,
+                // Compaction has moved its entries to an object that may be newer than the listing.
+                Err(Error::Missing { .. }) => {
+                    waiting = store.list().await.unwrap();
+                    continue;
+                }
                 bytes => bytes.unwrap(),
             };
             found.extend(found_in(&bytes, secrets));
@@ -81,6 +96,7 @@ fn purge_leaves_no_trace(options: &[&str]) {
         format!("{}\n", json!({"id": id, "entity": "wallet", "key": id, "function": "set_profile", "args": args}))
     });
     client.batch(&String::from_iter(neighbours));
+    await_checkpoint(&client, set_profile("live", ""));
 
     let [small, large, key, blanked, in_expired_reply, in_kept_reply, live] =
         [(); 7].map(|()| secret());
@@ -100,6 +116,17 @@ fn purge_leaves_no_trace(options: &[&str]) {
     await_checkpoint(&client, kept_reply.position()[0]);
     assert_eq!(in_store(&cluster, &all).len(), all.len());
 
+    // Recent checkpoints are merged whatever they hold, which would drop a secret that is deleted soon.
+    eventually("the secrets to be merged", || {
+        let deposits = (0..40).map(|n| {
+            let (key, args) = (format!("n{}", 100 + n), json!({"amount": 1}));
+            format!("{}\n", json!({"id": secret(), "entity": "wallet", "key": key, "function": "deposit", "args": args}))
+        });
+        client.batch(&String::from_iter(deposits));
+        await_checkpoint(&client, set_profile("live", &live));
+        (in_objects(&cluster, ".merged", &doomed[..4]).len() == 4).then_some(())
+    });
+
     let lookup = format!("/v1/requests/{expiring}");
     eventually("the ID to expire", || (client.get(&lookup).status == 410).then_some(()));
     for key in ["small", "large", &key, "asked-briefly", "asked"] {
@@ -109,10 +136,13 @@ fn purge_leaves_no_trace(options: &[&str]) {
     let manifest = cluster.manifest().clone();
     let folders =
         |role| Vec::from_iter(manifest.with_role(role).filter_map(|it| it.data_dir.as_deref()));
-    for log in folders(Role::Log) {
-        assert_eq!(in_files(log, &[], &all).len(), all.len());
-    }
-    assert!(doomed[..4].iter().all(|secret| in_store(&cluster, &[secret]).len() == 1));
+    // Kafka may have dropped the first calls by now. A repeat of an ID reaches the log, and has no effect.
+    eventually("the secrets to be in each log", || {
+        client.call("n0", "wallet/n0/set_profile", &json!({"profile": all.concat()}).to_string());
+        let has_all = |log: &&Path| in_files(log, &[], &all).len() == all.len();
+        folders(Role::Log).iter().all(has_all).then_some(())
+    });
+    assert_eq!(in_store(&cluster, &doomed[..4]).len(), 4);
 
     let mut purge = Command::new(LARKSPUR);
     let purge =

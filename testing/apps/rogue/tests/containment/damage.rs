@@ -80,23 +80,25 @@ fn a_replay_gets_through_a_flipped_bit_in_every_object() {
     assert_eq!(rig.client.call("read", "", "kept"), read);
 }
 
-/// On a busy machine one worker may be evicted as slow. A recovery may then need none of its objects,
-/// which shows nothing, so that cluster is replaced.
 #[test]
 fn every_worker_that_a_bad_object_stops_names_it() {
-    let (rig, objects) = eventually("a cluster that keeps both workers", || {
-        let rig = saved_and_dead(2);
-        let objects = files(&rig.path("store"), "checkpoint");
-        let count = |part| objects.iter().filter(|it| it.to_string_lossy().contains(part)).count();
-        (count("v000001-") == objects.len() && count("-w001-") > 0).then_some((rig, objects))
-    });
-    let of_one = objects.iter().filter(|path| path.to_string_lossy().contains("-w001-"));
-    of_one.for_each(|path| fs::remove_file(path).unwrap());
+    let rig = saved_and_dead(2);
+    let objects = files(&rig.path("store"), "checkpoint");
+    let names = Vec::from_iter(objects.iter().map(|it| it.file_name().unwrap().to_str().unwrap()));
+    // The last worker of each view loses its objects. On a busy machine, some view may have had only one.
+    let is_of_last = |name: &str| {
+        let second = name.replace("-w000-", "-w001-");
+        let (writer, _) = second.split_once("-e").unwrap();
+        name == second || !names.iter().any(|other| other.starts_with(writer))
+    };
+    let lost = Vec::from_iter(names.iter().filter(|name| is_of_last(name)));
+    lost.iter().for_each(|name| fs::remove_file(rig.path("store").join(name)).unwrap());
     let workers = ["worker-0", "worker-1"].map(|name| (name, Started::by(&mut rig.command(name))));
     for (name, mut worker) in workers {
         assert!(!eventually("it to stop", || worker.0.try_wait().unwrap()).success());
         let log = rig.log(name);
-        assert!(log.split_once("error: ").unwrap().1.contains("-w001-"), "{log}");
+        let (_, words) = log.split_once("error: ").unwrap();
+        assert!(lost.iter().any(|object| words.contains(**object)), "{log}");
     }
 }
 
