@@ -16,8 +16,8 @@ parity, but still counts as the cluster's own with four wrong digits, and an aud
 `crates/snapshot/tests/snapshots/repair.rs`. The tests that expect a refusal now spoil the parity too.
 
 **Cost.** Objects are 4% larger, and at least 5 KiB. Encoding takes about 1 ms of CPU time for each MB, off the
-engine's thread. Each block's checksum is computed once more when it is read. The format keeps
-its number, since the parity lies where earlier builds do not read. Their objects have none until compaction rewrites them. A
+engine's thread. Each block's checksum is computed once more when it is read. The parity lies
+where earlier builds do not read, but [W29](W29.md) has raised the format's number. Their objects have none until compaction rewrites them. A
 backup has none either, and a restore adds it.
 
 **Limits.** If the object is gone, or is damaged beyond its parity, and the workers that had the value or a redo log are lost
@@ -29,3 +29,7 @@ too, no recovery can be right:
 
 A further copy, as in the log, would only move that limit. The workers stop with the object's name, and go on once it has been
 [put back from a backup](../../docs/operations/backup.md#repairing-the-store-from-a-backup).
+
+**Attacked.** An independent check ran objects that were cut short, extended or shifted, and each was read correctly or refused by name. With a flipped bit in every object, a start, a backup,
+a restore, an export and a purge all worked, and no purged text was left in any object. It also started this build on the store and on a backup of commit 40d9e87. Another cluster's object
+was believed, with or without parity, which is [W29](W29.md). Half of the simulator's seeds write parity, but it damages no object, and the fuzzer's objects have none.

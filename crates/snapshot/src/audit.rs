@@ -12,7 +12,8 @@ pub type StoredEntry = (Vec<u8>, Option<Vec<u8>>);
 /// Every entry in an object, dead or alive. The rest of an object is indexes of these keys, hashes of
 /// request IDs and a manifest. A name that is not a snapshot's has no entries.
 pub fn decode_object(name: &str, bytes: &[u8]) -> Result<Vec<StoredEntry>, Error> {
-    let Some(object) = ObjectName::parse(name) else { return Ok(Vec::new()) };
+    let Some(mut object) = ObjectName::parse(name) else { return Ok(Vec::new()) };
+    object.salt = Framing::new(object).infer_salt(bytes).unwrap_or_default();
     let (mut entries, mut start, mut end) = (Vec::new(), 0, 0);
     // It ends at the parity, or at the manifest, whose checksum is of another kind.
     while let Ok((body, rest)) = Framing::new(object).open(&bytes[end..], end as u64) {
@@ -51,12 +52,11 @@ mod tests {
 
     use super::*;
     use crate::Tuning;
-    use crate::name::Origin;
     use crate::segment::SegmentWriter;
 
     #[test]
     fn a_compressed_block_is_never_taken_for_an_index() {
-        let object = ObjectName { view: 1, worker: 0, origin: Origin::Checkpoint { epoch: 1 } };
+        let object = ObjectName::parse("v000001-w000-e000000000001.checkpoint").unwrap();
         for seed in 0..500 {
             let rng = &mut SeededRng(seed);
             let mut writer = SegmentWriter::new(object, Secret::PUBLIC, &Tuning::TINY, 0, 0);

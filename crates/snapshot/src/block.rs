@@ -5,16 +5,18 @@
 //! ```
 //!
 //! The checksum also covers the object's name and the block's offset, so an intact block from the
-//! wrong place fails the check.
+//! wrong place fails the check. In a segment it is combined with the object's [`Salt`] too, so one from
+//! the wrong cluster fails as well.
 
 use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::Error;
-use crate::name::ObjectName;
+use crate::name::{ObjectName, Salt};
 
 pub(crate) const HEADER_BYTES: usize = 8;
 
-/// A block that is read from the end of its object, without knowing its offset, uses this instead.
+/// A block that is read from the end of its object, without knowing its offset, uses this instead. It
+/// has no salt, since the reader may not know that yet.
 pub(crate) const NO_OFFSET: u64 = u64::MAX;
 
 /// The length, with its header, that the block at the start of `bytes` claims to have.
@@ -61,6 +63,15 @@ impl Framing {
         split().ok_or_else(|| Error::corrupt(self.object, "a block fails its checksum"))
     }
 
+    /// The salt with which an object's first block passes its checksum.
+    pub(crate) fn infer_salt(&self, object: &[u8]) -> Option<Salt> {
+        let (header, body) =
+            object.get(..length_of_block(object)? as usize)?.split_at(HEADER_BYTES);
+        let [stored, computed] =
+            [*header.last_chunk()?, self.checksum(body, 0)].map(u32::from_le_bytes);
+        Some(Salt(stored ^ computed ^ self.object.salt.0))
+    }
+
     /// The length of the intact blocks that `bytes` begin with.
     pub(crate) fn intact_bytes(&self, bytes: &[u8], offset: u64) -> u64 {
         let mut intact = 0;
@@ -77,6 +88,7 @@ impl Framing {
             Digest::new_with_init_state(CrcAlgorithm::Crc32IsoHdlc, (!self.seed).into());
         hasher.update(&offset.to_le_bytes());
         hasher.update(body);
-        (hasher.finalize() as u32).to_le_bytes()
+        let salt = if offset == NO_OFFSET { 0 } else { self.object.salt.0 };
+        (hasher.finalize() as u32 ^ salt).to_le_bytes()
     }
 }

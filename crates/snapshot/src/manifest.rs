@@ -5,7 +5,7 @@
 //! footer            = that block's length: u32, format: u8, "EWSN"
 //! ```
 //!
-//! A manifest's format number also applies to every segment that it names.
+//! A manifest's format number also applies to every segment that it names, unless that is older.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,7 +22,9 @@ use crate::parity::Layout;
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
 
-pub(crate) const FORMAT: u8 = 10;
+pub(crate) const FORMAT: u8 = 11;
+/// It lacked parity and [salts](crate::name::Salt).
+pub(crate) const OLDEST_FORMAT: u8 = 10;
 const MAGIC: [u8; 4] = *b"EWSN";
 const FOOTER_BYTES: usize = 9;
 
@@ -228,12 +230,14 @@ fn decode(name: ObjectName, tail: &[u8]) -> Result<(Manifest, usize), Error> {
 
 fn length_with_footer(name: ObjectName, tail: &[u8]) -> Result<usize, Error> {
     match tail.strip_suffix(&MAGIC) {
-        Some(&[.., a, b, c, d, FORMAT]) => {
+        Some(&[.., a, b, c, d, OLDEST_FORMAT..=FORMAT]) => {
             Ok(u32::from_le_bytes([a, b, c, d]) as usize + FOOTER_BYTES)
         }
         Some([.., format]) => Err(Error::corrupt(
             name,
-            format_args!("it has format {format}, and this version reads format {FORMAT}"),
+            format_args!(
+                "it has format {format}, and this version reads formats {OLDEST_FORMAT} to {FORMAT}"
+            ),
         )),
         _ => Err(Error::corrupt(name, "it has no footer")),
     }

@@ -125,7 +125,6 @@ mod tests {
     use super::*;
     use crate::block::Framing;
     use crate::fetch::Extent;
-    use crate::name::Origin;
     use crate::segment::Segment;
     use crate::slice::Piece;
 
@@ -133,7 +132,7 @@ mod tests {
     const SEVEN: &[u8] = &[0, 1, 7, 0];
 
     fn piece(bodies: &[&[u8]]) -> Piece {
-        let object = ObjectName { view: 1, worker: 0, origin: Origin::Checkpoint { epoch: 1 } };
+        let object = ObjectName::parse("v000001-w000-e000000000001.checkpoint").unwrap();
         let mut bytes = Vec::new();
         for body in bodies {
             let start = bytes.len();

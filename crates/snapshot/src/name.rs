@@ -1,5 +1,6 @@
 //! Object names, which identify the writer and the checkpoint or compaction.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use epochwright_cluster::{Checkpoint, ViewNumber};
@@ -10,10 +11,67 @@ use serde::{Deserialize, Serialize};
 pub(crate) type JobNumber = u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredName", into = "StoredName")]
 pub(crate) struct ObjectName {
     pub view: ViewNumber,
     pub worker: WorkerIndex,
     pub origin: Origin,
+    pub salt: Salt,
+}
+
+/// Goes into the checksums of an object's segments, and differs from writer to writer. Another cluster,
+/// or a copy of this one, gives its objects the same names, and those must not pass for ours.
+///
+/// Only manifests have it. It is 0 in a name from elsewhere, so comparisons ignore it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Salt(#[serde(with = "postcard::fixint::le")] pub u32);
+
+impl Ord for Salt {
+    fn cmp(&self, _: &Self) -> Ordering {
+        Ordering::Equal
+    }
+}
+
+impl PartialOrd for Salt {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Salt {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Salt {}
+
+#[derive(Serialize, Deserialize)]
+struct StoredName(ViewNumber, WorkerIndex, StoredOrigin);
+
+/// Format 10 had only the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredOrigin {
+    Checkpoint(Epoch),
+    Compaction(JobNumber, u32),
+    Salted(Origin, Salt),
+}
+
+impl From<ObjectName> for StoredName {
+    fn from(name: ObjectName) -> Self {
+        Self(name.view, name.worker, StoredOrigin::Salted(name.origin, name.salt))
+    }
+}
+
+impl From<StoredName> for ObjectName {
+    fn from(StoredName(view, worker, origin): StoredName) -> Self {
+        let (origin, salt) = match origin {
+            StoredOrigin::Checkpoint(epoch) => (Origin::Checkpoint { epoch }, Salt(0)),
+            StoredOrigin::Compaction(job, part) => (Origin::Compaction { job, part }, Salt(0)),
+            StoredOrigin::Salted(origin, salt) => (origin, salt),
+        };
+        Self { view, worker, origin, salt }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,7 +84,7 @@ impl ObjectName {
     /// The object that holds `worker`'s manifest.
     pub(crate) fn of(checkpoint: &Checkpoint, worker: WorkerIndex) -> Self {
         let origin = Origin::Checkpoint { epoch: checkpoint.epoch };
-        Self { view: checkpoint.view.number, worker, origin }
+        Self { view: checkpoint.view.number, worker, origin, salt: Salt(0) }
     }
 
     /// The object that a listed name belongs to. It may be the [file of an unfinished PUT](crate::Listed).
@@ -47,7 +105,8 @@ impl ObjectName {
                 Origin::Compaction { job: job.parse().ok()?, part: part.parse().ok()? }
             }
         };
-        let name = Self { view: view.parse().ok()?, worker: worker.parse().ok()?, origin };
+        let (view, worker) = (view.parse().ok()?, worker.parse().ok()?);
+        let name = Self { view, worker, origin, salt: Salt(0) };
         (name.to_string() == text).then_some(name)
     }
 }
@@ -70,6 +129,17 @@ impl fmt::Display for ObjectName {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn names_of_format_10_are_read_without_a_salt() {
+        for (bytes, text) in [
+            (&[7, 2, 0, 12][..], "v000007-w002-e000000000012.checkpoint"),
+            (&[7, 2, 1, 31, 4], "v000007-w002-j00000031-0004.merged"),
+        ] {
+            let name: ObjectName = postcard::from_bytes(bytes).unwrap();
+            assert_eq!((&*name.to_string(), name.salt.0), (text, 0));
+        }
+    }
 
     #[test]
     fn only_our_own_names_parse() {

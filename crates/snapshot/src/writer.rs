@@ -9,7 +9,7 @@ use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex, kind}
 use parking_lot::Mutex;
 
 use crate::manifest::{Contents, Manifest, StackId, Stacks, incarnation};
-use crate::name::{ObjectName, Origin};
+use crate::name::{ObjectName, Origin, Salt};
 use crate::policy::Policy;
 use crate::reply_lookup::Cache;
 use crate::segment::{Entry, Segment, SegmentWriter};
@@ -22,6 +22,7 @@ pub struct Writer {
     pub(crate) snapshots: Snapshots,
     view: ViewNumber,
     worker: WorkerIndex,
+    salt: Salt,
     pub(crate) secret: Secret,
     pub(crate) state: Arc<Mutex<State>>,
     pub(crate) cache: Arc<Mutex<Cache>>,
@@ -72,6 +73,7 @@ impl Snapshots {
             }
         };
         let manifest = Manifest { incarnation: incarnation(view, worker), ..manifest };
+        let salt = Salt(view.secret.hash(&manifest.incarnation.unwrap_or(0).to_le_bytes()) as u32);
         self.value_indexes.keep_only(&manifest);
         let policy = Policy::new(self.tuning, from.map_or(0, |checkpoint| checkpoint.epoch));
         let index_reads = BTreeMap::new();
@@ -81,6 +83,7 @@ impl Snapshots {
             snapshots: self.clone(),
             view: view.number,
             worker,
+            salt,
             secret: view.secret,
             state,
             cache: Arc::default(),
@@ -105,7 +108,7 @@ impl Writer {
     }
 
     pub(crate) fn name(&self, origin: Origin) -> ObjectName {
-        ObjectName { view: self.view, worker: self.worker, origin }
+        ObjectName { view: self.view, worker: self.worker, origin, salt: self.salt }
     }
 
     fn encode(self, epoch: Epoch, changes: &[(PartitionId, Changes)]) -> Staged {

@@ -101,7 +101,8 @@ fn fix_checksums(name: &str, mut object: Vec<u8>) -> Vec<u8> {
         let end = start + BLOCK_HEADER_BYTES + body.len();
         let offset = if end + FOOTER_BYTES == size { u64::MAX } else { start as u64 };
         let covered = [name.as_bytes(), &offset.to_le_bytes(), body].concat();
-        header[4..].copy_from_slice(&crc_fast::crc32_iso_hdlc(&covered).to_le_bytes());
+        let salt = if offset == u64::MAX { 0 } else { Secret::PUBLIC.hash(&[0; 8]) as u32 };
+        header[4..].copy_from_slice(&(crc_fast::crc32_iso_hdlc(&covered) ^ salt).to_le_bytes());
         start = end;
     }
     object

@@ -160,7 +160,7 @@ pub(super) fn decode<T: DeserializeOwned>(file: &str, bytes: &[u8]) -> Result<T,
     };
     let ((body, checksum), formats) =
         split().ok_or_else(|| Error::corrupt(file, "it has no footer"))?;
-    if formats != FORMATS {
+    if formats[1] != FORMATS[1] || !(manifest::OLDEST_FORMAT..=FORMATS[0]).contains(&formats[0]) {
         let problem = format!("it has formats {formats:?}, and this version reads {FORMATS:?}");
         return Err(Error::corrupt(file, problem));
     }

@@ -101,3 +101,48 @@ fn a_checkpoint_of_a_copy_of_the_cluster_is_refused() {
     let error = copy.load(&original.announced[0]).unwrap_err();
     assert!(error.to_string().contains("a copy of this cluster"), "{error}");
 }
+
+/// Their objects have the same names and layouts, and differ in one byte of one value.
+#[test]
+fn no_part_of_an_object_of_another_cluster_or_of_a_copy_is_believed() {
+    let run = |secret, incarnation, balance| {
+        let mut cluster = Cluster::new(Tuning::DEFAULT, Placement::even(1, 1));
+        cluster.view.secret = Secret::new(secret);
+        cluster.view.members = vec![Member { incarnation, ..Member::default() }];
+        cluster.writers = vec![block_on(cluster.snapshots.resume(&cluster.view, 0, None)).unwrap()];
+        for key in 0..Tuning::DEFAULT.minor_checkpoints as u8 + 2 {
+            cluster.write(0, vec![b'e', key], Some(vec![balance]));
+            cluster.checkpoint();
+            cluster.compact();
+        }
+        block_on(cluster.snapshots.clean(cluster.announced.last().unwrap())).unwrap();
+        cluster
+    };
+    let ours = run(1, 1, 100);
+    let objects = block_on(ours.store.list()).unwrap();
+    assert_eq!(objects.len(), 3, "a merged object and two checkpoints");
+    for (theirs, Listed { name, bytes }) in
+        [run(2, 2, 101), run(1, 2, 101)].iter().flat_map(|it| objects.iter().map(move |o| (it, o)))
+    {
+        let [sound, foreign] =
+            [&ours, theirs].map(|it| block_on(it.store.get(name, Part::Last(*bytes))).unwrap());
+        let put = |bytes: Bytes| block_on(ours.store.objects.put(name, bytes)).unwrap();
+        put(foreign.clone());
+        assert!(
+            matches!(ours.load_newest(), Err(Error::Corrupt { object, .. }) if object == *name)
+        );
+        // Their parity must not turn our bytes into theirs either.
+        for (at, damage) in (0..sound.len()).step_by(37).flat_map(|at| [(at, 0), (at, 1)]) {
+            for (head, tail) in [(&sound, &foreign), (&foreign, &sound)] {
+                let mut spliced = [&head[..at], &tail[at..]].concat();
+                spliced[9] ^= damage;
+                put(spliced.into());
+                assert!(
+                    ours.load_newest().ok().is_none_or(|it| it == ours.state),
+                    "{name} at {at}"
+                );
+            }
+        }
+        put(sound);
+    }
+}

@@ -1,0 +1,16 @@
+# W29: another cluster's snapshot object passed for this one's
+
+**How it showed.** An independent check gave two clusters the same calls, with a deposit of 100 in one and 101 in the other. It then copied the second's older objects over the first's.
+The first started without a word, and said that the balance was 101.
+
+**Cause.** A block's checksum covered its object's name and its offset. Names are made of counters, so every cluster uses the same ones, and similar calls give the same offsets.
+Only the newest manifest said who had written it.
+
+**Fix.** Each writer has a *salt* of 32 bits, from the cluster's secret and its own incarnation. It goes into the checksum of every block of a segment, and the manifest records it with the object's name.
+So an object of another cluster, or of a copy of this one, is damage like any other. So is whatever its parity would make of our bytes.
+
+**Test.** `no_part_of_an_object_of_another_cluster_or_of_a_copy_is_believed`, in `crates/snapshot/tests/snapshots/identity.rs`.
+
+**Cost.** Snapshots and backups have format 11. Format 10 is still read, but earlier builds refuse the new one by name. A manifest has five more bytes for each segment and object.
+
+**Limits.** Nothing in an earlier build's object says who wrote it. Two such objects can be mixed up until compaction has rewritten them.
