@@ -86,8 +86,8 @@ pub(crate) struct Backpressure {
     pub(crate) throttle: Throttle,
     /// Whether a worker recently reported that its partitions do not fit in its memory.
     pub(crate) out_of_memory: AtomicBool,
-    /// Whether a call has waited so long for execution that later calls will probably time out.
-    pub(crate) near_deadline: AtomicBool,
+    /// Whether no worker answers, and calls have waited so long that later ones will probably time out.
+    pub(crate) has_long_paused: AtomicBool,
     pub(crate) last_reply: Mutex<Option<Instant>>,
 }
 
@@ -102,7 +102,7 @@ impl Backpressure {
             unread_bytes: Budget::default(),
             throttle: Throttle::new(now),
             out_of_memory: AtomicBool::new(false),
-            near_deadline: AtomicBool::new(false),
+            has_long_paused: AtomicBool::new(false),
             last_reply: Mutex::new(None),
         }
     }
@@ -111,7 +111,7 @@ impl Backpressure {
         if self.out_of_memory.load(Relaxed) {
             return Err(Refusal::SHORT_OF_MEMORY);
         }
-        let bound = match self.near_deadline.load(Relaxed) {
+        let bound = match self.has_long_paused.load(Relaxed) {
             true => TUNING.backlog.calls_near_deadline,
             false => TUNING.backlog.calls,
         };

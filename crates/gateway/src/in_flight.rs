@@ -382,8 +382,7 @@ impl InFlight {
             let stalled = self.shards.newly_stalled(now);
             self.send_again(stalled, "append_stalled");
             self.longest_wait = self.sweep(now);
-            let is_near_deadline = self.longest_wait > Tuning::DEFAULT.hopeless_wait;
-            self.backpressure.near_deadline.store(is_near_deadline, Relaxed);
+            self.refuse_hopeless_calls(now);
             self.control_overload(now);
             self.rates.adjust(&self.backpressure.throttle, now);
             self.backpressure.out_of_memory.store(now < self.out_of_memory_until, Relaxed);

@@ -107,6 +107,12 @@ impl Rates {
             now;
     }
 
+    /// Throttles a flow, and passes none of its calls for a moment.
+    pub(crate) fn close(&mut self, flow: Flow, throttle: &Throttle, now: Instant) {
+        self.throttle(flow, false, now);
+        self.0[&flow].limiter.next.fetch_max(throttle.nanos(now + TUNING.queue_wait), Relaxed);
+    }
+
     /// The throttled flow that a call belongs to, if any.
     pub(crate) fn throttled(&self, flows: Flows) -> Option<Flow> {
         [flows.entity, flows.function].into_iter().find(|flow| self.has(*flow))

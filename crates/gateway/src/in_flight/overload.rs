@@ -11,9 +11,10 @@
 //! calls would make them no quicker, and would slow the log for all others.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::overload::{Flow, Tuning};
+use epochwright_cluster::overload::{Flow, Flows, Tuning};
 use epochwright_engine::{Answer, Reply, Trend};
 
 use super::{InFlight, Pending, Stage, TICKETS_EACH};
@@ -171,6 +172,25 @@ impl Queue {
 }
 
 impl InFlight {
+    /// Refuses the new calls that would only time out, because many are waiting and some are about
+    /// to. While workers answer, that holds only for the late calls' flows, since others pass them.
+    pub(super) fn refuse_hopeless_calls(&mut self, now: Instant) {
+        let is_hopeless = self.longest_wait > OVERLOAD.hopeless_wait;
+        let are_many = self.backpressure.backlog_calls.used() >= TUNING.backlog.calls_near_deadline;
+        let last_reply = *self.backpressure.last_reply.lock();
+        let is_paused = last_reply.is_none_or(|at| now - at >= TUNING.links.silence_timeout);
+        self.backpressure.has_long_paused.store(is_hopeless && is_paused, Relaxed);
+        if !is_hopeless || !are_many || is_paused {
+            return;
+        }
+        for late in self.pending.values().filter(|it| now - it.entered > OVERLOAD.hopeless_wait) {
+            if let Some((_, Flows { entity, function })) = late.submission.calls.flows().next() {
+                let flow = if late.flow == entity { entity } else { function };
+                self.rates.close(flow, &self.backpressure.throttle, now);
+            }
+        }
+    }
+
     /// Updates the trend, and sheds the throttled flows' calls that have waited too long for the log.
     pub(super) fn control_overload(&mut self, now: Instant) {
         let renewed = TUNING.replies.sweep_interval.div_duration_f64(2 * OVERLOAD.rate_window);

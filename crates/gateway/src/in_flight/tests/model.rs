@@ -35,6 +35,8 @@ pub(super) struct Cluster {
     pub(super) bandwidth: f64,
     /// If set, clients send each refused call again after this long.
     pub(super) retry_after: Option<usize>,
+    /// All clients use the first gateway, and are otherwise treated as if each had its own.
+    pub(super) shares_gateway: bool,
 }
 
 impl Cluster {
@@ -50,6 +52,7 @@ impl Cluster {
             first_bytes: 0,
             bandwidth: f64::INFINITY,
             retry_after: None,
+            shares_gateway: false,
         }
     }
 }
@@ -229,7 +232,8 @@ impl Run {
             let (now, seen) = (start + millis(time), &mut run[time]);
             for (gateway, new) in load(time).into_iter().enumerate() {
                 let load = new + retries[gateway];
-                let (in_flight, (sender, chunks)) = (&mut in_flights[gateway], mpsc::unbounded());
+                let used = if state.cluster.shares_gateway { 0 } else { gateway };
+                let (in_flight, (sender, chunks)) = (&mut in_flights[used], mpsc::unbounded());
                 let function = u16::from(gateway == 0 && state.cluster.first_cost.is_some());
                 for count in (0..load).step_by(1000).map(|first| (load - first).min(1000)) {
                     let bytes = usize::from(function) * state.cluster.first_bytes;

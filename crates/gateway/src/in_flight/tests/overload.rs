@@ -83,6 +83,54 @@ fn a_tenfold_overload_at_most_doubles_the_latency_of_other_calls_and_refuses_non
     }
 }
 
+/// Each batch takes the cluster longer than its calls may wait.
+#[test]
+fn batches_of_a_slow_function_get_no_other_call_at_their_gateway_refused() {
+    for (batch, millis_each) in [(3000, 2.0), (10_000, 1.0), (1500, 5.0)] {
+        for period in [1, 50, 700] {
+            let first_cost = Some(10.0 * millis_each);
+            let cluster = Cluster { first_cost, shares_gateway: true, ..Cluster::new(10) };
+            let load = |time: usize| {
+                [
+                    if time % 4000 == 500 { batch } else { 0 },
+                    usize::from(time.is_multiple_of(period)),
+                ]
+            };
+            let run = Run::through([any_key; 2], cluster, 13_000, 0..0, load);
+            assert!(run.total(0..13_000, |seen| seen.refused_at[0]) > 0);
+            let lost = run.total(0..13_000, |seen| seen.refused_at[1] + seen.timed_out);
+            assert_eq!(lost, 0, "beside {batch} calls of {millis_each} ms, one every {period} ms");
+        }
+    }
+}
+
+#[test]
+fn calls_that_are_about_to_time_out_close_only_their_own_flow_unless_nothing_is_answered() {
+    let cases: [(fn() -> Key, u16); 2] = [(any_key, 1), (|| 0, 0)];
+    for (key, function) in cases {
+        let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+        let mut in_flight = in_flight(start);
+        (0..2)
+            .for_each(|_| _ = submit_at((key, function, 0), &mut in_flight, 1000, &client, start));
+        while in_flight.next_record(start).is_some() {}
+        let mut now = start;
+        let mut taken_after = |millis, tickets: std::ops::Range<u64>| {
+            for _ in 0..millis {
+                now += Duration::from_millis(1);
+                in_flight.advance(None, now);
+            }
+            let replies = tickets.map(|ticket| Reply { ticket, answer: Answer::IdReused });
+            in_flight.replied(replies, now);
+            now += TUNING.replies.sweep_interval;
+            in_flight.advance(None, now);
+            [(key, function, 0), (any_key, 0, 0)]
+                .map(|calls| submit_at(calls, &mut in_flight, 1, &client, now))
+        };
+        assert_eq!(taken_after(3600, 0..0), [0, 0]);
+        assert_eq!(taken_after(0, 0..1), [0, 1]);
+    }
+}
+
 #[test]
 fn a_gateway_that_was_frozen_does_not_blame_the_cluster() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());

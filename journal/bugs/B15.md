@@ -1,0 +1,15 @@
+# B15: a flood of a slow function got other functions' calls refused
+
+**How it showed.** Two clients sent batches of 1,500 calls of 2 ms, on a busy machine. A third sent one light call of another function at a time, and 1 to 20% of those got `retry` with `overloaded`.
+
+**Cause.** Once any call had waited for 3.5 s, a gateway that held 1,000 calls refused all new ones, until the workers had shed the late calls. That rule is meant for a long pause.
+But a batch that holds over 3.5 s of work meets it too, while other calls pass that batch. A busy machine only makes a smaller batch enough.
+
+**Fix.** While workers answer, the gateway refuses only the flows of the late calls. It refuses all calls if no worker has answered for 1.25 s.
+
+**Test.** `batches_of_a_slow_function_get_no_other_call_at_their_gateway_refused`, in simulated time, had up to 246 light calls refused without the fix. The earlier tests gave the light calls a gateway of their own.
+`calls_that_are_about_to_time_out_close_only_their_own_flow_unless_nothing_is_answered` covers a hot entity and a pause.
+
+**Cost.** Just after a long pause, calls of flows that are not late are accepted sooner, and join the backlog.
+
+**Limits.** A function is never interrupted. So a call that runs for over 1.25 s pauses the cluster, and the rule for a pause applies.
