@@ -49,8 +49,15 @@ These runs took turns on a quiet machine, with the load above for 50 s or more. 
 
 In each run after the fix, commits resumed within 1 s of the first write that worker 0 got through.
 
-**Test.** The scenario `the_store_returns`, and `a_store_that_catches_up_after_an_outage_may_answer_a_few_workers_late`. No test fails without the earlier report of a new view, and no run has confirmed that it prevents that eviction.
+**Test.** The scenario `the_store_returns`, and `a_store_that_catches_up_after_an_outage_may_answer_a_few_workers_late`. Twelve of the workers' scenarios fail if a worker begins a view's first step before it has reported that view.
+No run has confirmed that the earlier report prevents that eviction.
 
 **Cost.** The unsaved epochs can take 25 s instead of 20, if the store fails again at once. A worker for which alone the store does not return is evicted after 15 s instead of 3.
 
 **Limits.** Calls are still refused while an outage outlasts the limits, and until the cluster has worked off its clients' retries. Input does wait for the large checkpoint if the limit on unsaved bytes was reached, or that of [H38](H38.md).
+The new views of the worst run are not explained, and did not come again. Such a view costs one recovery. No run has missed the 30 s, before or after the fix.
+
+**Attacked.** An independent check found that the test of the earlier report passed without it, since a worker that is alone on its machine sends nothing in a step's first hop. That test is mended.
+In the scenario `workers_are_lost_as_the_store_returns`, all workers are lost during the extra time, and no call is run again. By reading: the limit of H38 applies throughout, and further outages cannot add to the 25 s.
+In 20 simulated runs the store returned for all but one to five of six workers, whose requests failed or hung, and in half of them one also lost the log. Checkpoints resumed within 15 s, or 22 s with that second fault.
+The run that still refused 1.1 million calls breaks no promise: its outage had outlasted the limit, and commits resumed within a second of the store's return. The check repeated no run at peak load.

@@ -270,3 +270,39 @@ fn cuts_go_on_without_coordinators_although_a_worker_has_lost_the_log() {
         world.network.borrow_mut().troubles.clear();
     });
 }
+
+#[test]
+fn several_workers_without_the_log_and_the_coordinators_are_evicted_together() {
+    under_load(3, 1, async |world| {
+        world.sleep_random(3000..3001).await;
+        // The second worker of each machine gets the cuts from the first.
+        let spokes = [1, 3, 5].map(|place| members(world)[place]);
+        let links = |it: &usize| {
+            [Node::Log, Node::Coordinator(0)]
+                .map(|node| NetworkFault::BrokenLink(Node::Worker(*it), node))
+        };
+        let view = world.log.borrow().control.view_number();
+        world.network.borrow_mut().troubles = spokes.iter().flat_map(links).collect();
+        let last_view = || world.log.borrow().control.last_cut().map(|cut| cut.view);
+        within(world, 20_000, "the recovery", || last_view() > Some(view)).await;
+        let members = members(world);
+        assert!(members.len() == 3 && spokes.iter().all(|it| !members.contains(it)));
+        world.network.borrow_mut().troubles.clear();
+    });
+}
+
+#[test]
+fn checkpoints_resume_although_the_store_does_not_return_for_one_worker() {
+    under_load(3, 5, async |world| {
+        let without_store = |it| NetworkFault::BrokenLink(Node::Worker(it), Node::Store);
+        world.network.borrow_mut().troubles =
+            members(world).into_iter().map(without_store).collect();
+        world.sleep_random(10_000..10_001).await;
+        let checkpoint = || world.log.borrow().control.checkpoint().map(|it| it.epoch);
+        let before = checkpoint();
+        world.network.borrow_mut().troubles.truncate(1);
+        within(world, 20_000, "a checkpoint", || checkpoint() > before).await;
+        assert_eq!(members(world).len(), WORKERS - 1);
+        world.network.borrow_mut().troubles.clear();
+    });
+}

@@ -147,6 +147,7 @@ scenarios! {
     stalled_store
     too_much_to_replay
     the_store_returns
+    workers_are_lost_as_the_store_returns
     long_epochs
     gap_in_a_redo_log
     trimming

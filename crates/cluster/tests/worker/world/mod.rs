@@ -236,10 +236,10 @@ impl World {
         let heard = node.events.drain(..).map(|event| node.worker.handle(now, event)).count();
         let wake = node.worker.advance(now);
         let effects = Vec::from_iter(std::iter::from_fn(|| node.worker.next_effect()));
+        let condition = node.worker.condition();
         assert!(
-            node.worker.condition().view == reported_view
-                || !effects.iter().any(|effect| matches!(effect, Effect::Send(_))),
-            "{name} worked in a view before it could report that view"
+            condition.view == reported_view || condition.sent.is_none(),
+            "{name} began a step in a view before it could report that view"
         );
         let busy = heard > 0 || !effects.is_empty() || wake == Ok(Some(now.elapsed));
         effects.into_iter().for_each(|effect| self.carry_out(name, effect));
