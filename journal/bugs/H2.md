@@ -19,3 +19,4 @@ After such an eviction the store counted as slow, and any worker that passed its
 **Attacked.** An independent check tried a store that is slow for the largest part. Its worker was evicted, and then each heir in turn. Now members that pass their tests are spared after such a part, until a checkpoint is prompt: `a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn`.
 Only the auditing worker reported a lost checkpoint, so a coordinator that could not hear it evicted a worker that might hold the only copy. Now all members report it: `a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkpoint`.
 Both tests failed without their change, and so did the earlier test of the exception. `--stalls` has the simulator's background faults and false alarms again, except the alarms that rightly forbid an eviction.
+A second check saw the test of a store that is slow for all parts fail once heirs were no longer spared.

@@ -16,4 +16,4 @@ Mirrors are in the simulator's `--shared-reads` runs. They are often behind, sho
 
 **Still open.** The fence for a slow Kafka controller is in no simulation. The four tests that failed at a load average of over 100 have not been traced.
 
-**Attacked.** An independent check found that any later eviction of a worker excused its repeated report. Now the eviction must lie between the two runs.
+**Attacked.** An independent check found that any later eviction of a worker excused its repeated report. Now the eviction must lie between the two runs. The test of erasures failed when workers ignored them.
