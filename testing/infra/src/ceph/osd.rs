@@ -19,7 +19,7 @@ use super::cli::{CephCli, output};
 use super::roster::{Entry, Stage};
 use super::{damage, garbage, watchdog};
 use crate::daemon::Daemon;
-use crate::disk::{NodeDir, Trust};
+use crate::disk::{NodeDir, Trust, counter};
 
 pub(super) fn prepare(
     cli: CephCli,
@@ -29,6 +29,8 @@ pub(super) fn prepare(
     gib: u32,
 ) -> anyhow::Result<Daemon> {
     let (entry, data) = (Entry::new(&cli, name), node_dir.data());
+    let block = data.join("block");
+    counter::examine(&mut node_dir, &block);
     damage::examine_osd(&cli, &mut node_dir)?;
     let known = entry.read()?;
     let mut stage = Stage::Running;
@@ -76,12 +78,13 @@ pub(super) fn prepare(
     daemon.args(["--ms-bind-port-max", &port.saturating_add(OSD_PORTS - 1).to_string()]);
     daemon.arg("--admin-socket").arg(socket);
     let mut daemon = node_dir.hand_over(daemon)?;
+    daemon.add_sidecar_task(counter::keep(&node_dir, &block));
     daemon.add_sidecar_task(damage::count_run(&node_dir.dir));
     let (watched, probe) = (cli.clone(), tempfile::tempfile_in(&node_dir.dir)?);
     daemon.add_sidecar_task(move |lifetime| {
         watchdog::keep(&watched, id, || watchdog::sync(&probe), lifetime)
     });
-    let (collector, block) = (cli.clone(), data.join("block"));
+    let collector = cli.clone();
     daemon.add_sidecar_task(move |lifetime| garbage::keep(&collector, id, &block, lifetime));
     if stage == Stage::Comparing {
         let name = name.to_owned();

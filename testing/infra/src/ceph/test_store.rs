@@ -329,7 +329,8 @@ mod tests {
         Ok(())
     }
 
-    /// First the two only crash. Then the data file of one gets its earlier contents back, in place.
+    /// First the two only crash. Then the data file of one gets its earlier contents back, in place,
+    /// as if the OSD had written them.
     #[test]
     #[ignore = "slow: starts Ceph"]
     fn an_osd_that_went_back_in_place_makes_no_majority_with_one_that_is_behind()
@@ -346,6 +347,7 @@ mod tests {
         ["osd-0", "osd-2"].into_iter().try_for_each(|node| store.kill(node))?;
         crate::await_stop(store.data_dir("osd-0")?)?;
         copy(&old, &block)?;
+        crate::hide_changes(store.data_dir("osd-0")?)?;
 
         store.revive_only(|node| node != "osd-2")?;
         ensure!(wait_until(TIMEOUT, || store.thaw("osd-1").is_ok()), "{}", store.logs());

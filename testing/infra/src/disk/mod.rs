@@ -16,6 +16,7 @@
 //! Two disks that have both lost data are not handled.
 
 mod announcer;
+pub(crate) mod counter;
 pub(crate) mod downtime;
 pub(crate) mod lengths;
 mod marker;
