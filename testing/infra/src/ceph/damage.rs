@@ -20,6 +20,7 @@ use nix::libc::{SIGABRT, SIGBUS, SIGSEGV};
 use tracing::warn;
 
 use super::cli::CephCli;
+use super::monitor_files;
 use crate::daemon::{Lifetime, kill_with_parent};
 use crate::disk::{NodeDir, Trust};
 
@@ -29,6 +30,16 @@ const OSD_OPTIONS: &str = "wal_recovery_mode=kAbsoluteConsistency";
 const MONITOR_OPTIONS: &str = "wal_recovery_mode=kTolerateCorruptedTailRecords";
 
 const USUAL_OPTIONS: &str = "wal_recovery_mode=kPointInTimeRecovery";
+
+/// Complaints that say nothing about what a disk holds: another process has its lock, or a write failed.
+const HINDRANCES: [&str; 6] = [
+    "Resource temporarily unavailable",
+    "No space left on device",
+    "While appending",
+    "While fdatasync",
+    "While fsync",
+    "While renaming",
+];
 
 /// A file with one byte for each of an OSD's last starts that ended within `STEADY_AFTER`.
 const SHORT_RUNS: &str = "short-runs";
@@ -75,15 +86,22 @@ pub(super) fn examine_monitor(
     monitor: impl Fn() -> Command,
     node_dir: &mut NodeDir,
 ) -> anyhow::Result<()> {
-    let database = node_dir.data().join("store.db");
+    let (database, copy) = (node_dir.data().join("store.db"), node_dir.draft());
     let opens = |node_dir: &NodeDir, options: &str| {
+        monitor_files::undo_failed_opening(&database)?;
         let mut open = monitor();
         open.arg(format!("--mon-rocksdb-options={options}"));
-        // A compaction checks the checksums of the tables. It reports a bad one only in its log.
+        if !passes(node_dir, open.arg("--extract-monmap").arg(cli.dir.join("last-map")))? {
+            return Ok(false);
+        }
+        // A compaction checks the checksums of the tables. It reports a bad one only in its log. A write
+        // error can make it ruin the database, so it gets a copy.
+        monitor_files::copy(&database, &copy).context("cannot check the disk")?;
         let mut compact = cli.program("ceph-kvstore-tool");
-        compact.args(["--debug-rocksdb=3", "--log-to-stderr=true", "rocksdb"]).arg(&database);
-        Ok(passes(node_dir, open.arg("--extract-monmap").arg(cli.dir.join("last-map")))?
-            && passes(node_dir, compact.arg("compact"))?)
+        compact.args(["--debug-rocksdb=3", "--log-to-stderr=true", "rocksdb"]).arg(&copy);
+        let is_sound = passes(node_dir, compact.arg("compact"));
+        fs::remove_dir_all(&copy)?;
+        is_sound
     };
     examine(node_dir, MONITOR_OPTIONS, opens)
 }
@@ -114,9 +132,7 @@ fn passes(node_dir: &NodeDir, check: &mut Command) -> anyhow::Result<bool> {
     }
     let has_judged =
         output.status.signal().is_none_or(|it| [SIGABRT, SIGBUS, SIGSEGV].contains(&it));
-    // Another process holds the disk's lock, or the database has no room to open.
-    let is_hindered = ["Resource temporarily unavailable", "No space left on device"];
-    let is_hindered = is_hindered.iter().any(|it| complaint.contains(it));
+    let is_hindered = HINDRANCES.iter().any(|it| complaint.contains(it));
     let complaint = complaint.lines().take(5).collect::<Vec<_>>().join("; ");
     ensure!(has_judged && !is_hindered, "cannot check the disk: {complaint}");
     warn!("the disk is damaged, so it needs the other two: {complaint}");

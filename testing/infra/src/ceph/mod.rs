@@ -23,6 +23,7 @@ mod gateway;
 mod health;
 mod install;
 mod monitor;
+mod monitor_files;
 mod osd;
 mod paxos;
 mod roster;

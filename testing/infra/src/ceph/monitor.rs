@@ -18,7 +18,7 @@ use anyhow::{Context, ensure};
 
 use super::cli::{CephCli, output};
 use super::paxos::Progress;
-use super::{NodeArgs, damage};
+use super::{NodeArgs, damage, monitor_files};
 use crate::daemon::Daemon;
 use crate::disk::lengths::{self, Lengths};
 use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
@@ -74,8 +74,8 @@ pub(super) fn prepare(
 /// as it was earlier.
 fn measure(data: &Path) -> std::io::Result<Lengths> {
     let database = data.join("store.db");
-    let log = lengths::of(&database, |name| name.strip_suffix(".log")?.parse().ok())?;
-    let tables = lengths::of(&database, |name| name.strip_prefix("MANIFEST-")?.parse().ok())?;
+    let log = lengths::of(&database, monitor_files::log_number)?;
+    let tables = lengths::of(&database, monitor_files::manifest_number)?;
     Ok([("store.db/*.log".into(), log), ("store.db/MANIFEST-*".into(), tables)].into())
 }
 

@@ -329,6 +329,23 @@ mod tests {
         Ok(())
     }
 
+    /// A failed sync of its folder leaves a database like this, whenever RocksDB opens it.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn monitors_return_after_a_write_error_on_each() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.cli.set_value("agreed", &"before")?;
+        for monitor in ["mon-0", "mon-1", "mon-2"] {
+            store.kill(monitor)?;
+            fs::write(store.data_dir(monitor)?.join("data/store.db/CURRENT"), "MANIFEST-009999\n")?;
+        }
+        store.revive()?;
+        let has_quorum = || store.cli.try_ask(&["quorum_status"]).is_ok();
+        ensure!(wait_until(TIMEOUT, has_quorum), "the monitors did not return");
+        ensure!(store.cli.get_value("agreed")? == Some("before".to_owned()));
+        Ok(())
+    }
+
     /// First the two only crash. Then the data file of one gets its earlier contents back, in place,
     /// as if the OSD had written them.
     #[test]
