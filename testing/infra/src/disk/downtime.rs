@@ -96,7 +96,9 @@ pub(super) fn examine(dir: &Path, data: &Path) -> anyhow::Result<()> {
 
 /// For tests: waits until the stop of the dead node in `dir` has been recorded.
 pub fn await_stop(dir: &Path) -> anyhow::Result<()> {
-    Ok(File::open(stop_file(dir)?)?.lock()?)
+    let file = File::open(stop_file(dir)?)?;
+    // Closing would not release the lock if another thread has just forked.
+    Ok(file.lock().and_then(|()| file.unlock())?)
 }
 
 /// For tests: makes the changes to the dead node in `dir` look like its own writes, or like bit rot.
