@@ -9,7 +9,7 @@ The replica that could not be reached goes to the end of the list, so nodes that
 librdkafka cannot reorder replicas, so the requests go over a connection of our own (`crates/log/src/kafka/wire`). It applies the same settings for TLS and SASL, with the same OpenSSL.
 
 **Test.** `partitions_leave_a_broker_that_only_clients_cannot_reach` and `partitions_leave_a_broker_that_only_clients_with_tls_and_sasl_cannot_reach`, in `crates/log/tests/log/kafka.rs`.
-`nodes_that_are_cut_off_from_different_brokers_settle_on_the_third` is beside the code, as are the tests of certificates and of SCRAM. SCRAM is tested against its RFC's example, and not against Kafka.
+`nodes_that_are_cut_off_from_different_brokers_settle_on_the_third` is beside the code, as are the tests of certificates and of SCRAM. SCRAM is tested against its RFC's example.
 
 **Cost.** The new order of replicas stays, so leaders can end up unevenly spread. That also happens to a dead broker, if your Kafka takes over 3 s to notice it.
 If every broker is cut off from some node, a partition moves every few seconds. The feature `kafka` also needs the crate `openssl`.
@@ -23,3 +23,4 @@ Both would rest on a guess, because a client sees only how long all replicas too
 Our connection knows the mechanisms PLAIN and SCRAM, and no OpenSSL engines or providers.
 
 **Attacked.** An independent check tried two nodes that are cut off from different brokers, by reading. They handed a partition between those two brokers for ever, and never tried the third. That is mended.
+A second check ran the test of TLS with SCRAM-SHA-256 and with SCRAM-SHA-512 against Kafka, and both passed. It read the checks of certificates and names, and found none weaker than librdkafka's.

@@ -16,3 +16,4 @@ A reader of events cannot tell which partition failed, so it moves all of its to
 **Limits.** Your own Kafka needs either racks or the rights of H30. With neither, the manual repair applies.
 
 **Attacked.** An independent check tried to find a way to skip a record or to read an unconfirmed one, only by reading. A follower serves only confirmed records, and the reader checks each offset.
+A second check read what a reader does that only stalls. It must fail to fetch one record at least twice, for 4 s each, and once more for each rack, before it moves a partition.

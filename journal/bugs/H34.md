@@ -20,3 +20,4 @@ To avoid it, give `--store-gib` room for what is rewritten as well.
 `testing/known-bugs/rewriting-leaves-ceph-full.py` had checkpoints stop for over 30 s. In two runs since, on a starved machine, they stopped for at most 17 s, but the store had taken most of its reserve.
 
 **Attacked.** An independent check tried to find a live object that would be removed by force, only by reading. Ceph shares parts only between copies of an object, and Epochwright has it make none.
+A second check read the reserve's steps and the new pacing, and found nothing.

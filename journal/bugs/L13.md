@@ -8,18 +8,18 @@
 One that cannot be opened at all counts as empty. It is kept until the others hold everything, and is then refilled, where it used to fail at every start.
 At first every damaged disk counted as empty. But a full file system left broken, unacknowledged writes in two OSDs at once, and with three the store would not have started.
 A monitor also keeps the note of lengths of [L10](L10.md), for its write-ahead log and its list of tables. If either has become shorter, it needs both others.
-An OSD's data file has a fixed length. But an OSD or a monitor also needs both others if any of its files was changed after it stopped, as L10 describes.
+An OSD or a monitor also needs both others if any of its files was changed after it stopped, as L10 describes.
+An OSD's data file has a fixed length, so its sidecar counts up ten times a second in 8 bytes after the file's last block, and notes the count in memory (`testing/infra/src/disk/counter.rs`).
+If the count is ever lower than the note, the OSD needs both others at its next start.
 
 **Test.** `a_damaged_write_ahead_log_makes_no_majority_with_a_replica_that_is_behind`, `an_osd_that_went_back_in_place_makes_no_majority_with_one_that_is_behind` and `a_monitor_that_lost_its_tail_makes_no_majority_with_one_that_is_behind`, in `testing/infra/src/ceph/test_store.rs`.
+That of the counter is beside the code.
 
 **Cost.** An OSD's start took 2 s longer on a busy machine, and that grows with the number of objects.
-Each monitor has a sidecar process. The first start of a monitor's folder from before this fix needs both others, and so does that of an OSD.
+Each monitor has a sidecar process. The first start of a monitor's folder from before this fix needs both others, and so does that of an OSD. An OSD's syncs write one more block, at most ten times a second; we did not measure that.
 
-**Limits.** Write errors on two monitors at once can leave both databases unreadable, which is the loss of two disks. The store then does not start.
-We saw that under injected errors, where a failed rename took effect and a failed write left some of its bytes.
-
-**Still open.** If an OSD's data file gets earlier contents back before the OSD's process has ended, or below the file system, it can still win against an OSD that is behind while the third is away.
-Such a write leaves the same change time as the OSD's own, and the file has no spare place for a counter of ours. A killed process can take half a second to end on a starved machine. A monitor has the same gap as a broker in L10.
-`testing/known-bugs/osd-goes-back-while-it-is-frozen.py` shows it. To avoid it, change a replica's files only while it is down.
+**Limits.** The counter shows a file that went back as a whole, by more than a tenth of a second, or more on a starved machine. Old blocks among new ones show only by Ceph's checksums, or by their change time.
+A machine that is restored with its memory takes the notes back too, and a monitor has the same gap as a broker. [L10](L10.md) has both.
 
 **Attacked.** An independent check tried a monitor whose write-ahead log is cut short. Nothing looked for that, and the note of lengths now does. It also put an old data file back under an OSD. That is now noticed, if the OSD was down.
+A second check rewrote the file under a frozen OSD, which change times cannot show, and the counter now does. It also injected write errors into the checks, which ruined monitors' databases ([H43](H43.md)).

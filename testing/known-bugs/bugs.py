@@ -14,7 +14,6 @@ class Bug:
 
 BUGS = [
     Bug("L10", "own-kafka-trusts-an-old-disk.py"),
-    Bug("L13", "osd-goes-back-while-it-is-frozen.py"),
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
