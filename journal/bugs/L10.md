@@ -6,7 +6,7 @@
 
 **Fix.** No Kafka node starts on its own word any more. Either both peers hold everything, or it compares its logs with theirs and first takes what it lacks. If the third node stays away, two go on without it, but only if
 neither was rebooted, copied or damaged. That is safe if the two were in sync. For the case that they were not, the sidecar notes the length of every log every 10 ms, and a disk with a shorter log needs both peers.
-So does a disk whose note is gone or unreadable. A log that is cut while Kafka runs keeps its old length in the note until it grows again, or for 10 s.
+So does a disk whose note is gone or unreadable. A log that is cut while Kafka runs keeps its old length in the note until it grows again, or until Kafka has noted its high watermarks 5 s later.
 
 No rule that sees only two disks can tell a disk that went back with its notes from one that crashed. So the evidence is now outside the disk, in `/dev/shm`, where it lasts for one boot.
 The note of lengths is there, and so is the time at which the node stopped. A shell outside the node's process group and children records that time when the node's end of a pipe closes (`testing/infra/src/disk/downtime.rs`).
@@ -19,14 +19,17 @@ So is `a_disk_that_went_back_with_its_notes_makes_no_majority_with_a_node_that_i
 With all three killed and two restarted, appends paused for 7 to 12 s in 15 of 16 trials on a busy machine. One took 20 s, and we do not know why.
 A start reads its own logs up to three times instead of once, and each peer that compares reads them too. That was 1.3 s per GiB for one reading; we have not timed gigabytes again.
 A node that is killed just after truncating a log needs both peers, and so does the first start of a folder from before this fix. The launchers of one cluster must be upgraded together.
-A restart that empties `/dev/shm`, as that of a container may, counts as a reboot. So may a crash just after the machine's clock was set back. Each replica has one more process, a waiting shell.
+A restart that empties `/dev/shm`, as that of a container may, counts as a reboot. So may a crash just after the machine's clock was set back, and one of a node and its shell together in the middle of a slow start. Each replica has one more process, a waiting shell.
 
 **Still open.** Your own Kafka compares no disks, so a broker with an old one can still outvote the only intact one. No client can prevent that, since Kafka elects and truncates without asking it.
 The workers then stop instead of going on without the records ([L7](L7.md)). `testing/known-bugs/own-kafka-trusts-an-old-disk.py` shows it.
 
 The bundled Kafka can still lose records if one node is behind, another stays away, and the third loses records without a trace. That now takes a machine that is restored with its memory, or a loss that has both of these marks:
 it happens below the file system or before the node's process has ended, and it leaves every log at least as long as it was 10 ms before the crash, or longer ago on a starved machine.
-Likewise, a node that only crashed keeps its own branch if the replicas fork and nothing proves which was confirmed. [L13](L13.md) has the test for a change under a node that has not ended.
+Likewise, a node that only crashed keeps its own branch if the replicas fork and nothing proves which was confirmed.
 
 **Attacked.** An independent check tried to get a loss past the note of lengths, by reading. It found three ways, which are mended: a note that was gone or unreadable vouched for the disk,
 the note followed a log that was cut beside a running broker, and a shortened disk still kept its own branch of a fork. It then ran the tests of lost tails and of two nodes that go on alone.
+A second check cut the logs of a frozen broker, and killed it 12 s later. The note had followed the logs after 10 s, and a committed deposit was lost. The note now waits for Kafka (`a_log_that_is_cut_stays_in_doubt_while_the_daemon_is_frozen`).
+It also looked for disks that are doubted wrongly. It killed all Kafka nodes, monitors and OSDs under load and started two of each: by process ID, frozen first, with their sidecars and shells, in new mount and PID namespaces, and after a sync.
+In 15 trials on a starved machine no disk was doubted, and calls committed again after 9 to 17 s. With the folder in `/dev/shm` taken by another user, the notes went to `/tmp`.

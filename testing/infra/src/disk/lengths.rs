@@ -13,7 +13,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tracing::warn;
 
@@ -27,8 +27,9 @@ const INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_FACTOR: u32 = 20;
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
 
-/// How long a log that was cut keeps its old length. By then Kafka has noted its high watermark.
-const HOLD: Duration = Duration::from_secs(10);
+/// A log that was cut keeps its old length until the `data` folder changes this much later. Kafka changes
+/// it every 5 s, to note its high watermarks. A frozen broker does not, and a monitor never cuts a log.
+const HOLD: Duration = Duration::from_secs(5);
 
 /// The number and the size of a log's last file.
 type Length = (i64, u64);
@@ -91,10 +92,11 @@ pub(crate) fn keep(node_dir: &NodeDir, measure: Measure) -> impl FnOnce(&Lifetim
 
 struct Note {
     file: File,
+    data: PathBuf,
     seen: Lengths,
     noted: Lengths,
-    /// When the note last agreed with the logs.
-    agreed_at: Instant,
+    /// Since when the note has differed from the logs.
+    cut_at: Option<SystemTime>,
     written: String,
 }
 
@@ -102,26 +104,25 @@ impl Note {
     fn begin(node_dir: &NodeDir, measure: Measure) -> io::Result<Note> {
         let draft = place(node_dir)?.with_extension("new");
         let (file, written) = (File::create(&draft)?, String::new());
-        let (seen, noted, agreed_at) = (Lengths::new(), Lengths::new(), Instant::now());
-        let mut note = Note { file, seen, noted, agreed_at, written };
+        let (seen, noted) = (Lengths::new(), Lengths::new());
+        let mut note = Note { file, data: node_dir.data(), seen, noted, cut_at: None, written };
         note.update(measure(&node_dir.data())?)?;
         fs::rename(draft, place(node_dir)?)?;
         Ok(note)
     }
 
     fn update(&mut self, now: Lengths) -> io::Result<()> {
+        let changed_at = self.data.metadata()?.modified()?;
+        let is_held = self.cut_at.is_none_or(|cut_at| changed_at < cut_at + HOLD);
         // A log that was cut keeps its old length until it grows again. If the daemon did not cut it,
         // that append leaves a hole, which counts as damage.
         let next = |(name, &length): (&String, &Length)| {
             let has_grown = self.seen.get(name).is_none_or(|&seen| length > seen);
-            let kept =
-                self.noted.get(name).filter(|_| !has_grown && self.agreed_at.elapsed() < HOLD);
+            let kept = self.noted.get(name).filter(|_| !has_grown && is_held);
             (name.clone(), kept.copied().unwrap_or(length))
         };
         self.noted = now.iter().map(next).collect();
-        if self.noted == now {
-            self.agreed_at = Instant::now();
-        }
+        self.cut_at = (self.noted != now).then(|| self.cut_at.unwrap_or_else(SystemTime::now));
         self.seen = now;
         // One write replaces the whole note. JSON ignores the spaces that cover a longer one.
         let mut text = serde_json::to_string(&self.noted)?;
@@ -199,5 +200,19 @@ mod tests {
             }
             assert_eq!(is_trusted(&dir), is_sound);
         }
+    }
+
+    #[test]
+    fn a_log_that_is_cut_stays_in_doubt_while_the_daemon_is_frozen() {
+        let (dir, mut note) = noted();
+        let data = node(&dir).data();
+        put(&dir, 9, "1");
+        note.update(measure(&data).unwrap()).unwrap();
+        sleep(HOLD + Duration::from_millis(100));
+        note.update(measure(&data).unwrap()).unwrap();
+        assert_eq!(note.noted["log"], (9, 3));
+        fs::write(data.join("high-watermarks"), "").unwrap();
+        note.update(measure(&data).unwrap()).unwrap();
+        assert!(is_trusted(&dir));
     }
 }
