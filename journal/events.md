@@ -106,7 +106,7 @@ The worse runs:
   With four senders, on the busy machine, two runs kept up with a p99 of 257 and 319 ms.
 - A frozen Kafka broker delays events by up to 2 s, and calls by up to 1 s. The producers and consumers of topics wait for librdkafka's own timeouts, and do not share the streams' quicker search for a new leader.
 
-Nothing was measured on more than one machine. With many workers, each makes its own synced append to a topic's four partitions, so those are the likely limit. A new topic [now has one](bugs/L18.md).
+Nothing was measured on more than one machine. With many workers, each makes its own synced append to a topic's four partitions, so those are the likely limit.
 
 ## Checks
 

@@ -15,3 +15,5 @@ let one function take the log down, and aborting them would lose them.
 `testing/known-bugs/timers-of-one-function-need-many-topics.py` shows it.
 
 **Attacked.** An independent check tried 257 timers of one function, each with its own topic. The last had not run after 30 s.
+Another measured on Kafka what letting more in would cost. On a very busy machine, the brokers had created 75 of the first 256 topics after a minute, and calls took up to 3 s meanwhile.
+Each topic took about five open files of a broker, and nothing ever deletes one. So it found no fix: a higher limit only moves the wait, and without a limit the files run out. It changed no code.

@@ -11,16 +11,15 @@ The retention is the topic's `delete.retention.ms`, which Kafka ignores for such
 
 No trim deletes a partition's newest segment. So a topic that has been empty for 30 s is lent to Kafka's own retention, and a publisher takes it back before the next event. It waits until each of the topic's leaders has learned of that.
 
-A loan is for a whole topic, so it cannot empty a quiet partition of a busy one. A new topic therefore has one partition, where any later event closes the old segment.
-
-**Test.** `a_wrong_clock_drops_no_event` in `crates/log/tests/log/bad_machine.rs`, and `only_the_clusters_time_drops_events`, `a_busy_topic_keeps_no_bytes_of_an_entity_that_is_quiet` and `a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event` in `crates/log/tests/log/kafka_expiry.rs`.
+**Test.** `a_wrong_clock_drops_no_event` in `crates/log/tests/log/bad_machine.rs`, and `only_the_clusters_time_drops_events` and `a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event` in `crates/log/tests/log/kafka_expiry.rs`.
 
 **Cost.** Events do not age while the embedded log is stopped, and those that an earlier build stored start their retention again. On Kafka they are dropped only while workers run, which need the right to delete records.
 Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wrong clock from refusing events. Workers also need the right to configure these topics, and the first event after 30 idle seconds waits for a few more requests.
-One partition has one leader, and lets only one of Kafka's own consumers in a group read. It takes as many syncs as each of four did, but four times the bytes. On an overloaded machine, at 30,000 events a second, events followed their replies by 112 ms at the median, and by 116 ms with four. The highest rate has not been measured again.
 
-**Still open.** A topic that an operator or an earlier build has created may have several partitions. One that gets no more events keeps the bytes of its last hour on disk, unserved, for as long as another partition of its topic has events. Kafka's retention is set for a whole topic, where it would expose the fresh events again,
+**Still open.** A partition that gets no more events keeps the bytes of its last hour on disk, unserved, for as long as another partition of its topic has events. Kafka's retention is set for a whole topic, where it would expose the fresh events again,
 and a message that only closes the segment would reach other consumers. To erase those bytes, set the topic's `retention.ms` to its retention for ten minutes, and then to -1 again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` shows it, and is expected to fail.
+One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.
 An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
 
 **Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.
+Another ran the first case again with four partitions, and no event was lost.

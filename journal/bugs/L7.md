@@ -15,3 +15,4 @@ It stops, and says why, if its view is still the newest. Each worker also notes 
 Files that were mixed up before the upgrade are taken for the log's own, since nothing in a file of format 1 names its log.
 
 **Attacked.** An independent check tried the files of another log of format 1, which were still believed. That led to the upgrade. It read the worker's note for a way to refuse a healthy start, and found none: the note is bound to the cluster's secret and to the epoch of its restore, which differs in each restore.
+Another killed the log at each of the upgrade's 80 writes, syncs and renames, most of them with a power cut. Each next start finished the upgrade with the same files as an unbroken one.

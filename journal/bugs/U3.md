@@ -69,6 +69,9 @@ Two brokers hold each acknowledged event, and knew its leader by then, so one of
 
 **Limits.** An operator who deletes a topic, or replaces it by an older copy, removes its events. `follow=false` answers 503 while cuts remember the former end, and afterwards serves what the topic has.
 
+**Attacked.** An independent check froze two of three brokers in turn, and killed the third, on a busy machine. Of 126 requests with `follow=false`, one got 503 and the others were complete, each within 1.6 s.
+Clusters of other sizes, and the calls into librdkafka, were only read.
+
 ## A stream of new IDs that kill workers
 
 **How it showed.** Real. [A stream of new IDs](../bad-input.md#not-covered) was sent, up to fifty a second, and each killed its worker just after its function had returned.

@@ -25,11 +25,17 @@ and `/v1/topics` reads the last ones, which took 50 to 110 ms on Kafka.
 whose record is damaged gets 503 until the log is repaired. That costs its reader the later events for that time, unless it removes the hashes from its cursor. The embedded log has one more request, and one more file for each topic.
 The tests are `a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped`, `a_cursor_is_not_believed_while_damage_hides_its_last_event` and `a_topic_remembers_the_last_event_that_it_has_dropped`.
 
-**Still open.** Kafka keeps nothing of a dropped record. So a cursor is believed if all brokers went back to an older copy, and each partition in which it is ahead of that copy has since been dropped exactly up to it.
-Its reader gets 200 in place of 410, and is not told of events that it has missed. Refusing all such cursors would expire every reader of a quiet topic. The hashes would need a place that goes back with the brokers, such as a topic of their own. That has not been tried.
+**A fourth fix.** Kafka keeps nothing of a dropped record. So before each trim, its hash is committed as the metadata of an offset of the consumer group `PREFIX-events-dropped`, which goes back with the brokers.
+The test is `each_partition_remembers_the_last_event_that_it_has_dropped` in `crates/log/tests/log/kafka_expiry.rs`. A trim first reads one record and commits one offset. A request whose cursor is at a partition's start asks for that offset,
+which took about 0.1 s for each partition on a busy machine, and gets 503 if Kafka does not answer. Workers and gateways need the right to read the group, and workers that to read the topics. Without them they go on as before.
+
+**Still open.** Kafka forgets such an offset after `offsets.retention.minutes`, a week by default, and does not sync it. There is none for a record that an operator's own `retention.ms` has dropped, or that could not be noted.
+A cursor is then believed if all brokers went back to an older copy, and each partition in which it is ahead of that copy has since been dropped exactly up to it.
+Its reader gets 200 in place of 410, and is not told of events that it has missed. Refusing all such cursors would expire every reader of a quiet topic. Committing the offsets again every day has not been tried.
 The same holds on the embedded log for a record that was dropped by an earlier build, while it was damaged, or while the disk was full.
 `a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events` shows it, and is expected to fail.
 
 **Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
 `purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.
 A webhook whose cursor was made before these fixes posts all kept events again, logs why, and counts a gap. It skips none. That was only read.
+Another put a whole replicated cluster back from a copy, let all four partitions grow to the offsets of a lost cursor, and purged them. The lost cursor got 410 and the new one 200. While a broker froze, the lost one got 503 or 410.

@@ -72,16 +72,23 @@ pub trait Topics: Send + Sync {
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>>;
 
-    /// The digest of the record just before a partition's `first`, if the log has kept it. Kafka keeps
-    /// nothing of a dropped record.
+    /// The same for a caller that wants only each partition's first record. It does not wait behind
+    /// readers that are catching up, so the caller must limit how many it has at once.
+    fn peek(
+        &self,
+        topic: &str,
+        from: &[Offset],
+    ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
+        self.read(topic, from)
+    }
+
+    /// The digest of the record just before a partition's `first`, if the log has kept it.
     async fn last_dropped(
         &self,
-        _topic: &str,
-        _partition: usize,
-        _first: Offset,
-    ) -> Result<Option<Digest>, LogError> {
-        Ok(None)
-    }
+        topic: &str,
+        partition: usize,
+        first: Offset,
+    ) -> Result<Option<Digest>, LogError>;
 
     /// Tells the cluster's time since 1970, from which later messages take their age.
     fn set_time(&self, _now: Duration) {}

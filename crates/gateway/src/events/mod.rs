@@ -254,7 +254,7 @@ async fn read_marks(
     let from = Vec::from_iter(wanted.iter().zip(bounds).map(|(at, kept)| at.unwrap_or(kept.end)));
     let read = async {
         let _place = PLACES.acquire().await;
-        let mut batches = topics.read(topic, &from);
+        let mut batches = topics.peek(topic, &from);
         while wanted.iter().any(Option::is_some) {
             let records = match batches.next().await {
                 Some(Ok(records)) => records,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use epochwright_log::{Message, Topics, connect};
+use epochwright_log::{Topics, connect, digest};
 use rdkafka::admin::{AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
 use tokio::time::{sleep, timeout};
 
@@ -73,6 +73,36 @@ async fn only_the_clusters_time_drops_events() {
     publish(&*other.topics(), "earlier", &[message(0, 1)]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn each_partition_remembers_the_last_event_that_it_has_dropped() {
+    let cluster = KafkaCluster::start().await;
+    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    let messages = [message(0, 1), message(0, 2), message(2, 3)];
+    topics.set_time(now);
+    publish(topics, "a", &messages).await;
+    let other = &*connect(&cluster.address("new")).await.unwrap().topics();
+    let last_dropped = async |partition, first| {
+        let insist = async {
+            loop {
+                match other.last_dropped("a", partition, first).await {
+                    Ok(digest) => return digest,
+                    Err(_) => sleep(Duration::from_millis(100)).await,
+                }
+            }
+        };
+        timeout(Duration::from_secs(60), insist).await.expect("the notes cannot be read")
+    };
+    let expected = messages.map(|message| Some(digest(&message.value)));
+
+    assert_eq!(last_dropped(0, 1).await, None);
+    while topics.trim("a", &[1, 0, 0, 0]).await.is_err() {}
+    assert_eq!([last_dropped(0, 1).await, last_dropped(2, 1).await], [expected[0], None]);
+    while kept_after_expiry(topics, "a", now + 2 * DAY).await > 0 {}
+    assert_eq!([last_dropped(0, 2).await, last_dropped(2, 1).await], expected[1..]);
+}
+
 /// The bytes of a partition's segments, on all nodes.
 fn stored_bytes(cluster: &KafkaCluster, partition: &str) -> u64 {
     let folders = ALL.map(|node| cluster.folder(node).join("data").join(partition));
@@ -115,28 +145,7 @@ async fn a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event() 
     assert_eq!(other.bounds("a").await.unwrap()[0], 1..2);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-async fn a_busy_topic_keeps_no_bytes_of_an_entity_that_is_quiet() {
-    let cluster = KafkaCluster::start().await;
-    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
-    let random = Vec::from_iter((0..10_000).map(|_| rand::random::<u8>()));
-    topics.set_time(now - 2 * DAY);
-    publish(topics, "a", &[Message { value: random.into(), ..message(0, 1) }]).await;
-    topics.set_time(now);
-    publish(topics, "a", &[message(1, 1)]).await;
-    let erasure = async {
-        while kept_after_expiry(topics, "a", now).await != 1
-            || stored_bytes(&cluster, "new-events-a-0") >= 10_000
-        {
-            sleep(Duration::from_millis(200)).await;
-        }
-    };
-    timeout(Duration::from_secs(60), erasure).await.expect("the bytes are still there");
-}
-
-/// A known issue of a topic that was created with several partitions: see journal/bugs/L18.md.
+/// A known issue: see journal/bugs/L18.md.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 #[should_panic = "the bytes are still there"]
@@ -144,7 +153,6 @@ async fn a_quiet_partition_of_a_busy_topic_keeps_no_bytes() {
     let cluster = KafkaCluster::start().await;
     let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
-    cluster.create_topic("new-events-a", 4).await;
     for (partition, time) in [(0, now - 2 * DAY), (1, now)] {
         topics.set_time(time);
         publish(topics, "a", &[message(partition, 1)]).await;

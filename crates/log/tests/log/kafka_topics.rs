@@ -22,6 +22,7 @@ async fn confirmed_end(topics: &dyn Topics, topic: &str) -> Option<Offset> {
 async fn a_deposed_leader_does_not_confirm_where_a_topic_ends() {
     let cluster = KafkaCluster::start().await;
     let topics = &*connect(&cluster.address("test")).await.unwrap().topics();
+    cluster.create_topic("test-events-a", 1).await;
     publish(topics, "a", &[message(0, 1)]).await;
     cluster.await_health().await;
     let metadata = cluster.admin().inner().fetch_metadata(Some("test-events-a"), LONG);

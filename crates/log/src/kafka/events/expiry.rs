@@ -76,7 +76,7 @@ impl KafkaTopics {
             };
             let first: Offset = ask_until_answered(search).await?.min(bounds.end);
             if first > bounds.start {
-                self.admin.trim(&self.place(topic, partition), first).await?;
+                self.erase(topic, partition, first).await?;
             }
         }
         Ok(())
@@ -135,14 +135,28 @@ impl KafkaTopics {
         config: &ConfigResource,
         ours: &[(&'static str, String)],
     ) -> Result<(), LogError> {
-        // The request replaces all of the topic's settings.
-        let mut all = AlterConfig::new(ResourceSpecifier::Topic(name));
-        all.entries.extend(own_settings(config));
-        all.entries.extend(ours.iter().map(|(name, value)| (*name, value.as_str())));
+        let all = replacement(name, config, ours)?;
         let altered = self.admin.client()?.alter_configs([&all], &settings::admin_options());
-        let refusal = |(_, code)| LogError::unavailable(format!("cannot alter {name}: {code}"));
+        let refusal =
+            |(_, code)| LogError::unavailable(format!("cannot set {ours:?} on {name}: {code}"));
         altered.await.map_err(LogError::unavailable)?.remove(0).map(drop).map_err(refusal)
     }
+}
+
+/// A request replaces all of the topic's settings, so it repeats those in `config`.
+fn replacement<'a>(
+    name: &'a str,
+    config: &'a ConfigResource,
+    ours: &'a [(&'static str, String)],
+) -> Result<AlterConfig<'a>, LogError> {
+    // A broker that does not know a new topic yet describes it with no settings.
+    if config.entries.is_empty() {
+        return Err(LogError::unavailable(format!("cannot read the settings of {name}")));
+    }
+    let mut all = AlterConfig::new(ResourceSpecifier::Topic(name));
+    all.entries.extend(own_settings(config));
+    all.entries.extend(ours.iter().map(|(name, value)| (*name, value.as_str())));
+    Ok(all)
 }
 
 fn is_lent(config: &ConfigResource) -> bool {
@@ -154,4 +168,18 @@ fn is_lent(config: &ConfigResource) -> bool {
 fn own_settings(config: &ConfigResource) -> impl Iterator<Item = (&str, &str)> {
     let own = config.entries.iter().filter(|entry| entry.source == ConfigSource::DynamicTopic);
     own.filter_map(|entry| Some((entry.name.as_str(), entry.value.as_deref()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use rdkafka::admin::OwnedResourceSpecifier;
+
+    use super::*;
+
+    #[test]
+    fn settings_that_could_not_be_read_are_not_replaced() {
+        let specifier = OwnedResourceSpecifier::Topic("a".into());
+        let unread = ConfigResource { specifier, entries: Vec::new() };
+        assert!(replacement("a", &unread, &topic_settings(DEFAULT_RETENTION)).is_err());
+    }
 }

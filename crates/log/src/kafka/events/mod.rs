@@ -5,6 +5,7 @@
 //! trusted to recover from an outage: a producer or a consumer that fails is replaced.
 
 pub(super) mod expiry;
+mod last_dropped;
 mod leaders;
 pub(super) mod partitions;
 mod publisher;
@@ -22,11 +23,12 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 
 use self::publisher::Publisher;
+use self::reader::Purpose;
 use super::admin::Admin;
 use super::brokers::Brokers;
 use super::{TopicPartition, ask_until_answered};
 use crate::tuning::TUNING;
-use crate::{LogError, Message, Offset, TopicRecords, Topics};
+use crate::{Digest, LogError, Message, Offset, TopicRecords, Topics};
 
 /// Those of each partition.
 type Bounds = Vec<Range<Offset>>;
@@ -129,7 +131,24 @@ impl Topics for KafkaTopics {
         topic: &str,
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
-        reader::start(&self.brokers, self.kafka_name(topic), from.to_vec())
+        reader::start(&self.brokers, self.kafka_name(topic), from.to_vec(), Purpose::Follow)
+    }
+
+    fn peek(
+        &self,
+        topic: &str,
+        from: &[Offset],
+    ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
+        reader::start(&self.brokers, self.kafka_name(topic), from.to_vec(), Purpose::Peek)
+    }
+
+    async fn last_dropped(
+        &self,
+        topic: &str,
+        partition: usize,
+        first: Offset,
+    ) -> Result<Option<Digest>, LogError> {
+        self.find_dropped(topic, partition, first).await
     }
 
     fn set_time(&self, now: Duration) {
@@ -152,7 +171,7 @@ impl Topics for KafkaTopics {
 
     async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError> {
         for (partition, first) in firsts.iter().enumerate() {
-            self.admin.trim(&self.place(topic, partition), *first).await?;
+            self.erase(topic, partition, *first).await?;
         }
         Ok(())
     }

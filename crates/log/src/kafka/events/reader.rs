@@ -27,14 +27,22 @@ use crate::kafka::{bad_checksum, leader_search};
 use crate::tuning::TUNING;
 use crate::{LogError, Offset, Record, TopicRecords};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Follow,
+    /// It takes no turns. See [`crate::Topics::peek`].
+    Peek,
+}
+
 pub(super) fn start(
     brokers: &Brokers,
     topic: String,
     next: Vec<Offset>,
+    purpose: Purpose,
 ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
     let ((batches, mut receiver), (take, taken)) = (mpsc::channel(1), channel());
     let (brokers, choice) = (brokers.clone(), ReplicaChoice::default());
-    Fetcher { brokers, choice, topic, next, batches, taken }.spawn(None);
+    Fetcher { brokers, choice, topic, next, purpose, batches, taken }.spawn(None);
     let batches = stream::poll_fn(move |context| receiver.poll_recv(context));
     batches.inspect(move |_| _ = take.send(())).boxed()
 }
@@ -44,6 +52,7 @@ struct Fetcher {
     choice: ReplicaChoice,
     topic: String,
     next: Vec<Offset>,
+    purpose: Purpose,
     batches: mpsc::Sender<Result<TopicRecords, LogError>>,
     /// It gets a message for each batch that the reader has taken.
     taken: Receiver<()>,
@@ -65,7 +74,7 @@ impl Fetcher {
             if matches!(last, Some(Closed::ReaderIsSlow)) && self.taken.recv().is_err() {
                 return;
             }
-            match self.follow_any_replica() {
+            match self.follow_any_replica(last.is_none()) {
                 Ok(Closed::ReaderIsGone) => {}
                 Ok(closed) => self.spawn(Some(closed)),
                 Err(error) => drop(self.batches.blocking_send(Err(error))),
@@ -77,9 +86,9 @@ impl Fetcher {
         }
     }
 
-    fn follow_any_replica(&mut self) -> Result<Closed, LogError> {
+    fn follow_any_replica(&mut self, is_new: bool) -> Result<Closed, LogError> {
         loop {
-            let outcome = self.follow();
+            let outcome = self.follow(is_new);
             let position = self.next.iter().fold(0, |sum: Offset, it| sum.wrapping_add(*it));
             match &outcome {
                 Err(error @ LogError::Corrupt(_))
@@ -93,22 +102,28 @@ impl Fetcher {
     }
 
     /// Delivers batches with one consumer.
-    fn follow(&mut self) -> Result<Closed, LogError> {
-        let Self { brokers, choice, topic, next, batches, taken } = self;
+    fn follow(&mut self, is_new: bool) -> Result<Closed, LogError> {
+        let Self { brokers, choice, topic, next, purpose, batches, taken } = self;
         let config = choice.apply(&settings::event_consumer(brokers, next.len()));
         let consumer = connect(&config, topic)?;
-        let ends = ask_for_ends(&consumer, topic, next.len());
-        let Some(mut turn) = Turn::wait(next, ends, batches.closed()) else {
-            return Ok(Closed::ReaderIsGone);
-        };
+        let mut turn = None;
+        if *purpose == Purpose::Follow {
+            let ends = ask_for_ends(&consumer, topic, next.len());
+            turn = Turn::wait(next, ends, is_new, batches.closed());
+            if turn.is_none() {
+                return Ok(Closed::ReaderIsGone);
+            }
+        }
         assign(&consumer, topic, next)?;
         // What was gathered before an error is fetched again.
         let mut gathered = next.clone();
         loop {
             let _ = batches.blocking_send(Ok(gather(&consumer, topic, &mut gathered)?));
             next.copy_from_slice(&gathered);
-            match taken.recv_timeout(turn.max_pause()) {
-                Ok(()) if turn.goes_on(next, fetched_ends(&consumer, topic, next.len())) => {}
+            let pause = turn.as_ref().map_or(TUNING.kafka.slow_topic_reader, Turn::max_pause);
+            let ends = || fetched_ends(&consumer, topic, next.len());
+            match taken.recv_timeout(pause) {
+                Ok(()) if turn.as_mut().is_none_or(|turn| turn.goes_on(next, ends())) => {}
                 Ok(()) => return Ok(Closed::TurnIsOver),
                 Err(RecvTimeoutError::Timeout) => return Ok(Closed::ReaderIsSlow),
                 Err(RecvTimeoutError::Disconnected) => return Ok(Closed::ReaderIsGone),

@@ -1,0 +1,127 @@
+//! Remembers the digest of the newest record that each partition has dropped, for readers that had
+//! reached it.
+//!
+//! The note must go back with the brokers if they return to an older copy. So it is the metadata of an
+//! offset that is committed for a consumer group without members. Kafka deletes it with its topic, or
+//! after the brokers' `offsets.retention.minutes`.
+
+use futures::StreamExt;
+use rdkafka::TopicPartitionList;
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::KafkaTopics;
+use crate::kafka::background_drop::BackgroundDrop;
+use crate::kafka::settings::{self, LoggingContext};
+use crate::tuning::TUNING;
+use crate::{Digest, LogError, Offset, Topics, digest};
+
+/// Each has an offset, and the digest of the record before it. There are several, since a note is stored
+/// before its trim, which may then fail.
+type Notes = Vec<(Offset, Digest)>;
+
+impl KafkaTopics {
+    /// The digest of the record before `first`, if it has been noted.
+    pub(super) async fn find_dropped(
+        &self,
+        topic: &str,
+        partition: usize,
+        first: Offset,
+    ) -> Result<Option<Digest>, LogError> {
+        let notes = self.with_group(topic, partition, Group::load).await?;
+        Ok(notes.into_iter().find(|(at, _)| *at == first).map(|(_, digest)| digest))
+    }
+
+    /// Drops a partition's records before `first`. That matters more than their note.
+    pub(super) async fn erase(
+        &self,
+        topic: &str,
+        partition: usize,
+        first: Offset,
+    ) -> Result<(), LogError> {
+        let noted = timeout(2 * TUNING.timeout, self.note_dropped(topic, partition, first)).await;
+        if let Err(error) = noted.map_err(LogError::unavailable).flatten() {
+            tracing::warn!(topic, %error, "cannot note the last event that is dropped");
+        }
+        self.admin.trim(&self.place(topic, partition), first).await
+    }
+
+    async fn note_dropped(
+        &self,
+        topic: &str,
+        partition: usize,
+        first: Offset,
+    ) -> Result<(), LogError> {
+        let bounds = self.confirmed_bounds(topic).await?;
+        let kept = bounds.get(partition).filter(|kept| kept.start < first && first <= kept.end);
+        let Some(start) = kept.map(|kept| kept.start) else { return Ok(()) };
+        let mut from = Vec::from_iter(bounds[..partition].iter().map(|kept| kept.end));
+        from.push(first - 1);
+        let mut batches = self.peek(topic, &from);
+        let last = loop {
+            let records =
+                batches.next().await.ok_or(LogError::unavailable("its reader ended"))??;
+            if let Some((_, record)) = records.into_iter().find(|(at, _)| *at == partition) {
+                break digest(&record.bytes);
+            }
+        };
+        let add = move |group: &Group| {
+            let mut notes = group.load()?;
+            notes.retain(|(at, _)| *at == start || *at > first);
+            notes.push((first, last));
+            group.save(first, &notes)
+        };
+        self.with_group(topic, partition, add).await
+    }
+
+    async fn with_group<T: Send + 'static>(
+        &self,
+        topic: &str,
+        partition: usize,
+        work: impl FnOnce(&Group) -> KafkaResult<T> + Send + 'static,
+    ) -> Result<T, LogError> {
+        let config = settings::group_client(&self.brokers, &format!("{}dropped", self.prefix));
+        let (topic, partition) = (self.kafka_name(topic), partition as i32);
+        let run = move || {
+            let client = BackgroundDrop::new(config.create_with_context(LoggingContext)?);
+            work(&Group { client, topic, partition })
+        };
+        spawn_blocking(run).await.map_err(LogError::unavailable)?.map_err(LogError::unavailable)
+    }
+}
+
+/// The group's entry for one partition. All calls block.
+struct Group {
+    client: BackgroundDrop<BaseConsumer<LoggingContext>>,
+    topic: String,
+    partition: i32,
+}
+
+impl Group {
+    fn load(&self) -> KafkaResult<Notes> {
+        let mut wanted = TopicPartitionList::new();
+        wanted.add_partition(&self.topic, self.partition);
+        let parse = |note: &str| {
+            let (offset, digest) = note.split_once(':')?;
+            offset.parse().ok().zip(digest.parse().ok())
+        };
+        let found = self.client.committed_offsets(wanted, TUNING.timeout / 2).and_then(|found| {
+            let entry = &found.elements()[0];
+            entry.error().map(|()| entry.metadata().split(' ').filter_map(parse).collect())
+        });
+        // Nodes that have no right to the group must still serve their readers.
+        let refused = Some(RDKafkaErrorCode::GroupAuthorizationFailed);
+        found.or_else(|it| if it.rdkafka_error_code() == refused { Ok(vec![]) } else { Err(it) })
+    }
+
+    fn save(&self, first: Offset, notes: &Notes) -> KafkaResult<()> {
+        let notes = Vec::from_iter(notes.iter().map(|(at, digest)| format!("{at}:{digest}")));
+        let mut list = TopicPartitionList::new();
+        let mut entry = list.add_partition(&self.topic, self.partition);
+        entry.set_offset(rdkafka::Offset::Offset(first as i64))?;
+        entry.set_metadata(notes.join(" "));
+        self.client.commit(&list, CommitMode::Sync)
+    }
+}
