@@ -32,4 +32,4 @@ Likewise, a node that only crashed keeps its own branch if the replicas fork and
 the note followed a log that was cut beside a running broker, and a shortened disk still kept its own branch of a fork. It then ran the tests of lost tails and of two nodes that go on alone.
 A second check cut the logs of a frozen broker, and killed it 12 s later. The note had followed the logs after 10 s, and a committed deposit was lost. The note now waits for Kafka (`a_log_that_is_cut_stays_in_doubt_while_the_daemon_is_frozen`).
 It also looked for disks that are doubted wrongly. It killed all Kafka nodes, monitors and OSDs under load and started two of each: by process ID, frozen first, with their sidecars and shells, in new mount and PID namespaces, and after a sync.
-In 15 trials on a starved machine no disk was doubted, and calls committed again after 9 to 17 s. With the folder in `/dev/shm` taken by another user, the notes went to `/tmp`.
+In 17 trials on a starved machine the notes raised no doubt, and calls committed again after 9 to 17 s. Twice a monitor's check of its database did, as [L13](L13.md) tells. With the folder in `/dev/shm` taken by another user, the notes went to `/tmp`.

@@ -31,6 +31,12 @@ const MONITOR_OPTIONS: &str = "wal_recovery_mode=kTolerateCorruptedTailRecords";
 
 const USUAL_OPTIONS: &str = "wal_recovery_mode=kPointInTimeRecovery";
 
+/// A monitor that only writes its map exits without closing its database, so RocksDB's threads can crash it.
+const NO_BACKGROUND_WORK: &str =
+    "disable_auto_compactions=true,stats_dump_period_sec=0,stats_persist_period_sec=0";
+/// It says this once it has read the database. How it then ends says nothing about the disk.
+const MAP_IS_WRITTEN: &str = "wrote monmap";
+
 /// Complaints that say nothing about what a disk holds: another process has its lock, or a write failed.
 const HINDRANCES: [&str; 6] = [
     "Resource temporarily unavailable",
@@ -90,7 +96,7 @@ pub(super) fn examine_monitor(
     let opens = |node_dir: &NodeDir, options: &str| {
         monitor_files::undo_failed_opening(&database)?;
         let mut open = monitor();
-        open.arg(format!("--mon-rocksdb-options={options}"));
+        open.arg(format!("--mon-rocksdb-options={options},{NO_BACKGROUND_WORK}"));
         if !passes(node_dir, open.arg("--extract-monmap").arg(cli.dir.join("last-map")))? {
             return Ok(false);
         }
@@ -127,7 +133,8 @@ fn passes(node_dir: &NodeDir, check: &mut Command) -> anyhow::Result<bool> {
     check.stdin(node_dir.stdin()?);
     let output = kill_with_parent(check).output().context("cannot run Ceph")?;
     let complaint = String::from_utf8_lossy(&output.stderr);
-    if output.status.success() && !complaint.contains("Corruption: ") {
+    let has_finished = output.status.success() || complaint.contains(MAP_IS_WRITTEN);
+    if has_finished && !complaint.contains("Corruption: ") {
         return Ok(true);
     }
     let has_judged =
@@ -141,4 +148,22 @@ fn passes(node_dir: &NodeDir, check: &mut Command) -> anyhow::Result<bool> {
 
 fn says(file: &Path, word: &str) -> bool {
     fs::read_to_string(file).is_ok_and(|text| text.trim_end() == word)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_a_crash_after_the_check_nor_a_write_error_counts_as_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let node_dir = NodeDir::inspect(dir.path()).unwrap();
+        let after = |complaint: &str| {
+            let script = format!("ulimit -c 0; echo '{complaint}' >&2; kill -SEGV $$");
+            passes(&node_dir, Command::new("sh").args(["-c", &script])).ok()
+        };
+        assert_eq!(after("wrote monmap to last-map"), Some(true));
+        assert_eq!(after("IO error: While fsync: a directory"), None);
+        assert_eq!(after("Caught signal"), Some(false));
+    }
 }
