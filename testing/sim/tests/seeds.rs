@@ -297,6 +297,14 @@ fn a_backlog_of_repeats_is_not_run_again_in_every_view() {
     assert_eq!(poison(101_202, false).failure, None);
 }
 
+/// Most machines are gone, and the poison kills the rest each time that they have waited for those.
+#[test]
+fn a_minority_that_keeps_failing_waits_only_once_for_absent_clocks() {
+    for seed in [1144, 101_050] {
+        assert_eq!(poison(seed, false).failure, None);
+    }
+}
+
 /// A worker is paused in its first epoch, and then finds its peers' old readings of their clocks.
 #[test]
 fn an_epoch_has_a_time_at_which_it_may_have_begun() {

@@ -126,7 +126,9 @@ impl ControlLog {
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
                     let before = self.view.as_ref().map_or(0, View::machines);
-                    if !(before..=self.machines()).contains(&view.machines()) {
+                    // Workers wait for a majority. A minority that shrinks has not lost one.
+                    let may_lose_most = view.machines() < before && 2 * before > self.machines();
+                    if may_lose_most || view.machines() > self.machines() {
                         self.metadata.voters = Voters::new(self.machines().max(view.machines()));
                     }
                     (self.view, self.intent) = (Some(view.clone()), None);
@@ -229,7 +231,7 @@ impl ControlLog {
         self.metadata.voters.machines
     }
 
-    /// For how long epochs have run since the view last lost a machine.
+    /// For how long epochs have run since a view with most machines last lost one.
     pub fn absence(&self) -> Duration {
         let times = self.last_cut().zip(self.metadata.voters.shrank_at);
         Duration::from_micros(times.map_or(0, |(cut, since)| cut.stamp.time.saturating_sub(since)))

@@ -85,7 +85,7 @@ pub struct CheckpointMetadata {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Voters {
     pub(super) machines: u16,
-    /// The time of the first cut since a view last had fewer machines than the one before.
+    /// The time of the first cut since a view with most machines last lost one.
     pub(super) shrank_at: Option<u64>,
 }
 
