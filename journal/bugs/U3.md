@@ -79,7 +79,7 @@ With one worker, another client waited through five to nine crashes, although th
 
 **Cause.** Strikes go by request ID, so a new ID has none. Only the lots hold it back, and they hold back other calls too.
 
-**Fix.** A screened batch also lists the functions of its new requests, and they get strikes as a read does: a batch that passes ends them. A function with two strikes has its new requests refused, for 2.5 s and later for 10 s.
+**Fix.** A screened batch also lists the functions of its new requests, and they get strikes as a read does: a batch that passes ends them. A function with two strikes has its new requests refused for 2.5 s.
 They then run in batches without other functions. The first batch of a view takes only half of the functions, those with the fewest strikes, so that either some calls commit or the next view tries the others.
 
 **Test.** `other_calls_commit_beside_a_stream_of_poison_with_new_ids`, in `testing/apps/rogue/tests/containment/poison.rs`. With one worker, the other client now waits for at most 5 s.
@@ -90,3 +90,6 @@ Giving every function a batch of its own was tried, and was too slow in the simu
 **Still open.** With several workers, each reads its own input, so harmless calls on one share the strikes of the poison on another until the function is known. With three, the other client got over 500 commits in 50 s and waited
 for at most 3 s, but through as many as seven crashes, where the guarantees promise four. `testing/known-bugs/stream-of-poison-starves-other-calls.py` shows that, and is expected to fail.
 Harmless calls of the poison's own function are refused with it, and if enough of their batches pass, the function is never suspected. Nothing tells a new harmless request from a new bad one before it runs.
+
+**Attacked.** An independent check killed the only worker twelve times, each just after its first commit. That made a suspect of a harmless function, whose refusal then grew to 10 s: commits resumed after 10 to 13 s, instead of 3.5 s.
+The refusal no longer grows, which `repeated_kills_refuse_a_function_only_briefly` tests. With a worker's failure every few seconds for 80 s, every promise held.

@@ -208,11 +208,10 @@ impl Strikes {
         self.of(function).filter(|it| it.strikes > 1)
     }
 
-    /// Whether a suspect's new requests must still be refused. They wait less than a long quarantine,
-    /// since most may be harmless and the stream may have ended.
+    /// Whether a suspect's new requests must still be refused. The delay never grows, since kills from
+    /// outside make a suspect of whichever function is busy.
     pub(crate) fn refuses_new(&self, suspect: &Struck, waited: Duration) -> bool {
-        suspect.age(self.last_cut).max(waited)
-            < suspect.delay().min(TUNING.quarantine.min_quarantine)
+        suspect.age(self.last_cut).max(waited) < TUNING.quarantine.strike_delay
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -294,5 +293,14 @@ mod tests {
             }
             assert_eq!(strikes.of(&CALL).map(|it| it.delay().as_secs()), delay);
         }
+    }
+
+    #[test]
+    fn repeated_kills_refuse_a_function_only_briefly() {
+        let mut strikes = Strikes::default();
+        (1..=8).for_each(|view| strikes.end_view(view, Some([(CALL, 2)].into())));
+        let suspect = strikes.of_suspect(&CALL).unwrap();
+        assert!(strikes.refuses_new(suspect, Duration::from_secs(2)));
+        assert!(!strikes.refuses_new(suspect, Duration::from_secs(3)));
     }
 }
