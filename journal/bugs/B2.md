@@ -23,3 +23,4 @@ A read can still get `retry` if its keys keep changing as well, or if 64 MiB are
 
 **Attacked.** An independent check tried only reading the fix and running its test. The clock decides how many rounds an epoch gets,
 but the plan records what was deferred, so a replay does not depend on it.
+A later check ran the long read's test and the engine's tests of serializability, and read that a restarted read takes all its copies from one state.

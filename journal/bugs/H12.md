@@ -29,3 +29,4 @@ Crash reports and the suspects in a checkpoint's metadata have a new form, in pr
 **Attacked.** An independent check tried Python calls that crash after 300, 5,000 and 20,000 reads in a row. Other calls never
 paused for over a second. The first was set aside after 2 s, and the others had no final reply after 40 s. What follows the expiry
 was read in the code, and not run.
+A later check ran the call with 20,000 reads again, which was set aside after two crashes. One that found each of 1,500 keys from the last was too, after 47 s in a debug build on a busy machine.

@@ -17,8 +17,8 @@ one more epoch.
 been taken by a later call. The root's owner could know every repeat only from a second list of all IDs ever used, or from the ID's owner. That adds a step to the three of an epoch, and every call would pay it.
 `testing/known-bugs/repeat-runs-after-restart.py` shows it. The repeat still gets its first reply, and has no effect.
 
-One attempt failed, and was undone. After a load, a worker held back its next 4,096 new calls for the check. That committed bad calls to the log's history as deferred, without running them,
-so each recovery met them again in its replay: beside hundreds of hanging calls, commits stopped for 91 s. It also slowed every failover by an epoch, and a later repeat still ran.
+One attempt failed, and was undone. After a load, a worker held back its next 4,096 new calls for the check. So cuts admitted bad calls before any had run,
+and each recovery met them again in its replay: beside hundreds of hanging calls, another call waited for 91 s. It also slowed every failover by an epoch, and a later repeat still ran.
 
 **Attacked.** An independent check tried a repeat after a restart, which does run. It read that a replay ignores the filter. The
 filter had also hidden most repeats that run, and are then cancelled, from the tests. So about half of the seeds in

@@ -25,3 +25,5 @@ After an isolated retry, the engine's thread and the programs that it starts can
 set aside after two crashes. One that called `os._exit` was not, and had killed seven workers after 40 s. Inside a function,
 `os._exit` now ends the process with `abort`, which the worker sees, so that call is set aside again. The test is
 `test_a_function_that_exits_without_a_trace_is_set_aside`.
+A later check sent SIGKILL, SIGTERM, SIGSYS, SIGHUP and SIGALRM from outside during a correct call's isolated retries, and SIGABRT and SIGUSR1 during its other runs. None counted as a crash, and the call committed once.
+Only one thread of the worker had the filter. That a forbidden seccomp only leads to a warning was read, and not run.
