@@ -25,5 +25,5 @@ With over 16 readers behind, each waits half a second for every 16 before it.
 
 **Attacked.** An independent check tried 500 readers at once on a topic of small events, on a busy machine. Of them 368 got 503, and the gateway grew by 1.7 GiB. That led to the turns.
 Another asked for the last 19 events of a topic while others read it slowly. Beside 20 of them that took under 2 s. Beside 300 it took 23 s or got 503, since the check of its cursor and then the reader itself each waited for all of them.
-That was on one partition, and led to the exceptions for checks and for new readers. On four partitions, at a load average of 300 on 32 cores, requests beside 300 such readers still got 503 after 5 s. So did five of six with a build from before the turns.
+That was on one partition, and led to the exceptions for checks and for new readers. On four partitions, at a load average of 140 on 32 cores, the request now takes under 1 s beside 300 such readers. At one of 300 it still got 503 after 5 s. So did five of six with a build from before the turns.
 That cause was not traced. Each reader's questions about its topic, once a second, go through one Kafka client, which is the first suspect.
