@@ -5,4 +5,4 @@ on all three brokers, and began again at offset 0. `follow=false` got 503, since
 
 **Cause.** Not traced. Each broker still had the segment, and its list of epochs already began at the trim, which `log-start-offset-checkpoint` did not have yet. The topic was a few seconds old.
 
-**Still open.** No fix has been tried. Only purged events were seen to go. Whether a partition that was trimmed in part can lose its other events in this way has not been established.
+**Still open.** No fix has been tried. Only purged events were seen to go. In two runs, partitions that were trimmed only in part kept all their events, and the interrupted purge was undone.
