@@ -1,4 +1,4 @@
-//! What a type's [shape](super::shape) is made from: its JSON Schema, with all that a schema leaves out.
+//! What a type's shape is made from: its JSON Schema, with all that a schema leaves out.
 //!
 //! A schema knows only stored names, and not which member or variant has each. It has nothing on a map's
 //! keys, on a default that is not JSON, or on any part of a type that has one part without a schema. So
