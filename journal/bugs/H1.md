@@ -11,7 +11,7 @@ Each recovery can meet another stuck worker, and such pauses added up to over 30
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`, keep each of twelve such faults in place for 40 s, often with a crash on top. Two more stop all writes to the log or the store, and must evict nobody. `tests/coordinator/stalls.rs` checks that long work evicts nobody.
 `stalls_that_show_one_after_another_take_under_30_seconds_in_all` has ten in a row, and `a_worker_that_returns_with_the_same_stall_goes_at_once` has the lasting fault. With real processes, eight workers whose output pipes filled in turn stopped commits for 24 s.
 
-**Cost.** Heartbeats have more fields, so the protocol's number is 2. An idle engine wakes four times a second. While a member waits for the log, coordinators append the current view again every two seconds, which changes nothing. A step that computes for 19 s outside the application's functions, while another worker waits, now costs its worker its place. After long stalls with no cut since, a worker that stands still for 2 or 3 s is evicted too. One that may be loading or computing gets at least as long as its view had lasted.
+**Cost.** Heartbeats have more fields, so the protocol's number was raised to 2, and later to 3. An idle engine wakes four times a second. While a member waits for the log, coordinators append the current view again every two seconds, which changes nothing. A step that computes for 19 s outside the application's functions, while another worker waits, now costs its worker its place. After long stalls with no cut since, a worker that stands still for 2 or 3 s is evicted too. One that may be loading or computing gets at least as long as its view had lasted.
 
 **Limits.** A fault that shows only in a later recovery is a new fault, and takes a second or two to notice. So more than a dozen in a row can still add up to over 30 s, though not from the last of them. Only work can show such a fault, so its worker returns after at most 32 s, as promised.
 If a single link is stuck, its two ends look alike, so the first eviction may hit the healthy one. A step that computes for 19 s outside the application's functions, or a first listing of the store that takes 20 s longer than another worker's, looks like a stall too. Such evictions end with the last worker, which nobody waits for.

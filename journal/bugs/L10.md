@@ -26,6 +26,7 @@ The workers then stop instead of going on without the records ([L7](L7.md)). `te
 
 The bundled Kafka can still lose records if one node is behind, another stays away, and the third loses records without a trace. That now takes a machine that is restored with its memory, or a loss that has both of these marks:
 it happens below the file system or before the node's process has ended, and it leaves every log at least as long as it was 10 ms before the crash, or longer ago on a starved machine.
+`testing/known-bugs/broker-goes-back-with-its-memory.py` shows the first case.
 Likewise, a node that only crashed keeps its own branch if the replicas fork and nothing proves which was confirmed.
 
 **Attacked.** An independent check tried to get a loss past the note of lengths, by reading. It found three ways, which are mended: a note that was gone or unreadable vouched for the disk,

@@ -15,7 +15,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | A replica's disk counts as lost until its replacement has caught up. | **Unavoidable.** A write that two of three replicas confirmed has one copy until then, and a second loss can take that. |
 | Your own Kafka and S3 need a manual procedure when a disk is replaced. | **Unavoidable** for a client, and listed as a known issue. The replicas elect and truncate among themselves before any client can reach them, and a client sees only the result. It could keep the calls only by holding a replicated copy of its own. The cluster does not go on without them ([L7](L7.md), [L8](L8.md)), and [L10](L10.md) has a test. |
 | Some losses on a bundled replica's disk leave no trace. | **Known issue.** [L10](L10.md) to [L13](L13.md) narrowed it to the last moment of a running replica, or a machine that is restored with its memory, while one peer is behind and the other is away. |
-| A machine that is restored with its memory, or a mounted file system that is rolled back, is not noticed. | **Known issue.** |
+| A machine that is restored with its memory, or a mounted file system that is rolled back, is not noticed. | **Known issue** ([L10](L10.md)). |
 | An old copy of the log is not noticed if no running node saw the newer records. | **Removed** by [L7](L7.md), if the store or any worker's folder knows of them. The rest is **unavoidable**: nothing is left that differs from a cluster which never got those calls. |
 | A file of the same name from another embedded log is not noticed. | **Removed** by [L7](L7.md). It is **unavoidable** for files that were mixed up while an earlier build had them, since nothing in those names their log. |
 | There is no recovery if the replay of a committed epoch always crashes. | **Unavoidable** for a system that logs calls. The call cannot be skipped, since it was confirmed, and only a run gives its effects. [H33](H33.md) has the argument. |
@@ -47,7 +47,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |
 | A busy cluster may place partitions by load, up to 20% above the average. | **Unavoidable** if a skewed load is to be spread. With three hot partitions of 1,024 on eight workers, as in `hot_partitions_are_parted_once_and_counts_return_when_they_cool`, equal counts leave some worker 28% above the mean load. Counts stay equal under an even load, and become so again when the skew ends. |
 | An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). A call that has another process kill its worker is then only held, which is **unavoidable**: nothing tells that from an operator's kill. |
-| A worker stays within its memory limit only if that is at least 1 GiB. | **Unavoidable** for some minimum. With 256, 320 and 512 MiB, two workers stayed within the limit through a sale, 300 MB of profiles and a kill, in one run each. With 192 and 128 MiB they did too, but did not finish the loads. With 64 MiB they took 100. A limit below 512 MiB is accepted with a warning, and that one below 256 MiB is not refused is a **known issue**. A fault test relies on it, to start a worker that is short of memory. |
+| A worker stays within its memory limit only if that is at least 1 GiB. | **Unavoidable** for some minimum. With 256, 320 and 512 MiB, two workers stayed within the limit through a sale, 300 MB of profiles and a kill, in one run each. With 192 and 128 MiB they did too, but did not finish the loads. With 64 MiB they took 100. A limit below 512 MiB gets a warning. It is a **known issue** that one below 256 MiB is not refused ([B17](B17.md)). |
 
 ## Time, timers and events
 

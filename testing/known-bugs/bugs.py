@@ -14,6 +14,7 @@ class Bug:
 
 BUGS = [
     Bug("L10", "own-kafka-trusts-an-old-disk.py"),
+    Bug("L10", "broker-goes-back-with-its-memory.py"),
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
@@ -26,4 +27,5 @@ BUGS = [
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("W5", "loop-over-an-open-file-is-not-refused.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
+    Bug("B17", "tiny-memory-limit-is-accepted.py"),
 ]
