@@ -12,9 +12,12 @@ Calls were then still refused in half of the trials. A load had briefly taken a 
 **Test.** `a_move_that_does_not_fit_waits_for_more_memory`, `a_newcomer_that_is_too_small_stays_out_and_does_not_keep_others_out` and `a_member_that_is_out_of_memory_is_evicted_if_the_others_have_much_more`. `a_worker_that_was_told_to_stop_stays_until_the_others_have_room` has real workers, in the simulator.
 `a_slow_preload_does_not_end_in_a_move_that_may_not_fit` and `a_move_waits_until_it_is_ready_however_long_that_takes` have the slow preload. They replace two tests that expected the forced move. `a_leaving_worker_that_fails_is_started_again_if_the_rest_cannot_take_over` has real processes.
 
-**Cost.** Heartbeats have two more fields, in protocol 2. A worker that was told to stop may stay until it is killed. The preload is tried again every 30 s, and each attempt gets calls refused for a moment. A member whose preload is stuck holds up its move until that worker is stopped, while commits go on. A newcomer does so for 45 s.
+**Cost.** Heartbeats have two more fields, in protocol 2. A worker that was told to stop may stay until it is killed. The preload is tried again every 30 s, and each attempt gets calls refused for a moment. A newcomer whose preload is stuck holds up other changes for 45 s.
 
 **Limits.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. Without `up`, or with `--no-restart`, whoever stops the workers must start one again if the rest cannot hold the state.
+
+**Still open.** A member whose preload is stuck holds up its move until that worker is stopped, while commits go on. A worker that was told to stop then stays, and one that returns may not get its share back.
+Commit 3d6868b forced such a move after two minutes. Evicting a member whose preload shows no progress has not been tried. `testing/known-bugs/stuck-member-holds-up-a-move.py` shows it.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
 Commits then resumed after 12.5 s. A move is also no longer forced before its preload could have filled the worker's memory. That keeps old objects in the store for longer, and `up` no longer shrinks a cluster whose move takes over 290 s.

@@ -21,6 +21,9 @@ After an isolated retry, the engine's thread and the programs that it starts can
 
 **Limits.** A call that has another process kill its worker is held and never set aside, since that is a kill from outside in every respect that a worker can observe. So is one that makes the system call without the C library, or runs where seccomp is forbidden, which the worker logs.
 
+**Still open.** The worker takes only a crash of the engine's own thread as evidence. So a call whose native code crashes on another thread is held and never set aside, and each later try stops another worker.
+Commit 3d6868b set it aside after three kills. No fix has been tried. `testing/known-bugs/crash-on-another-thread-is-not-set-aside.py` shows it.
+
 **Attacked.** An independent check tried Python calls that abort, cause a segmentation fault, or take memory without end. Each was
 set aside after two crashes. One that called `os._exit` was not, and had killed seven workers after 40 s. Inside a function,
 `os._exit` now ends the process with `abort`, which the worker sees, so that call is set aside again. The test is

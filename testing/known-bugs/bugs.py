@@ -18,6 +18,8 @@ BUGS = [
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
+    Bug("W2", "crash-on-another-thread-is-not-set-aside.py"),
+    Bug("H7", "stuck-member-holds-up-a-move.py", needs_root=True),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("H22", "too-many-timers-to-delete.py"),
     Bug("H23", "repeat-runs-after-restart.py"),
