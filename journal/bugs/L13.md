@@ -19,7 +19,8 @@ That of the counter is beside the code.
 Each monitor has a sidecar process. The first start of a monitor's folder from before this fix needs both others, and so does that of an OSD. An OSD's syncs write one more block, at most ten times a second; we did not measure that.
 
 **Limits.** The counter shows a file that went back as a whole, by more than a tenth of a second, or more on a starved machine. Old blocks among new ones show only by Ceph's checksums, or by their change time.
-A machine that is restored with its memory takes the notes back too, and a monitor has the same gap as a broker. [L10](L10.md) has both.
+
+**Still open.** A machine that is restored with its memory takes the notes back too, and a monitor has the same gap as a broker. [L10](L10.md) has both, and a test for a broker.
 
 **Attacked.** An independent check tried a monitor whose write-ahead log is cut short. Nothing looked for that, and the note of lengths now does. It also put an old data file back under an OSD. That is now noticed, if the OSD was down.
 A second check rewrote the file under a frozen OSD, which change times cannot show, and the counter now does. It also injected write errors into the checks, which ruined monitors' databases ([H43](H43.md)).

@@ -1,7 +1,7 @@
 # Bugs
 
 Independent checks found these bugs in commit 3d6868b, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
-A bug is *partly fixed* if its file has a paragraph **Still open**, and the README then lists the rest as a [known issue](../../README.md#known-issues). A paragraph **Limits** says where a fix ends without breaking a promise.
+A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, and the README then lists what is left as a [known issue](../../README.md#known-issues). A paragraph **Limits** says where a fix ends without breaking a promise.
 
 [What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own.
 
@@ -14,9 +14,9 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [L3](L3.md) | A stored datetime lost its offset | fixed |
 | [L4](L4.md) | Rust committed a value that could not be read back | fixed |
 | [L5](L5.md) | An upgrade that lost data was accepted | fixed |
-| [L6](L6.md) | An upgrade turned one member of an enum into another | partly fixed |
-| [L7](L7.md) | An old copy of the log, or another log's files, were believed | partly fixed |
-| [L8](L8.md) | Commits went on over an emptied store | partly fixed |
+| [L6](L6.md) | An upgrade turned one member of an enum into another | fixed |
+| [L7](L7.md) | An old copy of the log, or another log's files, were believed | fixed |
+| [L8](L8.md) | Commits went on over an emptied store | fixed |
 | [L9](L9.md) | Workers with different stores formed one cluster | fixed |
 | [L10](L10.md) | One broker without its tail cut the other two short | partly fixed |
 | [L11](L11.md) | One bit beside the records emptied all three replicas | fixed |
@@ -28,6 +28,13 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [L17](L17.md) | `backup --keep` destroyed backups | fixed |
 | [L18](L18.md) | One wrong clock deleted fresh events | partly fixed |
 | [L19](L19.md) | A power cut undid finished commands | fixed |
+| [L20](L20.md) | A changed `default_factory` was accepted | fixed |
+| [L21](L21.md) | The Rust check missed map keys, wrapped members of tuples and partly untagged enums | fixed |
+| [L22](L22.md) | A stored name could pass to another variant or member | fixed |
+| [L23](L23.md) | A pending timer's arguments were misread after an upgrade | fixed |
+| [L24](L24.md) | The Rust check missed some defaults, and all that was beside a type without a schema | partly fixed |
+| [L25](L25.md) | A paused node did not notice an old copy of the embedded log | fixed |
+| [L26](L26.md) | A crash just after a purge of events restarted Kafka's partitions at offset 0 | open |
 
 ## Wrong answers
 
@@ -55,24 +62,31 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [W20](W20.md) | Over HTTP/1.0 a broken stream looked complete | fixed |
 | [W21](W21.md) | A round integer became a float | fixed |
 | [W22](W22.md) | A restore took an older backup when the newest had lost its index | fixed |
+| [W23](W23.md) | Arguments, results and events changed silently on their way | fixed |
+| [W24](W24.md) | Adding partitions to a Kafka topic broke the order of an entity's events | fixed |
+| [W25](W25.md) | Later calls saw an aborted call's change to a large Value | fixed |
+| [W26](W26.md) | A module in a zip file was not in the version | fixed |
+| [W27](W27.md) | The TypeScript client sent other arguments than it was given | fixed |
+| [W28](W28.md) | An old copy of one topic of the embedded log skipped events silently | fixed |
+| [W29](W29.md) | Another cluster's snapshot object passed for this one's | fixed |
 
 ## Security
 
 | | bug | state |
 |---|---|---|
-| [V1](V1.md) | A stranger could fill a gateway's memory | partly fixed |
+| [V1](V1.md) | A stranger could fill a gateway's memory | fixed |
 | [V2](V2.md) | A revoked token went on working | fixed |
 | [V3](V3.md) | A revoked token worked again after a power cut | fixed |
 | [V4](V4.md) | An argument whose decoding panicked stopped the gateway | fixed |
-| [V5](V5.md) | Unread rejections locked a gateway for everyone | partly fixed |
-| [V6](V6.md) | A colliding set passed the gateway's check | partly fixed |
+| [V5](V5.md) | Unread rejections locked a gateway for everyone | fixed |
+| [V6](V6.md) | A colliding set passed the gateway's check | fixed |
 | [V7](V7.md) | A revoked token kept all places for readers of events | fixed |
 
 ## Halts, hangs and crashes
 
 | | bug | state |
 |---|---|---|
-| [H1](H1.md) | A worker that answers pings and makes no progress was never evicted | partly fixed |
+| [H1](H1.md) | A worker that answers pings and makes no progress was never evicted | fixed |
 | [H2](H2.md) | A worker that cannot write to the store was never evicted | partly fixed |
 | [H3](H3.md) | A worker without the store and the coordinators was never evicted | fixed |
 | [H4](H4.md) | The wait for an unheard worker doubled with each view | fixed |
@@ -83,7 +97,7 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [H9](H9.md) | A leftover worker of another cluster stopped this one | fixed |
 | [H10](H10.md) | A committed deletion ran every owner out of memory | fixed |
 | [H11](H11.md) | The reply to a transaction that is too large differed in a replay | fixed |
-| [H12](H12.md) | One isolated retry stopped all commits for minutes | partly fixed |
+| [H12](H12.md) | One isolated retry stopped all commits for minutes | fixed |
 | [H13](H13.md) | The circuit breaker refused every function | fixed |
 | [H14](H14.md) | A read of a function that an upgrade had removed panicked workers | fixed |
 | [H15](H15.md) | A replay needed far more memory than the first run | partly fixed |
@@ -102,18 +116,20 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [H28](H28.md) | Compacted consumers' offsets kept Kafka from starting | fixed |
 | [H29](H29.md) | A broker that refused connections was fenced only once | fixed |
 | [H30](H30.md) | One broker that our nodes could not reach stopped all commits | partly fixed |
-| [H31](H31.md) | One broker that served a damaged record stopped the workers | partly fixed |
+| [H31](H31.md) | One broker that served a damaged record stopped the workers | fixed |
 | [H32](H32.md) | One damaged file kept all three brokers waiting | fixed |
-| [H33](H33.md) | A damaged large value that a replay needs stops the cluster | open |
+| [H33](H33.md) | A damaged large value that a replay needs stopped the cluster | fixed |
 | [H34](H34.md) | A Ceph that was full of garbage stayed full | partly fixed |
 | [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
 | [H36](H36.md) | A power cut emptied new certificates | fixed |
 | [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |
 | [H38](H38.md) | A gap in the redo logs made a recovery take over 30 s | partly fixed |
 | [H39](H39.md) | Calls that kept getting `retry` stalled a whole client | fixed |
-| [H40](H40.md) | Each slow reader on Kafka took 60 MiB of a gateway | partly fixed |
+| [H40](H40.md) | Each slow reader on Kafka took 60 MiB of a gateway | fixed |
 | [H41](H41.md) | An `Abort` while a result was decoded hung the Python client | fixed |
-| [H42](H42.md) | Four seeds missed the limit on progress after the faults | partly fixed: one seed of four, and the others break no promise |
+| [H42](H42.md) | Four seeds missed the limit on progress after the faults | fixed: one seed of four, and the others break no promise |
+| [H43](H43.md) | One write error ruined a monitor's database | fixed |
+| [H44](H44.md) | A minority of machines waited for the others' clocks again after each crash | fixed |
 
 ## Other broken promises
 
@@ -132,6 +148,10 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 | [B11](B11.md) | `scale` never returned if the leaving worker restarted itself | fixed |
 | [B12](B12.md) | Commits did not resume in one simulated run with poison | fixed |
 | [B13](B13.md) | The checker reported a correct history as out of order | fixed |
+| [B14](B14.md) | `Integer` refused a number of over 309 digits | fixed |
+| [B15](B15.md) | A flood of a slow function got other functions' calls refused | fixed |
+| [B16](B16.md) | An upload that arrived after a purge stayed until the next checkpoint | fixed |
+| [B17](B17.md) | A memory limit below 256 MiB is neither kept nor refused | open |
 
 ## Suspicions that had not been confirmed
 
@@ -139,21 +159,23 @@ A bug is *partly fixed* if its file has a paragraph **Still open**, and the READ
 |---|---|---|
 | [U1](U1.md) | PUTs carried no checksum | fixed |
 | [U2](U2.md) | An unused `force-trust` file vouched for a later rollback | fixed |
-| [U3](U3.md) | Six leads from earlier entries of this journal | partly fixed: four of six, and two are open |
+| [U3](U3.md) | Six leads from earlier entries of this journal | partly fixed |
 | [U4](U4.md) | A successor could not load a large sorted map that its predecessor had held | fixed |
 | [U5](U5.md) | A corrupted OSD made `up` give up | not reproduced; related damage is now found |
 | [U6](U6.md) | Four leads at the edge, all of them real | fixed |
 | [U7](U7.md) | Objects that keys shared, and an infinity that became None | fixed |
 | [U8](U8.md) | Long waits after an outage of the store, on a starved machine | not reproduced |
 | [U9](U9.md) | Four doubts about the tests | partly fixed |
-| [U10](U10.md) | Commits stop for seconds after the store returns | open |
+| [U10](U10.md) | Commits stop for seconds after the store returns | fixed; one slow run is not explained |
 
 ## What the fixes cost
 
 | | cost |
 |---|---|
-| Formats | A new embedded log has format 2 ([L7](L7.md)). Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [L5](L5.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [H10](H10.md), [H11](H11.md)). |
-| Protocol | Its number is 2, so all nodes must be replaced together ([H1](H1.md), [H21](H21.md), [W1](W1.md), [W6](W6.md) and others). Workers need more rights on Kafka, and version 3.6 of it ([L18](L18.md)). |
-| Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). Python decodes a mutable field twice ([W3](W3.md)). Every PUT is hashed ([U1](U1.md)), each trim lists the store ([L8](L8.md)), and a backup reads all its shared files ([U3](U3.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). [A whole cluster](costs.md) was no slower, except when the store returns from an outage ([U10](U10.md)). |
-| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away ([W9](W9.md)). A bundled broker does not start alone, and a replica starts 2 to 3 s later ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A call that kills its process without a trace is no longer set aside ([W2](W2.md)). |
-| Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md)), and so does a removal of over a million entries ([H10](H10.md)). Some harmless upgrades need a conversion ([L5](L5.md), [L6](L6.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |
+| Formats | Snapshots and backups have format 11, and 10 is still read ([W29](W29.md)). The embedded log is upgraded to format 2 ([L7](L7.md)). Neither can be undone. Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [L21](L21.md), [L23](L23.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [W5](W5.md), [L5](L5.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [H10](H10.md), [H11](H11.md), [H22](H22.md)). |
+| Protocol | Its number is 3, so all nodes must be replaced together ([H1](H1.md), [H12](H12.md), [H21](H21.md), [L25](L25.md), [W1](W1.md), [W6](W6.md) and others). Nodes need more rights on Kafka ([L18](L18.md), [W7](W7.md), [W24](W24.md), [H30](H30.md)), and version 3.6 of it ([L18](L18.md)). |
+| Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache with 10,000 results took 0.13 s instead of 0.005 s ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md) was no slower with the first fixes, except when the store returned from an outage, which [U10](U10.md) has since fixed. |
+| The store | Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |
+| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). |
+| Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md), [W23](W23.md)). So do a removal of over a million entries ([H10](H10.md)), an entity's timers beyond 1,024,000 ([H22](H22.md)), and a Python function's read of an environment variable ([W5](W5.md)). Some harmless upgrades need a conversion or a declaration ([L5](L5.md), [L6](L6.md), [L20](L20.md), [L22](L22.md), [L23](L23.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). The TypeScript client refuses arguments that JSON would change ([W27](W27.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |
+| Dependencies | `reed-solomon-simd` ([H33](H33.md)), `serde_derive_internals` for the macros, and `openssl` with the feature `kafka` ([H30](H30.md)). |
