@@ -10,4 +10,6 @@
 
 **Cost.** Factories run at load. Removing an omitted member needs a conversion, as removing any other does.
 
-**Limits.** A checkpoint of commit 40d9e87 has no such defaults, so they are compared from the second upgrade on.
+**Limits.** A checkpoint of commit 40d9e87 has no such defaults, so they are compared from the second upgrade on. A factory that gives the same value twice and another one tomorrow, such as `date.today`, stops upgrades while a stored value lacks its member, since that value's meaning does change.
+
+**Attacked.** An independent check read how factories that are not constant could harm. Shapes are no part of the version, and workers do not compare theirs, so it found no more than the limit above.

@@ -12,4 +12,6 @@ The check also used to refuse every upgrade that stored a map with tuples or rec
 
 **Cost.** Every record and enum now has a shape, of about 20 to 40 bytes for each member or variant, in each cut that announces a checkpoint. The format is unchanged.
 
-**Limits.** Shapes of commit 40d9e87 lack these parts, so those are compared from the second upgrade on. Starting an unchanged application on this release records them. [L24](L24.md) says which types stay hidden.
+**Limits.** Shapes of commit 40d9e87 lack these parts, so those are compared from the second upgrade on. Starting an unchanged application on this release records them. [L24](L24.md) says which types stay hidden. Those shapes take each stored name for the name in the code. So a member that is renamed to what another one is called in the code is refused until that start.
+
+**Attacked.** An independent check ran 30 harmless changes: renames, aliases, new members and variants, wider numbers, and generic, recursive and flattened types. Three were refused: the case in [L22](L22.md)'s cost, and twice a tuple or a map in which a widened generic type takes its neighbour's old name, as from `(G<u8>, G<u16>)` to `(G<u16>, G<u32>)`. Those need two upgrades. It also found four misreads that were still accepted, and are now refused: an enum renumbered in a flattened map; an entry of such a map passing to a new member; a `u128` read as its bytes; and in Python a `datetime` read as text by `Any`. The tests are `the_entries_of_a_flattened_map_keep_their_meaning`, `a_wide_integer_does_not_turn_into_its_bytes` and a case in `python/tests/test_upgraded_values.py`.

@@ -11,3 +11,5 @@
 **Cost.** Merging two variants through an alias needs a conversion. So does giving a member a new name while another member takes its old one, unless that is done in two upgrades.
 
 **Limits.** Two members that swap their stored names and both get new names in the code look like two renames, and are taken for that.
+
+**Attacked.** An independent check ran harmless renames of members and variants, as [L21](L21.md) says.

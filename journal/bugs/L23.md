@@ -4,10 +4,10 @@
 
 **Cause.** Only fields had shapes.
 
-**Fix.** The history also records the shape of each function's arguments, in both languages, and keeps it while the function is absent. An upgrade reads each pending timer's arguments by both shapes, and is refused if they would mean something else or lose a member. Arguments that no longer fit at all still fail when the timer falls due.
+**Fix.** The history also records the shape of each function's arguments, in both languages, and keeps it while the function is absent. An upgrade reads each pending timer's arguments by both shapes, and is refused if they would mean something else, or lose a member, a digit or a repeated item. Arguments that no longer fit at all still fail when the timer falls due.
 
 **Test.** `the_arguments_of_a_pending_timer_keep_their_meaning`, in `crates/epochwright/tests/upgrades.rs` and in `python/tests/test_upgraded_values.py`.
 
-**Cost.** A cut that announces a checkpoint grows by the shapes of the functions that take records or enums. The format is unchanged. Earlier checkpoints have none, so a timer whose arguments need one is refused as a field is in [L6](L6.md), with the same remedies.
+**Cost.** A cut that announces a checkpoint grows by the shapes of the functions that take records, enums, floats or sets. The format is unchanged. Earlier checkpoints have none, so a timer whose arguments need one is refused as a field is in [L6](L6.md), with the same remedies.
 
-**Limits.** A parameter that changes from `f64` to `f32`, or from a list to a set, reads a timer's arguments as it would a client's.
+**Attacked.** An independent check found that an upgrade could still round a timer's number, as from `f64` to `f32`, or merge the items of its list in a set. Shapes now mark floats and sets. The test is `a_pending_timer_loses_no_digit_and_no_item`, in both files.

@@ -10,4 +10,6 @@
 
 **Cost.** That of [L21](L21.md).
 
-**Still open.** What is *inside* a type without `#[value]` is known only as far as its `JsonSchema` shows it. The same holds for an alias of a container with such a type in it. Its values are still compared with the stored bytes, but a renumbered enum in it goes unnoticed. `an_enum_inside_a_type_without_a_schema_keeps_its_numbers` is expected to fail. Refusing every upgrade that stores such a type would refuse most harmless ones. A deserializer that traces the type might describe it, and has not been tried.
+**Still open.** What is *inside* a type without `#[value]` is known only as far as its `JsonSchema` shows it. The same holds for an alias of a container with such a type in it. Its values are still compared with the stored bytes, but a renumbered enum in it goes unnoticed. `an_enum_inside_a_type_without_a_schema_keeps_its_numbers` is expected to fail. Refusing every upgrade that stores such a type would refuse most harmless ones. A deserializer that traces the type has not been built. It could learn stored names, but not this case: an enum with `serde(from = "u8")` asks it only for a `u8`.
+
+**Attacked.** See [L21](L21.md).

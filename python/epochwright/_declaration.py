@@ -215,8 +215,8 @@ def _function(instance: Entity, name: str) -> Function:
         json = encode_arguments(*args, **kwargs)
         try:
             loss = find_loss(arguments(*args, **kwargs), decode_arguments(json))
-        except _stored.ERRORS as error:
-            loss = str(error)
+        except Exception as error:
+            loss = str(error) or repr(error)
         if loss:
             message = f"wrong arguments for {instance._name}.{name}: {loss}"
             _native.abort("unreadable_arguments", message)
@@ -227,14 +227,14 @@ def _function(instance: Entity, name: str) -> Function:
     decode_result = msgspec.json.Decoder(result).decode
 
     def encode_result(value: Any) -> bytes:
-        """See `ONLY_FOR_CLIENTS` in the engine. A caller notices for itself what it cannot read."""
+        """See `ONLY_FOR_CLIENTS` in the engine. A `__post_init__` may raise anything."""
         json = to_json(value).rstrip()
         if result is Any or type(value) is result and result in (int, str, bool):
             return json
         try:
             return json + b" " if find_loss(value, decode_result(json)) else json
-        except _stored.ERRORS:
-            return json
+        except Exception:
+            return json + b" "
 
     check_sets(where, tuple[arguments, result])  # type: ignore[valid-type]
     check_records(where, tuple[arguments, result])  # type: ignore[valid-type]

@@ -5,6 +5,8 @@ less strict than the check of a stored value: it looks only for what has gone or
 """
 
 import contextlib
+from collections.abc import Iterable
+from collections.abc import Set as AbstractSet
 from datetime import datetime, time, timedelta
 from typing import Any
 
@@ -16,36 +18,55 @@ _SETS = (set, frozenset)
 
 def find_loss(sent: Any, read: Any) -> str | None:
     """What `sent` has and `read`, which was decoded from its JSON, has not."""
+    # Recursion would give up on values that msgspec can still encode.
+    pairs = [(sent, read)]
+    while pairs:
+        found = _compare(*pairs.pop())
+        if isinstance(found, str):
+            return found
+        pairs.extend(found)
+    return None
+
+
+def _compare(sent: Any, read: Any) -> str | Iterable[tuple[Any, Any]]:
+    """A loss, or the pairs of parts that may have one."""
     kind = type(sent)
     # Comparing a signalling NaN raises.
     with contextlib.suppress(ArithmeticError):
         if kind is type(read) and sent == read:
-            return None
+            return ()
     if isinstance(sent, int) and isinstance(read, float) and float(sent) != sent:
         return f"{sent} would be rounded to a `float`"
     if isinstance(sent, datetime | time) and isinstance(read, datetime | time):
         rest = (sent.utcoffset() or timedelta()) % timedelta(minutes=1)
-        return f"the offset of {sent} is not in whole minutes" if rest else None
-    if isinstance(sent, _SEQUENCES) and isinstance(read, _SEQUENCES):
-        return _first_loss(sent, read)
+        return f"the offset of {sent} is not in whole minutes" if rest else ()
+    if isinstance(sent, _SEQUENCES + _SETS) and isinstance(read, _SEQUENCES):
+        return _paired(sent, read)
     if isinstance(sent, dict) and isinstance(read, dict):
         if len(read) < len(sent):
             return "an entry of a `dict` would be lost"
-        return _first_loss([*sent, *sent.values()], [*read, *read.values()])
+        return _paired([*sent, *sent.values()], [*read, *read.values()])
     if isinstance(sent, _SEQUENCES + _SETS) and isinstance(read, _SETS):
-        # The items have lost their order. Only the types of what was read matter here.
-        samples = {type(it).__name__: it for it in read}
-        if len(samples) != 1:
-            return None
-        return min(filter(None, (find_loss(it, *samples.values()) for it in sent)), default=None)
+        return next(filter(None, (_find_loss_in_set(it, read) for it in sent)), "") or ()
     if (names := member_names(kind)) and (kept := member_names(type(read))):
         for name in (name for name in names if name not in kept):
             return f"a `{type(read).__name__}` has no place for `{kind.__name__}.{name}`"
-        return _first_loss(*([getattr(it, name, None) for name in names] for it in (sent, read)))
-    return None
+        return [(getattr(sent, name, None), getattr(read, name, None)) for name in names]
+    return ()
 
 
-def _first_loss(sent: Any, read: Any) -> str | None:
-    if len(sent) != len(read):
-        return None
-    return next(filter(None, map(find_loss, sent, read)), None)
+def _paired(sent: Any, read: Any) -> Iterable[tuple[Any, Any]]:
+    return zip(sent, read, strict=True) if len(sent) == len(read) else ()
+
+
+def _find_loss_in_set(item: Any, read: AbstractSet[Any]) -> str | None:
+    """A set's items have lost their order. So one is whole if any of those could hold all of it."""
+    with contextlib.suppress(TypeError):
+        if item in read:
+            return None
+    losses = []
+    for other in read:
+        if not (loss := find_loss(item, other)):
+            return None
+        losses.append(loss)
+    return min(losses, default=None)

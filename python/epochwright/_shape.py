@@ -14,12 +14,14 @@ from . import _stored
 from ._hashing import class_of
 
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
+#: A type needs a shape if one of its nodes has one of these parts.
+_MEANINGS = ("names", "records", "is_datetime")
 #: Stands for `msgspec.UNSET`, which has no encoding.
 _UNSET = msgspec.msgpack.Ext(127, b"")
 
 
 def shape(hint: Any, key_parts: Sequence[type] = ()) -> str:
-    """Empty for a type without enums and records, whose bytes say all that there is.
+    """Empty for a type without enums, records and datetimes, whose bytes say all that there is.
 
     A sorted map gives the types of its keys' parts too, since a `datetime` is stored as an `int`.
     """
@@ -27,7 +29,7 @@ def shape(hint: Any, key_parts: Sequence[type] = ()) -> str:
     nodes.index(kinds.type_info(hint))
     if key_parts:
         nodes.all[0]["key_parts"] = [part.__name__ for part in key_parts]
-    has_meaning = any(node.keys() & {"names", "records", "key_parts"} for node in nodes.all)
+    has_meaning = any(node.keys() & {*_MEANINGS, "key_parts"} for node in nodes.all)
     return msgspec.json.encode(nodes.all).decode() if has_meaning else ""
 
 
@@ -37,7 +39,7 @@ def arguments_shape(arguments: type[msgspec.Struct]) -> str:
     nodes.index(kinds.type_info(arguments))
     for member in nodes.all[0]["records"][0]["members"]:
         member.pop("default", None)
-    has_meaning = any(node.keys() & {"names", "records"} for node in nodes.all[1:])
+    has_meaning = any(node.keys() & {*_MEANINGS, "float_bits", "is_set"} for node in nodes.all[1:])
     return msgspec.json.encode(nodes.all).decode() if has_meaning else "[]"
 
 
@@ -47,11 +49,12 @@ class _Nodes:
         self._indexes: dict[object, int] = {}
 
     def index(self, kind: kinds.Type) -> int:
-        # One node serves all the scalars, and one all the uses of an enum.
+        # One node serves all the plain scalars, and one all the uses of any other.
         is_scalar = not any(
             isinstance(it, kinds.Type | tuple) for it in msgspec.structs.astuple(kind)
         )
-        key = getattr(kind, "cls", None) if is_scalar else id(kind)
+        is_special = isinstance(kind, kinds.FloatType | kinds.DateTimeType)
+        key = getattr(kind, "cls", is_special and type(kind)) if is_scalar else id(kind)
         if key not in self._indexes:
             self._indexes[key] = len(self.all)
             self.all.append({})
@@ -68,6 +71,12 @@ class _Nodes:
                 self._describe(alternative, node)
             if names := sorted(class_of(it).__name__ for it in kind.types if hasattr(it, "cls")):
                 node["type_name"] = " | ".join(names)
+            if any(isinstance(it, kinds.IntType) for it in kind.types):
+                node.pop("float_bits", None)
+        elif isinstance(kind, kinds.FloatType):
+            node["float_bits"] = 64
+        elif isinstance(kind, kinds.DateTimeType):
+            node["is_datetime"] = True
         elif isinstance(kind, kinds.EnumType):
             members = kind.cls.__members__.items()
             node.setdefault("names", []).extend((name, it.value) for name, it in members)
@@ -75,6 +84,8 @@ class _Nodes:
                 node["is_flag"] = True
         elif isinstance(kind, kinds.CollectionType):
             node["items"] = self.index(kind.item_type)
+            if isinstance(kind, kinds.SetType | kinds.FrozenSetType):
+                node["is_set"] = True
         elif isinstance(kind, kinds.TupleType):
             node["positions"] = [self.index(item) for item in kind.item_types]
         elif isinstance(kind, _RECORDS):

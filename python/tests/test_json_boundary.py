@@ -1,5 +1,6 @@
 """JSON on its way into a function and out of it."""
 
+from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
@@ -40,11 +41,40 @@ class Box(Seat):
     guests: int
 
 
+class Card(Value, tag=True):
+    number: int
+
+
+class Cash(Value, tag=True):
+    notes: int
+
+
+class Order(Value):
+    payment: Card | Cash
+
+
+@dataclass
+class Stock:
+    left: int
+
+    def __post_init__(self) -> None:
+        assert self.left > 0
+
+
+def nested(depth: int) -> tuple[Any, ...]:
+    tree: tuple[Any, ...] = ()
+    for _ in range(depth):
+        tree = (tree,)
+    return tree
+
+
 #: The first values fit their parameters without a loss, and the others do not.
 PASSED: dict[str, list[Any]] = {
     "number": [2**53, 2**53 + 1],
-    "seats": [[Seat(1)], (Box(1, 2),), "text"],
+    "seats": [[Seat(1)], (Box(1, 2),), {Box(1, 2)}, "text"],
     "chosen": [[Seat(2), Seat(1)], {Box(1, 2)}],
+    "orders": [[Order(Card(1)), Order(Cash(2))]],
+    "tree": [nested(600)],
     "anything": [{1: 2}, {1: 2, "1": 3}],
     "time": [datetime(2030, 1, 1, tzinfo=timezone(timedelta(seconds=it))) for it in (60, 30)],
 }
@@ -58,6 +88,8 @@ class Relay(Entity):
         chosen: frozenset[Seat] = frozenset(),
         time: datetime | None = None,
         anything: Any = None,
+        orders: frozenset[Order] = frozenset(),
+        tree: tuple[Any, ...] = (),
     ) -> None:
         pass
 
@@ -67,6 +99,17 @@ class Relay(Entity):
 
     def give(self) -> Seat:
         return Box(1, 2)
+
+    def sell_out(self) -> Stock:
+        stock = Stock(1)
+        stock.left = 0
+        return stock
+
+    def order_nothing(self) -> None:
+        Relay("other").restock(self.sell_out())
+
+    def restock(self, stock: Stock) -> None:
+        pass
 
     def fetch(self) -> int:
         return Relay("other").give().row
@@ -95,3 +138,10 @@ def test_an_event_that_python_cannot_decode_does_not_block_the_next(text: str) -
     for value in (text, '"next"'):
         kit.entity(Document, "a").announce(value)
     assert [it.value for it in kit.events("documents")] == [msgspec.Raw(text), "next"]
+
+
+def test_a_value_that_its_class_refuses_reaches_a_client_and_no_function() -> None:
+    relay = Kit(Relay).entity("relay", "a")
+    assert relay.sell_out() == {"left": 0}
+    with pytest.raises(Aborted, match="unreadable_arguments"):
+        relay.order_nothing()

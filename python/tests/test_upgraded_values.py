@@ -113,7 +113,14 @@ CASES = [
         "T.fromisoformat('9999-12-31T23:59:59-08:00')",
         "T",
         "from datetime import datetime as T; __version__ = '2'",
-        ["T = int"],
+        ["T = int", "T = str"],
+    ),
+    (
+        "from datetime import datetime as T",
+        "{1: T.fromisoformat('2030-01-01T00:00:00+09:00')}",
+        "dict[int, T]",
+        "from datetime import datetime; T = datetime | None",
+        ["from typing import Any as T"],
     ),
     (
         RENAMED.format("row", "seat"),
@@ -247,6 +254,22 @@ def test_the_arguments_of_a_pending_timer_keep_their_meaning(tmp_path: Path) -> 
         assert not files.upgrade(version(STATE + "; CANCELLED = auto()"), "--check")
         # This one fails when it falls due.
         assert not files.upgrade(version(SHIFTED, "state: T, more: int"), "--check")
+
+
+def test_a_pending_timer_loses_no_digit_and_no_item(tmp_path: Path) -> None:
+    def version(parameters: str) -> str:
+        return (
+            f"{HEAD}\nfrom datetime import timedelta\nclass Thing(Entity):\n"
+            "    def arm(self) -> None: self.after(timedelta(days=1)).ring(2**53 + 1, [1, 2, 1])\n"
+            f"    def ring(self, {parameters}) -> None: pass\n"
+        )
+
+    files, first = Files(tmp_path), version("n: int, items: list[int]")
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").arm()
+        for harmful in ("n: float, items: list[int]", "n: int, items: set[int]"):
+            assert "would be misread" in files.upgrade(version(harmful), "--check"), harmful
+        assert not files.upgrade(version("n: int | float, items: tuple[float, ...]"), "--check")
 
 
 #: With this, an application writes the checkpoints of the builds that recorded no shapes.

@@ -28,7 +28,8 @@ pub(crate) fn outline(ty: &Type) -> TokenStream {
     match (&name[..], &Vec::from_iter(parts.into_iter().map(outline))[..]) {
         ("Box" | "Arc" | "Rc", [inner]) => inner.clone(),
         ("Option", [inner]) => quote!(#glue::option(#inner)),
-        ("Vec" | "VecDeque" | "BTreeSet", [item]) => quote!(#glue::list(#item)),
+        ("Vec" | "VecDeque", [item]) => quote!(#glue::list(#item)),
+        ("BTreeSet", [item]) => quote!(#glue::set(#item)),
         ("BTreeMap", [key, value]) => quote!(#glue::map(#key, #value)),
         _ => outline_whole(&quote!(::epochwright::glue::Probe::<#ty>::NEW)),
     }

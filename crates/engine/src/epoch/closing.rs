@@ -259,7 +259,7 @@ pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
 fn answer(epoch: Epoch, attempt: &Attempt) -> Option<Answer<'_>> {
     let position = Position { epoch, rank: attempt.transaction.order.0 };
     match &attempt.status {
-        Status::Finished(Ok(result)) => Some(Answer::Committed { position, result }),
+        Status::Finished(Ok(result)) => Some(Answer::committed(position, result)),
         Status::Finished(Err(abort)) => {
             Some(Answer::Aborted { position, code: &abort.code, message: &abort.message })
         }

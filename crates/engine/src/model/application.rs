@@ -19,7 +19,7 @@ pub type Json = SmallVec<[u8; 64]>;
 
 /// The last byte of a result that its own type would read as another value, as when it hides a member.
 /// That may be just what a client should get, and the function cannot know who has called it. So it ends
-/// the JSON with this space, and a caller that is a function aborts.
+/// the JSON with this space, and a caller that is a function aborts. No reply has the space.
 pub const ONLY_FOR_CLIENTS: u8 = b' ';
 
 /// An index into [`Application::functions`]. No state holds one, so it may change between versions.

@@ -69,7 +69,13 @@ pub(crate) const SET_ASIDE: &str = "set_aside";
 /// The JSON text of a result, or an abort's code and message.
 pub(crate) type Ending<'a> = Result<&'a [u8], (&'a str, &'a str)>;
 
-impl Answer<'_> {
+impl<'a> Answer<'a> {
+    /// For a transaction whose first function has returned `result`.
+    pub(crate) fn committed(position: Position, result: &'a [u8]) -> Self {
+        let result = result.strip_suffix(&[crate::ONLY_FOR_CLIENTS]).unwrap_or(result);
+        Self::Committed { position, result }
+    }
+
     /// Decodes the answer that the engine has given to a finished transaction.
     pub(crate) fn decode_finished(answer: &[u8]) -> (Position, Ending<'_>) {
         match postcard::from_bytes(answer).expect("an engine's answer") {

@@ -47,6 +47,12 @@ struct Node {
     forms: Vec<Form>,
     /// For an integer of 128 bits, which is stored as 16 bytes.
     is_signed: Option<bool>,
+    /// Python stores a datetime as text, unless it is in UTC.
+    is_datetime: bool,
+    /// It rounds every number to a float of this size.
+    float_bits: Option<u8>,
+    /// It merges equal items.
+    is_set: bool,
     /// For the values of a sorted map: the types of its keys' parts, if some are stored alike.
     key_parts: Vec<String>,
     items: Option<usize>,
@@ -215,6 +221,9 @@ impl Shape {
     /// `is_return` if its version has run before.
     pub(crate) fn check(&self, new: &Self, stored: Encoded, is_return: bool) -> Result<(), String> {
         let is_arguments = matches!(stored, Encoded::Arguments(_));
+        if self.0.is_empty() && !is_arguments {
+            return Ok(());
+        }
         Shapes { old: self, new, is_return, is_arguments }.check(&stored.parse()?, Some(0), Some(0))
     }
 
@@ -421,10 +430,9 @@ impl Node {
     }
 
     fn value(&self, record: Option<&Record>, key: &Value) -> Option<usize> {
-        match record {
-            Some(record) => record.named(key.as_str()?).map(|member| member.node),
-            None => self.values,
-        }
+        // A record has other values if it has a flattened map.
+        let member = record.zip(key.as_str()).and_then(|(record, name)| record.named(name));
+        member.map(|member| member.node).or(self.values)
     }
 
     fn value_of(&self, name: &str) -> Option<&serde_json::Value> {
@@ -448,12 +456,46 @@ impl Node {
         {
             return Err(format!("an untagged enum has `{is}` in the place of its variant `{was}`"));
         }
-        match self.is_signed.zip(new.is_signed) {
-            Some((was, is)) if was != is && has_top_bit(stored) => {
+        if self.is_datetime && !new.is_datetime && stored.is_str() {
+            return Err("a `datetime` would be read as text".into());
+        }
+        match (self.is_signed, new.is_signed) {
+            (Some(was), Some(is)) if was != is && has_top_bit(stored) => {
                 Err("a number would change its sign".into())
+            }
+            (Some(_), None) if matches!(stored, Value::Binary(_)) => {
+                Err("a number of 128 bits could be read as its bytes".into())
             }
             _ => Ok(()),
         }
+    }
+
+    /// Fails if the `new` type would round this argument, or merge its items.
+    fn check_argument_kept(&self, new: &Self, stored: &Value) -> Result<(), String> {
+        if let (Some(bits), Some(number)) = (new.float_bits, stored.as_f64())
+            && self.float_bits != new.float_bits
+        {
+            // JSON has the shortest text for a float, so `0.1` serves both sizes.
+            let short = number as f32;
+            let forms = [short.into(), short.to_string().parse().unwrap_or(number)];
+            let forms = if bits == 32 { forms } else { [number; 2] };
+            if !forms.iter().any(|read| is_same_scalar(stored, &Value::F64(*read))) {
+                return Err(format!("{stored} would be rounded"));
+            }
+        }
+        let items = stored.as_array().filter(|_| new.is_set && !self.is_set);
+        if items
+            .is_some_and(|it| BTreeSet::from_iter(it.iter().map(Value::to_string)).len() < it.len())
+        {
+            return Err("repeated items would be lost".into());
+        }
+        Ok(())
+    }
+
+    /// Whether `key` would be an entry of a map, and not a member. `None` if there is no such map.
+    fn is_entry(&self, record: Option<&Record>, key: &Value) -> Option<bool> {
+        let has_map = self.values.is_some() && self.untagged.is_empty();
+        has_map.then(|| !record.is_some_and(|record| record.has(key)))
     }
 
     /// Fails if the name that `stored` has would select another variant of the `new` enum. A variant
@@ -616,9 +658,13 @@ struct Shapes<'a> {
 impl Shapes<'_> {
     fn check(&self, stored: &Value, old: Option<usize>, new: Option<usize>) -> Result<(), String> {
         let unknown = Node::default();
-        let Some(old) = self.old.node(old) else { return Ok(()) };
+        let old = self.old.node(old).or(self.is_arguments.then_some(&unknown));
+        let Some(old) = old else { return Ok(()) };
         let new = self.new.node(new).unwrap_or(&unknown);
         old.check_reading(new, stored)?;
+        if self.is_arguments {
+            old.check_argument_kept(new, stored)?;
+        }
         self.check_variant(stored, old, new)?;
         old.check_tags(new, stored)?;
         let (was, is) = (old.record(stored), new.record(stored));
@@ -657,6 +703,9 @@ impl Shapes<'_> {
             }),
             Value::Map(entries) => entries.iter().try_for_each(|(key, value)| {
                 key_forms(key).try_for_each(|key| self.check(&key, old.keys, new.keys))?;
+                if old.is_entry(was, key) == Some(true) && new.is_entry(is, key) == Some(false) {
+                    return Err(format!("the entry {key} of a map would pass to a member"));
+                }
                 if let (Some(was), Some(is), Some(name)) = (was, is, key.as_str()) {
                     let members = [was.named(name), is.named(name)];
                     check_owner([was, is], members)?;

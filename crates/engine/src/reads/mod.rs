@@ -263,7 +263,7 @@ impl Reads {
             (Step::Shed, _) | (Step::Finish, None) => self.answer(read.waiter, &Answer::Shed),
             (Step::Finish, Some(Ok(_))) if writes => self.answer(read.waiter, &Answer::NotReadOnly),
             (Step::Finish, Some(Ok(result))) => {
-                self.answer(read.waiter, &Answer::Committed { position, result: &result });
+                self.answer(read.waiter, &Answer::committed(position, &result));
             }
             (Step::Finish, Some(Err(abort)))
                 if cx.runner.is_for_other_version(&read.transaction, &abort) =>

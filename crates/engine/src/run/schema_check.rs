@@ -266,7 +266,7 @@ impl Meaning {
         history: &SchemaHistory,
     ) -> Result<Self, String> {
         Ok(match was.filter(|was| !was.is_empty()) {
-            Some(was) if was == is || was == Shape::PLAIN => Self::Same,
+            Some(was) if was == is => Self::Same,
             Some(was) => Self::Compared {
                 old: Shape::parse(was)?,
                 new: Shape::parse(is)?,

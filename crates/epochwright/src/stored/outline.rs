@@ -83,6 +83,10 @@ pub fn list(item: Value) -> Value {
     json!({"type": "array", "items": item})
 }
 
+pub fn set(item: Value) -> Value {
+    json!({"type": "array", "items": item, "uniqueItems": true})
+}
+
 pub fn array(item: Value, len: usize) -> Value {
     json!({"type": "array", "items": item, "minItems": len, "maxItems": len})
 }
@@ -147,7 +151,7 @@ outlined! { it;
     [T] Option<T> => option(T::outline(it)),
     [T] Vec<T> => list(T::outline(it)),
     [T] VecDeque<T> => list(T::outline(it)),
-    [T] BTreeSet<T> => list(T::outline(it)),
+    [T] BTreeSet<T> => set(T::outline(it)),
     [K V] BTreeMap<K, V> => map(K::outline(it), V::outline(it)),
 }
 

@@ -33,7 +33,13 @@ fn describe(outline: impl FnOnce(&mut SchemaGenerator) -> Value, is_arguments: b
     nodes.index(root);
     let mut parts = nodes.all.iter().skip(is_arguments.into());
     nodes.has_any |= parts.any(|node| !node["records"].is_null());
-    let has_names = nodes.all.iter().any(|it| it.get("title").or(it.get("type_name")).is_some());
+    // A stored value is compared with its bytes, which shows what these would lose.
+    let may_lose = |node: &Value| node.get("float_bits").or(node.get("is_set")).is_some();
+    nodes.has_any |= is_arguments && nodes.all.iter().any(may_lose);
+    let has_name = |node: &Value| node.get("title").or(node.get("type_name")).is_some();
+    // This may be a record that has only a flattened map so far.
+    nodes.has_any |= nodes.all.iter().any(|node| has_name(node) && !node["values"].is_null());
+    let has_names = nodes.all.iter().any(has_name);
     nodes.has_any |= has_names && nodes.all.iter().any(|node| !node["positions"].is_null());
     if nodes.all.iter().all(|node| node["variants"].is_null()) {
         nodes.all.iter_mut().filter_map(Value::as_object_mut).for_each(|it| _ = it.remove("forms"));
@@ -121,8 +127,8 @@ impl<'a> Nodes<'a> {
             node["type_name"] = schema["x-type"].clone();
         }
         let alternatives = self.alternatives(schema, &[]);
-        let mut tags = Vec::new();
-        for tag in self.tags(&alternatives.concat()) {
+        let (all_parts, mut tags) = (alternatives.concat(), Vec::new());
+        for tag in self.tags(&all_parts) {
             if !tags.contains(&tag) {
                 tags.push(tag);
             }
@@ -158,6 +164,15 @@ impl<'a> Nodes<'a> {
         }
         if !node["untagged"].is_null() {
             node["has_all_tags"] = true.into();
+        } else {
+            for part in all_parts {
+                if let Some(at) = ["float", "double"].iter().position(|it| part["format"] == *it) {
+                    node["float_bits"] = (32 << at).into();
+                }
+                if part["uniqueItems"] == true {
+                    node["is_set"] = true.into();
+                }
+            }
         }
         if !records.is_empty() {
             node["records"] = records.into();
