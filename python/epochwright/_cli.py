@@ -154,9 +154,11 @@ def _load(sources: Sources) -> tuple[_native.Application, str, bool]:
             sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
 
         sources.complete(entities)
-    matters = Influence(sources, entities).reaches_functions
+    influence = Influence(sources, entities)
+    matters = influence.reaches_functions
     _ambient.own_modules.update(sources.modules)
-    read = [*data.finish(sources.packages, matters), *keep(sources.modules, matters)]
+    read = data.finish(sources.packages, matters)
+    read += keep(sources.modules, matters, influence.strings())
     imported = [module for name, module in sys.modules.items() if name not in before]
     release = getattr(module, "__version__", "0")
     version, early_version = (

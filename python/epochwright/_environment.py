@@ -14,7 +14,7 @@ from ._where import Place, place
 
 #: These describe the machine or the shell, so they are in no version.
 _OF_THE_MACHINE = frozenset(
-    "HOME HOST HOSTNAME LOGNAME OLDPWD PATH PWD SHELL TERM TMPDIR USER VIRTUAL_ENV".split()
+    "HOME HOST HOSTNAME LOGNAME OLDPWD PATH PWD SHELL TERM TMPDIR USER VIRTUAL_ENV _".split()
 )
 #: Code that only passes a read on.
 _GO_BETWEENS = ("os", "collections.abc", "epochwright._ambient", __name__)
@@ -31,10 +31,11 @@ def reader() -> str:
 @contextlib.contextmanager
 def watching(
     kept: dict[str, str | None],
-) -> Iterator[Callable[[Container[str], Callable[[Place], bool]], set[str]]]:
+) -> Iterator[Callable[[Container[str], Callable[[Place], bool], Container[str]], set[str]]]:
     """Sets the variables in `kept`.
 
     Yields a function that keeps what some modules have read, and returns its part of the version.
+    Of a listing or a copy of the whole environment, it takes only the names that it is given.
     """
     for name, value in kept.items():
         if value is None:
@@ -44,25 +45,27 @@ def watching(
     before, owner = dict(os.environ), type(os.environ)
     get_item, iterate = owner.__getitem__, owner.__iter__
     reads: set[tuple[str, str, str | None, Place]] = set()
+    copied: set[tuple[str, str, str | None, Place]] = set()
     #: For each module, the names that it has listed and not yet read. A copy of the whole
     #: environment says nothing about what matters, and is never the same twice.
     listed: dict[str, set[Any]] = {}
 
     def get_watched(environment: Any, name: Any) -> Any:
-        if name in (unread := listed.get(module := reader(), set())):
-            unread.remove(name)
-        else:
-            value = None
-            with contextlib.suppress(KeyError):
-                value = os.fsdecode(get_item(environment, name))
-            reads.add((module, os.fsdecode(name), value, place()))
+        unread, value = listed.get(module := reader(), set()), None
+        with contextlib.suppress(KeyError):
+            value = os.fsdecode(get_item(environment, name))
+        (copied if name in unread else reads).add((module, os.fsdecode(name), value, place()))
+        unread.discard(name)
         return get_item(environment, name)
 
     def iterate_watched(environment: Any) -> Any:
         listed[reader()] = {*iterate(environment)}
         return iterate(environment)
 
-    def keep(modules: Container[str], matters: Callable[[Place], bool]) -> set[str]:
+    def keep(
+        modules: Container[str], matters: Callable[[Place], bool], names: Container[str]
+    ) -> set[str]:
+        reads.update(it for it in copied if it[1] in names)
         own = [it[1:] for it in reads if it[0] in modules and not it[1].startswith("EPOCHWRIGHT_")]
         kept.clear()
         kept.update({name: before.get(name) for name in sorted(it[0] for it in own)})

@@ -8,6 +8,7 @@ goes by names alone, so it takes in too much rather than too little.
 """
 
 import ast
+import re
 import sys
 from collections.abc import Iterable, Iterator
 from logging import Logger
@@ -30,11 +31,20 @@ class Influence:
         loaded = sources.modules.keys() & sys.modules.keys()
         self._bodies = {name: ast.parse(sources.modules[name].code).body for name in loaded}
         live = reachable([it for body in self._bodies.values() for it in body])
-        values = [item for module in loaded for item in vars(sys.modules[module]).items()]
+        values = [
+            it for name in loaded for it in getattr(sys.modules[name], "__dict__", {}).items()
+        ]
         changeable = {name for name, value in values if _is_changeable(value, sources)}
         logs = {"print", "logging", *(name for name, it in values if issubclass(type(it), Logger))}
         logs -= changeable
+        # Only a name's last value is known, and an earlier one may have been changeable.
+        changeable |= {name for it in live for name in _replaced(it)} - logs
         names = {it: ({*_bound(it)}, {*_mentioned(it, logs)}) for it in live}
+        for statement, (_, mentioned) in names.items():
+            # Whatever comes from one library may share its settings.
+            libraries = {f"import {it}" for it in _libraries(statement, sources)}
+            mentioned |= libraries
+            changeable |= libraries
         types = {base for it in entities for base in it.__mro__ if base.__module__ in loaded}
         needed = {it.__name__ for it in types}
         is_known = bool(needed) and all(any(it in b for b, _ in names.values()) for it in needed)
@@ -58,6 +68,35 @@ class Influence:
                 return not there or not self._slice.isdisjoint(there)
         return True
 
+    def strings(self) -> set[str]:
+        """The string literals that can reach a function."""
+        nodes = (node for it in self._slice for node in in_functions(it, True))
+        return {it.value for it in nodes if isinstance(it, ast.Constant) and type(it.value) is str}
+
+
+def _replaced(statement: ast.stmt) -> Iterator[str]:
+    """The module's variables that it deletes, or replaces with something made from them."""
+    for node in () if isinstance(statement, _DEFINITIONS) else in_functions(statement, True):
+        match node:
+            case ast.Name(id=name, ctx=ast.Del()):
+                yield name
+            case ast.Assign(targets=[ast.Name(id=name)], value=value):
+                if any(isinstance(it, ast.Name) and it.id == name for it in ast.walk(value)):
+                    yield name
+
+
+def _libraries(statement: ast.stmt, sources: Sources) -> set[str]:
+    """The installed packages that it imports from."""
+    modules: list[str] = []
+    for node in in_functions(statement, True):
+        match node:
+            case ast.Import(names=aliases):
+                modules += [it.name for it in aliases]
+            case ast.ImportFrom(module=str(module), level=0):
+                modules.append(module)
+    tops = {it.partition(".")[0] for it in modules if not _is_runtime(it)}
+    return tops and tops - {it.partition(".")[0] for it in sources.modules}
+
 
 def _bound(statement: ast.stmt) -> Iterator[str]:
     """The names and attributes that it may set, other than a function's local variables."""
@@ -65,6 +104,12 @@ def _bound(statement: ast.stmt) -> Iterator[str]:
     for node in in_functions(statement, True):
         match node:
             case ast.Name(id=name, ctx=ast.Store()) if not is_function:
+                yield name
+            case (
+                ast.MatchAs(name=str(name))
+                | ast.MatchStar(name=str(name))
+                | ast.MatchMapping(rest=str(name))
+            ) if not is_function:
                 yield name
             case ast.Attribute(attr=name, ctx=ast.Store()):
                 yield name
@@ -91,6 +136,13 @@ def _mentioned(statement: ast.stmt, logs: set[str]) -> Iterator[str]:
                 yield name
             case ast.alias(name=name, asname=str()):
                 yield name
+            case (
+                ast.arg(annotation=hint)
+                | ast.AnnAssign(annotation=hint)
+                | ast.FunctionDef(returns=hint)
+            ) if hint:
+                # It may be in quotes.
+                yield from re.findall(r"\w+", ast.unparse(hint))
 
 
 def _is_changeable(value: Any, sources: Sources) -> bool:
@@ -100,7 +152,7 @@ def _is_changeable(value: Any, sources: Sources) -> bool:
         name = str(vars(value).get("__name__"))
         return name not in sources.modules and not _is_runtime(name)
     if issubclass(kind, type | FunctionType | BuiltinFunctionType):
-        return not _is_runtime(str(value.__module__))
+        return not _is_runtime(str(getattr(value, "__module__", None)))
     return not issubclass(kind, _INERT)
 
 

@@ -425,7 +425,7 @@ HOST = os.environ.get("HOSTNAME")
 NODE = os.environ.get("NODE")
 PASSWORD = (HERE / "password").read_text()
 orders = sqlite3.connect(HERE / "orders.db")
-FEE = 1
+FEE = dict(os.environ).get("_".join(["FEE"]), 1)
 """
 
 
@@ -439,7 +439,7 @@ def test_what_no_function_depends_on_is_not_in_the_version(
     versions = set()
     for text in ("INFO", "DEBUG"):
         write(tmp_path, {"password": text, "orders.db": text})
-        for name in ("LOG_LEVEL", "HOSTNAME", "NODE"):
+        for name in ("LOG_LEVEL", "HOSTNAME", "NODE", "_"):
             monkeypatch.setenv(name, text)
         versions.add(version(tmp_path / "app.py"))
     assert len(versions) == 1
@@ -456,6 +456,19 @@ def test_what_no_function_depends_on_is_not_in_the_version(
         ("import settings", "getattr(settings, 'FE' + 'E')"),
         ("exec(f'FEE = {read()}')", "FEE"),
         ("os.environ['COST'] = read()\nFEE = os.environ['COST']", "FEE"),
+        ("parts = []\nparts.append(read())\nFEE = parts[0]\ndel parts", "FEE"),
+        ("FEE = []\nFEE.append(read())\nFEE = ''.join(FEE)", "FEE"),
+        ("match read():\n case FEE: pass", "FEE"),
+        ("from rates import fee\nimport rates\nrates.FEES.append(read())", "fee()"),
+        ("ALL = dict(os.environ)\nFEE = ALL['X']", "FEE"),
+        ("NAMES = sorted(os.environ)\nFEE = read()", "FEE"),
+        ("import settings", "1\n def g(self, it: 'settings.Order | None') -> None: ..."),
+        ("import odd\nNameless = eval('type(\"\", (), {})', {})\nFEE = read()", "FEE"),
+        pytest.param(
+            "FEES = [it for it in os.environ.items() if it[0].isupper()]",
+            "FEES",
+            marks=pytest.mark.xfail(strict=True, reason="W5: the source does not name it"),
+        ),
     ],
 )
 def test_what_reaches_a_function_indirectly_is_in_the_version(
@@ -463,7 +476,12 @@ def test_what_reaches_a_function_indirectly_is_in_the_version(
 ) -> None:
     read = "import os\nread = lambda: os.environ['X']\n"
     source = f"{read}{how}\n" + ENTITY.format(f"return {used}")
-    write(tmp_path, {"app.py": source, "settings.py": f"{read}FEE = read()"})
+    settings = f"{read}FEE = read()\nimport epochwright\nclass Order(epochwright.Value):\n"
+    settings += " def __post_init__(self): assert FEE"
+    odd = "import sys\nsys.modules[__name__] = object()"
+    write(tmp_path, {"app.py": source, "settings.py": settings, "odd.py": odd})
+    write(site := tmp_path / "site-packages", {"rates.py": "FEES = []\nfee = FEES.copy"})
+    monkeypatch.setenv("PYTHONPATH", str(site))
     monkeypatch.setenv("X", "1")
     before = version(tmp_path / "app.py")
     monkeypatch.setenv("X", "2")
