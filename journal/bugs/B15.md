@@ -14,3 +14,6 @@ On a busy machine, two Python workers got eight batches of 5,000 slow calls. Com
 **Cost.** Just after a long pause, calls of flows that are not late are accepted sooner, and join the backlog.
 
 **Limits.** A function is never interrupted. So a call that runs for over 1.25 s pauses the cluster, and the rule for a pause applies.
+
+**Attacked.** An independent check sent 860,000 calls of 2 ms in 100 s, in eight concurrent batches, to two Python workers. The gateway's memory stayed at about 430 MiB after the first 15 s, and all 2,567 light calls committed.
+It read that the limits on the backlog's calls and bytes still hold for all flows.

@@ -19,3 +19,4 @@ If a single link is stuck, its two ends look alike, so the first eviction may hi
 **Attacked.** An independent check tried 700 new seeds of `--stalls`, which passed, and two faults at once. An endless step followed by an heir that got nothing from the store stopped commits for over 30 s. A member whose recovery makes no progress, and that fails its own test of the store, now goes after 8 s and not 20.
 `two_workers_with_different_stalls_are_both_gone_in_time` failed without that. The rules for slow functions, long replays and a lone worker were only read.
 A second check tried a store whose reads take 3 s, after one long stall. The shorter timeout evicted healthy workers that were still loading, and could do so again in each recovery. Such a wait now gets as long as the recovery had taken: `a_slow_recovery_after_a_long_stall_evicts_nobody`. It read that an outage of the whole log or store blames nobody, however short the timeout is.
+A third check only read that mend, and found nothing.

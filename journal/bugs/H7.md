@@ -24,3 +24,4 @@ Commits then resumed after 12.5 s. A move is also no longer forced before its pr
 The test is `a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an_hour`. The earlier test in the simulator was seen to fail without its change.
 A second check found that a newcomer whose preload was stuck now kept every other worker from joining or leaving, for ever. A spare's preload now reports progress. After 45 s without any, it drops out for 32 s, if other changes wait only for it: `a_newcomer_whose_preload_is_stuck_does_not_hold_up_other_changes`.
 With real processes, it killed the leaving worker during `scale`, once and over and over, also with `--no-restart`, and paused the log for 14 s. Each `scale` ended within 23 s, with the right processes.
+A third check only read that mend, and found nothing.

@@ -34,3 +34,4 @@ the note followed a log that was cut beside a running broker, and a shortened di
 A second check cut the logs of a frozen broker, and killed it 12 s later. The note had followed the logs after 10 s, and a committed deposit was lost. The note now waits for Kafka (`a_log_that_is_cut_stays_in_doubt_while_the_daemon_is_frozen`).
 It also looked for disks that are doubted wrongly. It killed all Kafka nodes, monitors and OSDs under load and started two of each: by process ID, frozen first, with their sidecars and shells, in new mount and PID namespaces, and after a sync.
 In 17 trials on a starved machine the notes raised no doubt, and calls committed again after 9 to 17 s. Twice a monitor's check of its database did, as [L13](L13.md) tells. With the folder in `/dev/shm` taken by another user, the notes went to `/tmp`.
+A third check only read the wait for Kafka's high watermarks, and found nothing. A clock that is set back only makes the note keep a length for longer.

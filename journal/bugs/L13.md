@@ -26,3 +26,4 @@ Each monitor has a sidecar process. The first start of a monitor's folder from b
 A second check rewrote the file under a frozen OSD, which change times cannot show, and the counter now does. It also injected write errors into the checks, which ruined monitors' databases ([H43](H43.md)).
 In 2 of 51 starts on a starved machine, the check of a sound monitor crashed as it exited, in a thread of RocksDB, and the disk counted as damaged. Those threads are now off, and a crash after the check's work is ignored
 (`neither_a_crash_after_the_check_nor_a_write_error_counts_as_damage`).
+A third check only read the counter, and found nothing.

@@ -11,3 +11,6 @@
 **Cost.** Two more syncs when the log starts. Its connections have one more message, in protocol 3. The folder's format stays 2, and the file may be missing.
 
 **Limits.** Calls that commit before the paused node reaches the log again cannot be stopped, since no running node knows better. The log remembers a hundred starts.
+
+**Attacked.** An independent check looked for false alarms with real processes. It killed the log 12 times under load, with a worker paused across some restarts, and with `starts` deleted or impossible to save.
+It also put back a whole stopped cluster's folder, and restored backups. No alarm was raised, and no deposit was lost. A wiped folder and a full disk were only read.

@@ -11,3 +11,5 @@
 **Cost.** A field with a `dict=True` record is decoded twice in every run. The first `force_setattr` of a run outside `__post_init__` looks through the immutable records that the run has read.
 
 **Limits.** This catches mistakes, and is no sandbox. Code can still get past a frozen class through a member's descriptor, through `ctypes`, or from Python 3.13 through `object.__setattr__`. A sorted map's value is always a copy, so a forced change to it affects nothing else.
+
+**Attacked.** An independent check ran `force_setattr` under a name that was imported before Epochwright, on a nested record, on a part of a shallow copy, and from another record's `__post_init__`. Each aborted, and later calls saw no change.

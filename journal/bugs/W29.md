@@ -14,3 +14,6 @@ So an object of another cluster, or of a copy of this one, is damage like any ot
 **Cost.** Snapshots and backups have format 11. Format 10 is still read, but earlier builds refuse the new one by name. A manifest has five more bytes for each segment and object.
 
 **Limits.** Nothing in an earlier build's object says who wrote it. Two such objects can be mixed up until compaction has rewritten them.
+
+**Attacked.** An independent check ran a cluster from a folder of 40d9e87, with kills, a purge, and a flipped bit in every object. It restored a backup of each format and a mixed one, and crashed each restored cluster.
+All 1,500 balances were right every time, and the scrub repaired an object. It only read that no checksum is computed from a name without its salt, in mirrors, backups and repairs. It ran no S3 store.

@@ -53,3 +53,4 @@ A second check found that the coordinators' clocks had caused two new bugs, with
 held the time back after a full stop, if its clock was behind. So did one that had been suspended while the workers were lost. The
 rule of two machines mends both: `of_two_coordinators_neither_moves_the_time_after_a_full_stop` and
 `a_coordinator_that_was_suspended_does_not_hold_the_time_back`. These ran only on the model of the clocks.
+A third check only read that rule. It tells machines apart by their addresses, so containers on one machine count as several, and their clock can then outvote a coordinator that has carried the time.
