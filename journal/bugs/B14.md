@@ -12,4 +12,4 @@
 
 **Limits.** Inside a tagged or untagged enum, or under `flatten`, serde reads the number before `Integer` can, and such a call is still rejected. So is one of over 4,300 digits in Python, which is that language's limit. A `serde_json::Value` holds a long integer as a float.
 
-**Attacked.** An independent check sent a cluster numbers of up to 5,000 digits, fractions, text and deep lists, and compared the replies with those of 40d9e87. It found that an object with that undocumented name as its key passed for the number in it.
+**Attacked.** An independent check sent a cluster numbers of up to 5,000 digits, fractions, text and deep lists, and compared the replies with those of 40d9e87. It found that an object with that undocumented name as its key passed for the number in it. That is now refused.

@@ -90,6 +90,9 @@ impl<'de> Visitor<'de> for AnySize {
             return Ok(value.into());
         } else if json.parse().is_ok_and(f64::is_infinite) {
             return Ok(Integer(None));
+        } else if json.starts_with('{') {
+            // A `Value` would take an object with the key `JSON_TEXT` for the text that it holds.
+            return Err(Error::invalid_type(Unexpected::Map, &self));
         }
         let value = serde_json::from_str::<serde_json::Value>(&json);
         value.and_then(|value| value.deserialize_i64(self)).map_err(Error::custom)
@@ -129,7 +132,8 @@ mod tests {
         for huge in ["9223372036854775808", "1e309", "-1e5000", &"9".repeat(400)] {
             assert_eq!(read(huge), Ok(Integer(None)));
         }
-        for other in ["1.5", "1e-5000", "\"5\"", "\"inf\"", "null", "[1]", "{}"] {
+        let disguised = format!(r#"{{"{JSON_TEXT}": "5"}}"#);
+        for other in ["1.5", "1e-5000", "\"5\"", "\"inf\"", "null", "[1]", "{}", &disguised] {
             assert!(read(other).unwrap_err().contains("expected a whole number"), "{other}");
         }
     }
