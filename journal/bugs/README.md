@@ -172,7 +172,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 
 | | cost |
 |---|---|
-| Formats | Snapshots and backups have format 11, and 10 is still read ([W29](W29.md)). The embedded log is upgraded to format 2 ([L7](L7.md)). Neither can be undone. Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [L21](L21.md), [L23](L23.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [W5](W5.md), [L5](L5.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [H10](H10.md), [H11](H11.md), [H22](H22.md)). |
+| Formats | Snapshots and backups have format 11, and 10 is still read ([W29](W29.md)). The embedded log is upgraded to format 2 ([L7](L7.md)). Neither can be undone. Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [L21](L21.md), [L23](L23.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [W5](W5.md), [L5](L5.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [W23](W23.md), [H10](H10.md), [H11](H11.md), [H22](H22.md)). |
 | Protocol | Its number is 3, so all nodes must be replaced together ([H1](H1.md), [H12](H12.md), [H21](H21.md), [L25](L25.md), [W1](W1.md), [W6](W6.md) and others). Nodes need more rights on Kafka ([L18](L18.md), [W7](W7.md), [W24](W24.md), [H30](H30.md)), and version 3.6 of it ([L18](L18.md)). |
 | Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache with 10,000 results took 0.13 s instead of 0.005 s ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md) was no slower with the first fixes, except when the store returned from an outage, which [U10](U10.md) has since fixed. |
 | The store | Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |

@@ -43,6 +43,7 @@ Two clocks that differ are no better: either may be the wrong one. The store doe
 `the_only_remote_coordinator_cannot_hold_the_time_back_after_a_full_stop` is expected to fail. We take the earlier, since a time that is behind catches up when
 more machines return. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
 original fault. It is not followed until more machines return, or the workers and coordinators restart.
+Hosts are told apart by their addresses. So containers on one machine count as several, and their clock can outvote a coordinator that has carried the time.
 
 **Attacked.** An independent check tried a stop of 12 hours, with right clocks, after which one machine of three came back. The
 first fix had caused a new bug there: calls committed with a time 12 hours behind, which would have lasted for an hour. It also
