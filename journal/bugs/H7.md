@@ -6,7 +6,7 @@
 
 **Fix.** A worker reports that an intent does not fit. A member does so as soon as it is short of memory, since calls are refused from then on. Coordinators never force such a move, so the leaving workers stay. A newcomer that is too small is left out of the plan. A member that is out of memory after a start or a failure is evicted if all others have over twice its memory.
 
-Only a finished preload shows that a move fits, so one that is not ready is never forced, however long it takes. If a leaving worker fails during a `scale`, or commits stop for 10 s, `up` starts those that have left again, and tells them to stop once they are back.
+Only a finished preload shows that a move fits, so one that releases a worker is never forced before it is ready, however long that takes. If a leaving worker fails during a `scale`, or commits stop for 10 s, `up` starts those that have left again, and tells them to stop once they are back.
 Calls were then still refused in half of the trials. A load had briefly taken a worker over 85% of its memory, and the shortage ended only under 80%. Now it also ends after 5 s under 85%: `a_brief_peak_does_not_get_calls_refused_for_good`.
 
 **Test.** `a_move_that_does_not_fit_waits_for_more_memory`, `a_newcomer_that_is_too_small_stays_out_and_does_not_keep_others_out` and `a_member_that_is_out_of_memory_is_evicted_if_the_others_have_much_more`. `a_worker_that_was_told_to_stop_stays_until_the_others_have_room` has real workers, in the simulator.
@@ -16,7 +16,7 @@ Calls were then still refused in half of the trials. A load had briefly taken a 
 
 **Limits.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. Without `up`, or with `--no-restart`, whoever stops the workers must start one again if the rest cannot hold the state.
 
-**Still open.** A member whose preload is stuck holds up its move until that worker is stopped, while commits go on. A worker that was told to stop then stays, and one that returns may not get its share back.
+**Still open.** A member whose preload is stuck holds up its move until that worker is stopped, while commits go on. A worker that was told to stop then stays, and one that returns meanwhile waits with it.
 Commit 3d6868b forced such a move after two minutes. Evicting a member whose preload shows no progress has not been tried. `testing/known-bugs/stuck-member-holds-up-a-move.py` shows it.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
@@ -25,3 +25,4 @@ The test is `a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an
 A second check found that a newcomer whose preload was stuck now kept every other worker from joining or leaving, for ever. A spare's preload now reports progress. After 45 s without any, it drops out for 32 s, if other changes wait only for it: `a_newcomer_whose_preload_is_stuck_does_not_hold_up_other_changes`.
 With real processes, it killed the leaving worker during `scale`, once and over and over, also with `--no-restart`, and paused the log for 14 s. Each `scale` ended within 23 s, with the right processes.
 A third check only read that mend, and found nothing.
+A recorded check on a starved machine then saw two returning workers preload for 145 s without getting ready, since no move was forced any more. So one that only adds workers is forced again after two minutes, unless a newcomer's preload is stuck: `a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck`. That mend has not been attacked.

@@ -5,8 +5,10 @@
 //! the intent to happen or to expire.
 //!
 //! Only a finished preload shows that a view fits in memory, and will load in time. So a view that
-//! is not ready is never forced, however long that takes. But a newcomer whose preload is stuck does not
-//! hold up the other changes for ever. It drops out, and tries again later.
+//! releases a member is never forced before it is ready, however long that takes. One that only adds
+//! workers makes more room, and is forced in the end, since a preload may never catch up with the
+//! checkpoints. A newcomer whose preload is stuck is not let in, and does not hold up the other changes
+//! for ever. It drops out, and tries again later.
 
 use std::time::Duration;
 
@@ -27,6 +29,7 @@ struct SeenIntent {
     fingerprint: u64,
     /// Since when it has been ready, and no worker has reported a reason not to force it.
     ready_since: Option<Duration>,
+    /// When it was first read, or when a worker last reported such a reason.
     first_read: Duration,
     last_read: Duration,
 }
@@ -61,7 +64,7 @@ impl Moves {
         if let Some(seen) = &mut self.current
             && is_unsafe
         {
-            seen.ready_since = None;
+            (seen.first_read, seen.ready_since) = (now, None);
         }
         if now < self.quiet_until {
             return None;
@@ -82,12 +85,7 @@ impl Moves {
         let is_resize = |seen: &&SeenIntent| seen.intent.view.version() == health.version;
         let Some(seen) = self.seen(now).filter(is_resize) else { return Vec::new() };
         let (stuck, others): (Vec<_>, Vec<_>) =
-            seen.intent.view.members.iter().partition(|member| {
-                let advanced = health.lately(member).map_or(now, |it| it.advanced);
-                !health.members.contains(member)
-                    && !seen.is_prepared(member, health)
-                    && now - advanced.max(seen.first_read) >= TUNING.views.stuck_preload
-            });
+            seen.intent.view.members.iter().partition(|it| seen.is_stuck_newcomer(now, it, health));
         let others_wait = !others.is_empty()
             && (others.len() != health.members.len()
                 || others.iter().any(|it| !health.members.contains(it)))
@@ -107,13 +105,38 @@ impl SeenIntent {
         })
     }
 
+    fn is_stuck_newcomer(
+        &self,
+        now: Duration,
+        member: &Member,
+        health: &ClusterHealth<'_>,
+    ) -> bool {
+        let advanced = health.lately(member).map_or(now, |it| it.advanced);
+        !health.members.contains(member)
+            && !self.is_prepared(member, health)
+            && now - advanced.max(self.first_read) >= TUNING.views.stuck_preload
+    }
+
+    /// Whether it only adds workers, and their preloads have had the time to fill their memory.
+    fn is_overdue_growth(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
+        let view = &self.intent.view;
+        let loading = view.members.iter().filter(|member| !self.is_prepared(member, health));
+        let memory =
+            loading.filter_map(|it| Some(health.lately(it)?.heartbeat.condition.state_bytes));
+        view.adds_to(health.members)
+            && health.members.iter().all(|member| view.members.contains(member))
+            && now - self.first_read >= TUNING.views.preload_timeout(memory.max().unwrap_or(0))
+            && !view.members.iter().any(|member| self.is_stuck_newcomer(now, member, health))
+    }
+
     fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
         let has_been_ready = |time| self.ready_since.is_some_and(|since| now - since >= time);
         let is_overdue = has_been_ready(TUNING.views.ready_timeout);
         let is_prepared = |member| self.is_prepared(member, health);
         let has_waited = (is_overdue && view.adds_to(health.members))
-            || has_been_ready(TUNING.views.intent_timeout);
+            || has_been_ready(TUNING.views.intent_timeout)
+            || self.is_overdue_growth(now, health);
         // Only worker 0 knows when another version can take over.
         if has_waited && view.version() == health.version {
             return Some(ControlRecord::View(view.clone()));

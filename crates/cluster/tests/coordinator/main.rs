@@ -544,6 +544,23 @@ fn a_newcomer_whose_preload_is_stuck_does_not_hold_up_other_changes() {
 }
 
 #[test]
+fn a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck() {
+    for (advances, expected) in [(true, vec![0, 1, 2]), (false, vec![0, 1])] {
+        let mut rig = Rig::running(2);
+        rig.start(2);
+        rig.workers[2].preloads = false;
+        for _ in 0..3 {
+            assert_eq!(rig.run(39_000), 0);
+            if advances {
+                rig.advance_recovery(2);
+            }
+        }
+        rig.run(8000);
+        assert_eq!(rig.members(), expected);
+    }
+}
+
+#[test]
 fn a_newcomer_whose_preload_advances_is_waited_for() {
     let mut rig = Rig::running(2);
     rig.start(2);
