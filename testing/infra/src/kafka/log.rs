@@ -58,7 +58,7 @@ pub(super) struct Batch<'a> {
     pub(super) bytes: &'a [u8],
     pub(super) first: i64,
     pub(super) end: i64,
-    epoch: i32,
+    pub(super) epoch: i32,
 }
 
 /// Checks the leader epochs of a log's batches, which their checksums do not cover, against Kafka's

@@ -4,7 +4,7 @@
 //! refuses to start. So Kafka gets none of them unchecked:
 //!
 //! - What follows from the records is made anew before every start: the lists of offsets, the vote,
-//!   and any index that does not match its segment.
+//!   the epochs of trimmed records, and any index that does not match its segment.
 //! - The rest must agree with checksummed records, or else the disk is damaged: the node's identity,
 //!   each log's topic ID and its list of epochs.
 
@@ -120,6 +120,8 @@ pub(super) fn rebuild(data: &Path, me: usize) -> anyhow::Result<()> {
         let folder = data.join(&name);
         if Epochs::read(&folder, 0).listed.is_empty() {
             unlisted.insert(name.clone());
+        } else if name != CONTROLLERS {
+            list_trimmed_epochs(&folder)?;
         }
         ends.insert(name, drop_wrong_indexes(&folder)?);
     }
@@ -143,6 +145,27 @@ pub(super) fn rebuild(data: &Path, me: usize) -> anyhow::Result<()> {
         replace(&folder.join(TOPIC_ID), &topic_id_file(CONTROLLERS_ID))?;
     }
     Ok(())
+}
+
+/// Trimmed records count again while their segment exists, so their epochs must be listed again.
+/// Kafka drops an epoch that begins at the log's end. A follower that is then left with none cuts its
+/// log to the noted high watermark, which is seconds old, and may be elected afterwards.
+fn list_trimmed_epochs(folder: &Path) -> io::Result<()> {
+    let listed = Epochs::read(folder, 0).listed;
+    let Some(&(first_epoch, trimmed_to)) = listed.first() else { return Ok(()) };
+    let mut epochs = Vec::new();
+    for file in file_names(folder)? {
+        if segment_base(&file).is_some_and(|base| base < trimmed_to) {
+            let bytes = fs::read(folder.join(file))?;
+            let trimmed = batches(&bytes).take_while(|batch| batch.first < trimmed_to);
+            epochs.extend(trimmed.map(|batch| (batch.epoch, batch.first)));
+        }
+    }
+    // No checksum covers a batch's epoch.
+    epochs.retain(|(epoch, _)| (0..=first_epoch).contains(epoch));
+    epochs.extend(&listed);
+    epochs.dedup_by(|next, kept| next.0 <= kept.0);
+    if epochs == listed { Ok(()) } else { replace(&folder.join(EPOCHS), &epoch_list(&epochs)) }
 }
 
 /// Kafka rebuilds a segment's indexes if they are missing. Returns the log's end.
@@ -246,6 +269,28 @@ mod tests {
         rebuild(data.path(), 0).unwrap();
         assert!(!data.path().join(START_OFFSETS).exists());
         assert_eq!(fs::read(data.path().join(HIGH_WATERMARKS)).unwrap(), b"0\n1\na 0 3\n");
+    }
+
+    #[test]
+    fn every_record_that_kafka_gets_has_its_epoch_listed() {
+        let whole = [(1, 0), (2, 2), (4, 5)];
+        for (listed, expected) in [
+            (&[(4, 6)][..], &whole[..]),
+            (&[(7, 6)], &[(1, 0), (2, 2), (4, 5), (7, 6)]),
+            (&[(2, 4), (4, 5)], &whole),
+            (&whole, &whole),
+        ] {
+            let data = disk(&[
+                (FIRST, &segment(0, "112")),
+                ("a-0/00000000000000000003.log", &segment(3, "224")),
+                ("a-0/leader-epoch-checkpoint", epoch_list(listed).as_bytes()),
+            ]);
+            let folder = data.path().join("a-0");
+            rebuild(data.path(), 0).unwrap();
+            assert_eq!(Epochs::read(&folder, 0).listed, expected, "from {listed:?}");
+            assert_eq!(find_in_log(&folder).unwrap(), None);
+            assert_eq!(super::super::damage::find_in_log(&folder, 6, false).unwrap(), None);
+        }
     }
 
     #[test]
