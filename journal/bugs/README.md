@@ -34,7 +34,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L23](L23.md) | A pending timer's arguments were misread after an upgrade | fixed |
 | [L24](L24.md) | The Rust check missed some defaults, and all that was beside a type without a schema | partly fixed |
 | [L25](L25.md) | A paused node did not notice an old copy of the embedded log | fixed |
-| [L26](L26.md) | A crash just after a purge of events restarted Kafka's partitions at offset 0 | open |
+| [L26](L26.md) | A crash just after a purge of events restarted Kafka's partitions at offset 0 | fixed |
 
 ## Wrong answers
 
@@ -130,6 +130,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H42](H42.md) | Four seeds missed the limit on progress after the faults | fixed: one seed of four, and the others break no promise |
 | [H43](H43.md) | One write error ruined a monitor's database | fixed |
 | [H44](H44.md) | A minority of machines waited for the others' clocks again after each crash | fixed |
+| [H45](H45.md) | An evicted worker stays out on a crowded machine | partly fixed |
 
 ## Other broken promises
 

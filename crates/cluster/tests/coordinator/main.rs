@@ -215,6 +215,28 @@ fn a_new_view_does_not_restart_the_probation_of_a_spare() {
     assert_eq!(rig.members(), [0, 1, 2, 3]);
 }
 
+/// A known issue: see journal/bugs/H45.md.
+#[test]
+#[should_panic = "the worker stays out"]
+fn a_worker_rejoins_although_one_of_its_probes_is_slow_now_and_then() {
+    let mut rig = Rig::running(5);
+    for _ in 0..6 {
+        while rig.members().len() < 5 {
+            rig.run(100);
+        }
+        rig.frozen = vec![Worker(3)];
+        assert_eq!(rig.run(2000), 1);
+        rig.frozen.clear();
+    }
+    for _ in 0..6 {
+        rig.workers[3].cpu_probe_share = 0.1;
+        rig.run(3000);
+        rig.workers[3].cpu_probe_share = 1.0;
+        rig.run(22_000);
+    }
+    assert!(rig.members().contains(&3), "the worker stays out");
+}
+
 #[test]
 fn a_stall_is_blamed_on_the_member_that_no_coordinator_hears() {
     let mut rig = Rig::running(3);
