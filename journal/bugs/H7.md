@@ -18,6 +18,7 @@ Calls were then still refused in half of the trials. A load had briefly taken a 
 
 **Still open.** A member whose preload is stuck holds up its move until that worker is stopped, while commits go on. A worker that was told to stop then stays, and one that returns meanwhile waits with it.
 Commit 3d6868b forced such a move after two minutes. Evicting a member whose preload shows no progress has not been tried. `testing/known-bugs/stuck-member-holds-up-a-move.py` shows it.
+A newcomer with much less memory than the members is let in unchecked, if its preload runs at under 32 MB/s for two minutes. No test shows that.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
 Commits then resumed after 12.5 s. A move is also no longer forced before its preload could have filled the worker's memory. That keeps old objects in the store for longer, and `up` no longer shrinks a cluster whose move takes over 290 s.
@@ -25,4 +26,4 @@ The test is `a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an
 A second check found that a newcomer whose preload was stuck now kept every other worker from joining or leaving, for ever. A spare's preload now reports progress. After 45 s without any, it drops out for 32 s, if other changes wait only for it: `a_newcomer_whose_preload_is_stuck_does_not_hold_up_other_changes`.
 With real processes, it killed the leaving worker during `scale`, once and over and over, also with `--no-restart`, and paused the log for 14 s. Each `scale` ended within 23 s, with the right processes.
 A third check only read that mend, and found nothing.
-A recorded check on a starved machine then saw two returning workers preload for 145 s without getting ready, since no move was forced any more. So one that only adds workers is forced again after two minutes, unless a newcomer's preload is stuck: `a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck`. That mend has not been attacked.
+A recorded check on a starved machine then saw two returning workers preload for 145 s without getting ready, since no move was forced any more. So one that only adds workers is forced again after two minutes, unless a newcomer's preload is stuck: `a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck`. An independent check read that mend. As at commit 40d9e87, such a move can pause commits until a stuck member is evicted, and can stop them if a newcomer is too small and loads at under 32 MB/s.

@@ -130,7 +130,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H42](H42.md) | Four seeds missed the limit on progress after the faults | fixed: one seed of four, and the others break no promise |
 | [H43](H43.md) | One write error ruined a monitor's database | fixed |
 | [H44](H44.md) | A minority of machines waited for the others' clocks again after each crash | fixed |
-| [H45](H45.md) | An evicted worker stays out on a crowded machine | partly fixed |
+| [H45](H45.md) | An evicted worker stayed out on a crowded machine | fixed |
 
 ## Other broken promises
 

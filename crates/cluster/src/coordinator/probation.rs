@@ -1,9 +1,10 @@
 //! Decides when a spare may join.
 //!
 //! The spare must reach the log, the store and every member that it watches, and be about as fast
-//! as the members. After a failure it must do so continuously for a time that backs off. A failure
-//! is an eviction, or dropping out of a planned view, which restarts every preload. Once a spare
-//! has passed, its speed is no longer checked, since its own preload may slow it.
+//! as the members. After a failure it must reach them continuously for a time that backs off, and
+//! keep up for that much longer than it is slow. A failure is an eviction, or dropping out of a
+//! planned view, which restarts every preload. Once a spare has passed, its speed is no longer
+//! checked, since its own preload may slow it.
 //!
 //! Every spare fails for a moment after a new view, and that does not restart its time. Otherwise
 //! each worker that rejoined would make the others wait all over again.
@@ -88,19 +89,22 @@ impl Probation {
         let baseline = std::cell::LazyCell::new(|| Baseline::of(health));
         for spare in &health.spares {
             let record = self.records.entry(spare.member.incarnation).or_default();
-            record.last_seen = now;
+            let elapsed = now - std::mem::replace(&mut record.last_seen, now);
             let can_save =
                 !matches!(spare.self_check.store_test, StoreTest::Open | StoreTest::Failed);
-            if can_save
-                && !spare.condition.lacks_memory
-                && reaches_all(spare, health)
-                && (record.has_passed || baseline.keeps_up(spare))
-            {
-                healthy.push(spare.member.incarnation);
+            if !can_save || spare.condition.lacks_memory || !reaches_all(spare, health) {
+                continue;
+            }
+            healthy.push(spare.member.incarnation);
+            if record.has_passed || baseline.keeps_up(spare) {
                 let term =
                     record.failures.checked_sub(1).map(|it| TUNING.detection.rejoin.after(it));
                 record.has_passed = Some(now - *record.healthy_since.get_or_insert(now)) >= term;
                 ready.extend(record.has_passed.then_some(&spare.member));
+            } else if let Some(since) = &mut record.healthy_since {
+                // A crowded machine slows every worker now and then. So the term runs backwards
+                // meanwhile, and does not begin again.
+                *since = now.min(*since + 2 * elapsed);
             }
         }
         self.records.retain(|worker, record| {

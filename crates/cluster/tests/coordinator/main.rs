@@ -215,10 +215,8 @@ fn a_new_view_does_not_restart_the_probation_of_a_spare() {
     assert_eq!(rig.members(), [0, 1, 2, 3]);
 }
 
-/// A known issue: see journal/bugs/H45.md.
-#[test]
-#[should_panic = "the worker stays out"]
-fn a_worker_rejoins_although_one_of_its_probes_is_slow_now_and_then() {
+/// Worker 3 has just been evicted for the sixth time.
+fn with_longest_probation() -> Rig {
     let mut rig = Rig::running(5);
     for _ in 0..6 {
         while rig.members().len() < 5 {
@@ -228,6 +226,12 @@ fn a_worker_rejoins_although_one_of_its_probes_is_slow_now_and_then() {
         assert_eq!(rig.run(2000), 1);
         rig.frozen.clear();
     }
+    rig
+}
+
+#[test]
+fn a_worker_rejoins_although_one_of_its_probes_is_slow_now_and_then() {
+    let mut rig = with_longest_probation();
     for _ in 0..6 {
         rig.workers[3].cpu_probe_share = 0.1;
         rig.run(3000);
@@ -235,6 +239,17 @@ fn a_worker_rejoins_although_one_of_its_probes_is_slow_now_and_then() {
         rig.run(22_000);
     }
     assert!(rig.members().contains(&3), "the worker stays out");
+}
+
+#[test]
+fn a_worker_that_is_slow_for_most_of_the_time_stays_out() {
+    let mut rig = with_longest_probation();
+    for _ in 0..10 {
+        rig.workers[3].cpu_probe_share = 0.1;
+        assert_eq!(rig.run(15_000), 0);
+        rig.workers[3].cpu_probe_share = 1.0;
+        assert_eq!(rig.run(10_000), 0);
+    }
 }
 
 #[test]
