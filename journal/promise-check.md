@@ -305,3 +305,22 @@ It did not reach unsafe Kafka settings, the forgetting of expired IDs, bursts an
 [L14](bugs/L14.md)'s failed once because commits did not resume, and left no logs. It then failed once more in about 35 runs. That time the failing disk had made ext4 abort its journal, so that nothing could be written any more.
 
 **The simulator, at b33171f.** Of 24,000 mixed seeds from 27010200 on, one failed: see [W9](bugs/W9.md). The planted bugs were not run again.
+
+## The second landing of fixes, at commits 40d9e87, 9750a70b and de1c71ba
+
+**Other promises, at 40d9e87.** An independent check wrote applications in Rust and Python, and a model. Six runs with seeds 1 to 6 had 150,097 requests, 126 faults, 12 upgrades and 12 purges, and no reply differed from the model's. It caught the four errors that it planted.
+It also ran 122 chains of upgrades, about 100 kinds of value, over 100 damaged or old files and 126 racing backups. Those showed 13 bugs: [L20](bugs/L20.md) to [L25](bugs/L25.md), [W23](bugs/W23.md), [W25](bugs/W25.md) to [W28](bugs/W28.md), [B14](bugs/B14.md) and [B15](bugs/B15.md).
+All are fixed, except for a part of [L24](bugs/L24.md). It did not reach the Rust tutorial, wrong clocks, power cuts or the containers, and covered compaction, traces and colliding hashes only in part.
+Its Python run was repeated at a027311a with seed 11: 40,576 requests and 33 faults, and no difference.
+
+**Larkspur, at 9750a70b, with seed 2029.** 23 scenarios had 9.7 million requests and 1,062 faults. No reply was wrong and nothing was lost. The machine was badly overloaded, and **five scenarios missed a time limit**:
+
+| scenario | load average | what was late | the same seed at de1c71ba |
+|---|--:|---|---|
+| A zone of Kafka, Ceph and workers fails | 396 | No commits for 60 s. Kafka took 20 s to replace its leader, and the load from Ceph 26 s. | held, at most 15.2 s |
+| Old disks | 412 | No commits for 65 s after a crash of all nodes. Then two workers preloaded for 145 s: [H7](bugs/H7.md). | held, at most 13.2 s |
+| Any faults, on Kafka and Ceph | 366 | No commits for 52 s. Not traced. | held, at most 11.9 s |
+| Workers are cut off from the store | 432 | A worker did not rejoin in 150 s: [H45](bugs/H45.md). | held |
+| Random cuts | 140 | The same. | held |
+
+Each was repeated once, after the fixes for H7 and H45, at load averages of 40 to 120. We put the three pauses down to starvation, and did not change anything for them.
