@@ -324,3 +324,6 @@ Its Python run was repeated at a027311a with seed 11: 40,576 requests and 33 fau
 | Random cuts | 140 | The same. | held |
 
 Each was repeated once, after the fixes for H7 and H45, at load averages of 40 to 120. We put the three pauses down to starvation, and did not change anything for them.
+
+**The first reproductions, at de1c71ba.** Of 110 scripts, 107 held. Those of [H30](bugs/H30.md) and [H37](bugs/H37.md) failed, and fail in some runs, so both bugs have a remainder.
+[H35](bugs/H35.md)'s could not run, and then held in four of six more runs. In the one that we examined, the new OSD had started, but the script never saw the line that it waits for in the monitors' logs.

@@ -18,6 +18,8 @@ If every broker is cut off from some node, a partition moves every few seconds. 
 With syncs of 10 s on a broker that had been restarted so that it led nothing, a call waited over 30 s. `testing/known-bugs/own-kafka-waits-for-a-slow-follower.py` shows it.
 The admin API has two ways to get a follower out of the in-sync set, and we use neither. A reassignment deletes its copy of the records, and unregistering the broker takes it from all other users of that Kafka.
 Both would rest on a guess, because a client sees only how long all replicas took together.
+A broker that nobody can connect to can also still stop commits, until the cut ends. Its first reproduction failed in 2 of 7 runs at de1c71ba. In the run whose logs we kept, that broker had dropped both followers of the control topic from the in-sync set, so nobody could be elected.
+That Kafka had no watchdog, and a `replica.lag.time.max.ms` of 2 s, which is shorter than the nodes wait before an election. We have not tried it with Kafka's default of 30 s. `testing/known-bugs/unreachable-leader-is-alone-in-sync.py` shows it. No fix has been tried.
 
 **Limits.** If Kafka has ACLs, the nodes need the rights `Alter` and `Describe` on the cluster. Without them no client can move a partition.
 Our connection knows the mechanisms PLAIN and SCRAM, and no OpenSSL engines or providers.

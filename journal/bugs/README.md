@@ -122,7 +122,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H34](H34.md) | A Ceph that was full of garbage stayed full | partly fixed |
 | [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
 | [H36](H36.md) | A power cut emptied new certificates | fixed |
-| [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |
+| [H37](H37.md) | Long epochs escaped the bound on a replay | partly fixed |
 | [H38](H38.md) | A gap in the redo logs made a recovery take over 30 s | partly fixed |
 | [H39](H39.md) | Calls that kept getting `retry` stalled a whole client | fixed |
 | [H40](H40.md) | Each slow reader on Kafka took 60 MiB of a gateway | fixed |

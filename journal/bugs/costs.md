@@ -1,6 +1,6 @@
 # What the fixes cost under load
 
-We measured commit 3d6868b, before the fixes, and commit 4561f66, which has most of them. Later commits were not measured.
+We measured commit 3d6868b, before the fixes, and commit 4561f66, which has most of them. [A later one](#the-second-landing) was measured in part.
 The sale, a frozen worker and the Python application are as fast as before. **The return of the store after an outage was worse**, until [U10](U10.md) was fixed.
 
 One virtual machine with 32 cores ran everything: Kafka, Ceph, 8 workers, two gateways and the load. It ran nothing else, but its host had other tenants, and was busiest during the third run of 3d6868b in the first three tables.
@@ -66,3 +66,16 @@ Here the load lasts for 20 s after Ceph is started again. [U10](U10.md) has the 
 | p99 of the whole load, 45 s | 8,036, 355, 75 | 7,086, 2,910, **15,843** |
 
 Both commits can stall. Commits stopped for over 2 s in one run of three before the fixes, and in all three after them. Three runs are too few to say how much worse it has become.
+
+## The second landing
+
+Commit de1c71ba added parity, the scrub and more checks of values. It took turns with 40d9e87, three times each, with the same commands. Every check passed, and no call was refused.
+
+| | 40d9e87 | de1c71ba |
+|---|---|---|
+| Sale at 250k, p99 | 71, 55, 64 ms | **121**, 71, 95 ms |
+| Pause with a frozen worker | 204, 212, 206 ms | 202, 230, 229 ms |
+| Python sale, p99 | 44, 47, 53 ms | 50, 87, 52 ms |
+| Time that the machine waited for its host's CPUs | 23, 3, 1 s | 71, 19, 31 s |
+
+**The newer commit measured slower**, and took 8% more CPU time. Its runs also waited more for the host, so we cannot say how much of that the fixes cost.

@@ -39,9 +39,9 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 |---|---|
 | Very large state takes over 30 s to recover. | **Unavoidable** for a system that loads its state, since that takes time in proportion to its size. Standby copies would double the memory, and would not help once all workers are lost. |
 | Starved machines take over 30 s. | **Unavoidable.** No time can be promised without CPU time. |
-| A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless fewer than a seventh of the busy workers are left. That is a **known issue**. |
+| A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless fewer than a seventh of the busy workers are left, or slow calls have queued. Those are **known issues**. |
 | A broker of your own Kafka with a slow disk slows or stops commits. | **Known issue.** [H30](H30.md) says why an election does not help. |
-| A broker of your own Kafka that accepts no connections stops commits. | **Removed** by [H30](H30.md), if Kafka lets the nodes elect leaders. |
+| A broker of your own Kafka that accepts no connections stops commits. | **Removed** by [H30](H30.md), if Kafka lets the nodes elect leaders, and the broker has not dropped its followers by then. That is a **known issue**. |
 | The watchdog does not help if only Epochwright's nodes cannot reach a broker. | **Removed** by [H30](H30.md). |
 | After a crash of all three brokers, your own Kafka may need all three. | **Known issue.** |
 | A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |

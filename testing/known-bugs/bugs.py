@@ -26,6 +26,8 @@ BUGS = [
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("H38", "one-worker-replays-for-many.py"),
     Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
+    Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
+    Bug("H37", "slow-calls-queue-behind-a-replay.py", is_intermittent=True),
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("W5", "loop-over-an-open-file-is-not-refused.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
