@@ -1,6 +1,6 @@
 //! The log on a Kafka whose clients need TLS and a password.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,6 @@ use std::time::Duration;
 use epochwright_link::IssueArgs;
 use epochwright_log::{LogAddress, connect};
 use tokio::time::{sleep, timeout};
-use tracing::instrument::WithSubscriber;
 
 use crate::kafka_cluster::{ALL, KafkaCluster};
 use crate::{conformance, free_address};
@@ -44,9 +43,13 @@ async fn conforms_over_tls_and_sasl_and_says_why_it_is_refused() {
         let security = Some(write("client.properties", settings));
         LogAddress::Kafka { brokers: secure.to_vec(), prefix: "secure".into(), security }
     };
+    // It must be the whole process's logger. With one for this task alone, `tracing` turns a message
+    // off for good if another test's thread is the first to reach it.
+    let output = dir.path().join("output");
+    tracing_subscriber::fmt().with_writer(Arc::new(File::create(&output).unwrap())).init();
     conformance::check(&address(&ours, "hush")).await;
-    is_refused(&address(&ours, "hushed"), "Authentication failed").await;
-    is_refused(&address(&theirs, "hush"), "certificate verify failed").await;
+    is_refused(&address(&ours, "hushed"), "Authentication failed", &output).await;
+    is_refused(&address(&theirs, "hush"), "certificate verify failed", &output).await;
 }
 
 fn split(address: &str) -> (&str, u16) {
@@ -67,17 +70,16 @@ fn broker(plain: &str, secure: &str, keys: &Path) -> String {
 }
 
 /// Checks that a node logs `why` and keeps waiting, because the brokers' settings may be corrected.
-async fn is_refused(address: &LogAddress, why: &str) {
-    let output = tempfile::NamedTempFile::new().unwrap();
-    let logger = tracing_subscriber::fmt().with_writer(Arc::new(output.reopen().unwrap())).finish();
-    let logged = || fs::read_to_string(&output).unwrap();
+async fn is_refused(address: &LogAddress, why: &str, output: &Path) {
+    let logged = || String::from_utf8_lossy(&fs::read(output).unwrap()).into_owned();
+    let (earlier, ours) = (logged().lines().count(), address.to_string());
     let complaint = async {
-        while !logged().contains(why) {
+        while !logged().lines().skip(earlier).any(|it| it.contains(&ours) && it.contains(why)) {
             sleep(Duration::from_millis(100)).await;
         }
     };
     tokio::select! {
-        _ = connect(address).with_subscriber(logger) => panic!("it stopped waiting"),
+        _ = connect(address) => panic!("it stopped waiting"),
         found = timeout(Duration::from_secs(60), complaint) => assert!(found.is_ok(), "{}", logged()),
     }
     assert!(!logged().contains("hush"));
