@@ -10,7 +10,7 @@ use epochwright_local::{Manifest, Process, Program, folder, processes, wait_unti
 use nix::sys::signal::Signal;
 
 use crate::Lease;
-use crate::replicas;
+use crate::{ceph, replicas};
 
 /// Enough for a first replicated start, which installs Kafka and Ceph, on a small machine.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
@@ -222,7 +222,7 @@ impl Drop for Cluster {
         if std::thread::panicking() {
             let logs = self.manifest.processes.iter().map(|process| process.log_file.clone());
             for log in logs.chain([self.dir.join("up.log")]) {
-                eprintln!("{}", folder::tail(&log));
+                eprintln!("{}", ceph::log_summary(&log));
             }
         }
     }

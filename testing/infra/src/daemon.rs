@@ -125,6 +125,10 @@ impl Spawned {
     pub fn id(&self) -> u32 {
         self.child.id()
     }
+
+    pub(crate) fn ensure_running(&mut self) -> anyhow::Result<()> {
+        self.child.try_wait()?.map_or(Ok(()), |status| anyhow::bail!("it ended ({status})"))
+    }
 }
 
 impl Drop for Spawned {

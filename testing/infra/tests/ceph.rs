@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use epochwright_infra::ceph::TestStore;
 use epochwright_infra::get;
-use epochwright_local::http_client;
+use epochwright_local::{http_client, wait_until};
 use reqwest::blocking::Response;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
@@ -78,6 +78,24 @@ fn objects_outlive_every_disk_that_they_were_written_to() -> anyhow::Result<()> 
         store.await_caught_up()?;
     }
     client.write_and_check("at last")
+}
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn daemons_that_crash_while_a_new_replica_joins_come_back() -> anyhow::Result<()> {
+    let mut store = TestStore::start()?;
+    let mut client = Client::new(&store)?;
+    client.write_and_check("at first")?;
+    store.kill("osd-2")?;
+    fs::remove_dir_all(store.data_dir("osd-2")?)?;
+    store.revive()?;
+    ensure!(wait_until(TIMEOUT, || store.thaw("osd-2").is_ok()), "the new replica did not start");
+    ["osd-0", "mon-0", "s3-1"].into_iter().try_for_each(|node| store.abort(node))?;
+    client.write_and_check("after the crashes")?;
+    store.await_caught_up()?;
+    let are_back = || ["mon-0", "s3-1"].into_iter().all(|node| store.thaw(node).is_ok());
+    ensure!(wait_until(TIMEOUT, are_back), "a monitor or a gateway did not come back");
+    Ok(())
 }
 
 #[test]

@@ -36,6 +36,7 @@ pub(super) struct OsdMap {
 
 #[derive(Deserialize)]
 struct Pool {
+    pool: u64,
     pool_name: String,
     min_size: usize,
     pg_num: usize,
@@ -45,12 +46,18 @@ struct Pool {
 struct Osd {
     osd: u32,
     up: u8,
+    up_from: u64,
     state: Vec<String>,
 }
 
 impl OsdMap {
     pub(super) fn up(&self) -> Vec<u32> {
         self.osds.iter().filter(|osd| osd.up == 1).map(|osd| osd.osd).collect()
+    }
+
+    /// Whether OSD `id` is up, and has been since the map of `epoch` or longer.
+    pub(super) fn is_up_since(&self, id: u32, epoch: u64) -> bool {
+        self.osds.iter().any(|osd| osd.osd == id && osd.up == 1 && osd.up_from <= epoch)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -62,8 +69,9 @@ impl OsdMap {
         self.pools.iter().map(|pool| (pool.pool_name.as_str(), pool.min_size))
     }
 
-    pub(super) fn placement_groups(&self) -> usize {
-        self.pools.iter().map(|pool| pool.pg_num).sum()
+    fn placement_groups(&self) -> impl Iterator<Item = String> {
+        let groups = |&Pool { pool, pg_num, .. }| (0..pg_num).map(move |n| format!("{pool}.{n:x}"));
+        self.pools.iter().flat_map(groups)
     }
 }
 
@@ -111,15 +119,20 @@ impl CephCli {
 
     /// Runs `ceph WORDS...` once, and returns what it printed.
     pub(super) fn try_ask(&self, words: &[&str]) -> anyhow::Result<String> {
-        // Python was unpacked with the rest only if the machine had none.
-        let python = Some(self.root.join("usr/bin/python3")).filter(|python| python.exists());
-        let mut command = self.with_libraries(&python.unwrap_or_else(|| "/usr/bin/python3".into()));
-        command.env("PYTHONPATH", self.root.join("usr/lib/python3/dist-packages"));
+        let mut command = self.python();
         command.arg(self.root.join("usr/bin/ceph")).arg("--conf").arg(self.config());
         command.args(["--connect-timeout", REQUEST_SECONDS]);
         command.args(["--rados-mon-op-timeout", REQUEST_SECONDS]);
         command.args(["--rados-osd-op-timeout", REQUEST_SECONDS]);
         output(command.args(["--format", "json"]).args(words))
+    }
+
+    /// What the primary OSD of each placement group in `map` reports about it.
+    pub(super) fn query_groups<T: DeserializeOwned>(&self, map: &OsdMap) -> anyhow::Result<Vec<T>> {
+        let mut command = self.python();
+        command.args(["-c", include_str!("query_groups.py")]).arg(self.config());
+        let reports = output(command.arg(REQUEST_SECONDS).args(map.placement_groups()))?;
+        reports.lines().map(|report| Ok(serde_json::from_str(report)?)).collect()
     }
 
     /// Runs an idempotent `ceph WORDS...` until the monitors carry it out.
@@ -160,6 +173,14 @@ impl CephCli {
 
     pub(super) fn osd_map(&self) -> Option<OsdMap> {
         serde_json::from_str(&self.try_ask(&["osd", "dump"]).ok()?).ok()
+    }
+
+    fn python(&self) -> Command {
+        // Python was unpacked with the rest only if the machine had none.
+        let python = Some(self.root.join("usr/bin/python3")).filter(|python| python.exists());
+        let mut command = self.with_libraries(&python.unwrap_or_else(|| "/usr/bin/python3".into()));
+        command.env("PYTHONPATH", self.root.join("usr/lib/python3/dist-packages"));
+        command
     }
 
     fn with_libraries(&self, program: &Path) -> Command {

@@ -16,6 +16,7 @@
 //! manager. This store is for tests and benchmarks on a trusted network.
 
 mod cli;
+mod crash;
 mod damage;
 mod full_quorum;
 mod garbage;
@@ -38,6 +39,7 @@ use epochwright_link::Insecure;
 use epochwright_local::launcher::DEFAULT_STORE_GIB;
 
 pub(crate) use cli::CephCli;
+pub(crate) use crash::log_summary;
 pub(crate) use gateway::store_address;
 pub(crate) use health::all_caught_up;
 pub use install::install;

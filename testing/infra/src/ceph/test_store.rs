@@ -1,7 +1,6 @@
 //! A replicated store on its own, for tests.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,21 +10,24 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use epochwright_local::launcher::{DEFAULT_STORE_GIB, OSD_PORTS};
 use epochwright_local::ports::Ports;
-use epochwright_local::{folder, processes, wait_until};
+use epochwright_local::{processes, wait_until};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use super::cli::output;
-use super::{CephCli, CephNode, NodeArgs, REPLICAS, health};
+use super::{CephCli, CephNode, NodeArgs, REPLICAS, crash, health};
 use crate::Lease;
 use crate::daemon::Spawned;
 use crate::tools::{self, Tools};
 
 const TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// A store in a temporary folder, on free ports. Dropping it kills and deletes everything.
 ///
-/// Its nodes are `mon-N`, `osd-N` and `s3-N`, for N from 0 to 2. There may be more OSDs.
+/// Its nodes are `mon-N`, `osd-N` and `s3-N`, for N from 0 to 2. There may be more OSDs. As under
+/// `up`, a node that ends by itself is restarted. One that the test kills stays dead.
 pub struct TestStore {
     nodes: Vec<Node>,
     gateways: Vec<SocketAddr>,
@@ -96,6 +98,8 @@ impl TestStore {
                 || crate::get(&format!("http://{gateway}"), Duration::from_secs(1)).is_ok();
             ensure!(wait_until(TIMEOUT, answers), "{gateway} is silent\n{}", store.logs());
         }
+        // The third monitor joins last, and cannot if a test has killed one of the others by then.
+        store.await_all_monitors()?;
         Ok(store)
     }
 
@@ -120,27 +124,25 @@ impl TestStore {
         self.signal(name, Signal::SIGCONT)
     }
 
+    /// Makes a node's daemon crash, as a failed assertion does.
+    pub fn abort(&mut self, name: &str) -> anyhow::Result<()> {
+        self.signal(name, Signal::SIGABRT)
+    }
+
     /// Starts every node that is dead. Returns at once, because they may have to wait for others.
     pub fn revive(&mut self) -> anyhow::Result<()> {
         self.revive_only(|_| true)
     }
 
     fn revive_only(&mut self, is_chosen: impl Fn(&str) -> bool) -> anyhow::Result<()> {
-        let chosen = self.nodes.iter().filter(|node| is_chosen(&node.name));
+        let chosen = self.nodes.iter_mut().filter(|node| is_chosen(&node.name));
         for node in chosen.filter(|node| matches!(*node.state(), State::Dead)) {
-            let mut log = File::options().create(true).append(true).open(self.log_file(node))?;
+            let log_file = node.log_file(&self.dir);
+            let log = File::options().create(true).append(true).open(&log_file)?;
+            // The thread of an earlier start keeps the old state, which stays dead.
+            node.state = Arc::new(Mutex::new(State::Preparing));
             let (spec, state) = (node.spec.clone(), node.state.clone());
-            *node.state() = State::Preparing;
-            std::thread::spawn(move || {
-                let daemon = spec.prepare();
-                let mut state = state.lock().unwrap_or_else(PoisonError::into_inner);
-                if matches!(*state, State::Preparing) {
-                    match daemon.and_then(|daemon| Ok(daemon.spawn(&log)?)) {
-                        Ok(daemon) => *state = State::Running(daemon),
-                        Err(error) => _ = writeln!(log, "{error:#}"),
-                    }
-                }
-            });
+            std::thread::spawn(move || supervise(&spec, &state, &log, &log_file));
         }
         Ok(())
     }
@@ -188,6 +190,14 @@ impl TestStore {
         Ok(())
     }
 
+    fn await_all_monitors(&self) -> anyhow::Result<()> {
+        let all_vote = || {
+            self.cli.try_ask(&["quorum_status"]).is_ok_and(|it| it.contains(r#""quorum":[0,1,2]"#))
+        };
+        ensure!(wait_until(TIMEOUT, all_vote), "a monitor does not vote\n{}", self.logs());
+        Ok(())
+    }
+
     fn node(&mut self, name: &str) -> anyhow::Result<&mut Node> {
         let found = self.nodes.iter_mut().find(|node| node.name == name);
         found.with_context(|| format!("the store has no node named {name}"))
@@ -201,18 +211,52 @@ impl TestStore {
         Ok(())
     }
 
-    fn log_file(&self, node: &Node) -> PathBuf {
-        self.dir.path().join(format!("{}.log", node.name))
-    }
-
     fn logs(&self) -> String {
-        self.nodes.iter().map(|node| folder::tail(&self.log_file(node)) + "\n").collect()
+        self.nodes.iter().map(|node| crash::log_summary(&node.log_file(&self.dir)) + "\n").collect()
     }
 }
 
+/// Runs a node until the test kills it. Fails if it ends by itself, or cannot start.
+fn run(spec: &CephNode, state: &Mutex<State>, log: &File) -> anyhow::Result<()> {
+    let daemon = spec.prepare()?;
+    if let state @ State::Preparing = &mut *lock(state) {
+        *state = State::Running(daemon.spawn(log)?);
+    }
+    loop {
+        match &mut *lock(state) {
+            State::Running(daemon) => daemon.ensure_running()?,
+            _ => return Ok(()),
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Restarts a node whenever it ends by itself, as `up` does, until the test kills it.
+fn supervise(spec: &CephNode, state: &Mutex<State>, log: &File, log_file: &Path) {
+    while let Err(error) = run(spec, state, log) {
+        match &mut *lock(state) {
+            State::Dead => return,
+            state => *state = State::Preparing,
+        }
+        eprintln!("a node stopped by itself: {error:#}\n{}", crash::log_summary(log_file));
+        std::thread::sleep(RESTART_DELAY);
+        if matches!(*lock(state), State::Dead) {
+            return;
+        }
+    }
+}
+
+fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
+    state.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 impl Node {
+    fn log_file(&self, dir: &TempDir) -> PathBuf {
+        dir.path().join(format!("{}.log", self.name))
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.state)
     }
 
     fn kill(&mut self) {
@@ -520,15 +564,17 @@ mod tests {
         let _ = fs::remove_file(store.data_dir("osd-0")?.join("short-runs"));
         crate::hide_changes(store.data_dir("osd-0")?)?;
         let id = fs::read(data.join("whoami"))?;
-        for _ in 0..2 {
-            store.revive()?;
-            ensure!(wait_until(TIMEOUT, || store.thaw("osd-0").is_ok()), "{}", store.logs());
-            store.kill("osd-0")?;
-        }
-        ensure!(fs::read(data.join("whoami"))? == id, "the usual check found the damage");
+        let log = store.dir.path().join("osd-0.log");
+        // A crash repeats earlier lines, each after its number and `> `.
+        let is_start = |line: &&str| line.contains("process ceph-osd") && !line.contains("> ");
+        let starts = || {
+            fs::read(&log).map(|it| String::from_utf8_lossy(&it).lines().filter(is_start).count())
+        };
+        let earlier_starts = starts()?;
         store.revive()?;
         let is_new = || fs::read(data.join("whoami")).is_ok_and(|now| now != id);
         ensure!(wait_until(TIMEOUT, is_new), "the OSD keeps its disk\n{}", store.logs());
+        ensure!(starts()? >= earlier_starts + 2, "the usual check found the damage");
         store.await_answering(3)?;
         store.await_caught_up()
     }
