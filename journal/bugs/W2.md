@@ -12,17 +12,25 @@ begins at 2.5 s and doubles up to 160 s, so that other calls commit between its 
 A call that ends the process itself now leaves evidence. Before its first isolated retry, the engine's thread gets a seccomp filter that turns its own `_exit`, and a SIGKILL to its own process, into a signal that the worker handles as a crash.
 The other signals that end a process get a handler too, which checks that the process sent them itself. Nothing outside can set either off, and a worker that has had no isolated retry has neither.
 
+A crash on another thread is evidence too, but only if it is the call's doing. Threads inherit a mark from the thread that starts them, in their timer slack, and each isolated retry has a mark of its own.
+A thread that the retry started counts as the call. Any other thread of the application, such as one of a library's pool, is suspended when it crashes, and the call goes on. If the call waits for it, the call hangs and is reported.
+If the call finishes, the process ends before it can commit, and that counts as a kill. So does a crash of a thread of the runtime, or of a Python thread, which may hold a lock that a correct call needs.
+
 **Test.** `kills_never_set_a_call_aside_but_hold_it_for_longer_however_often_each_is_reported`, and two tests with real kills in
 `testing/apps/rogue/tests/containment/bad_calls.rs`. The simulator kills workers four times during some calls, and those must get
 their right answers. `calls_that_end_their_process_without_a_trace_are_set_aside` has SIGKILL, `_exit` and SIGALRM.
+The three tests after it crash other threads, and so does `test_a_function_whose_native_thread_crashes_is_set_aside` in Python.
 
 **Cost.** A call that ends its process in one of those ways stops three workers before it is set aside. A correct call that meets eight kills or more waits for over 30 s.
 After an isolated retry, the engine's thread and the programs that it starts cannot gain privileges.
+A call that waits for a crashed thread stops commits for `--call-time`, as a hang does. A step that runs calls makes two more system calls.
 
 **Limits.** A call that has another process kill its worker is held and never set aside, since that is a kill from outside in every respect that a worker can observe. So is one that makes the system call without the C library, or runs where seccomp is forbidden, which the worker logs.
+A correct call is set aside if, on two workers in a row, it waits for a lock or a job of one of the application's native threads that has crashed for another reason.
 
-**Still open.** The worker takes only a crash of the engine's own thread as evidence. So a call whose native code crashes on another thread is held and never set aside, and each later try stops another worker.
-Commit 3d6868b set it aside after three kills. No fix has been tried. `testing/known-bugs/crash-on-another-thread-is-not-set-aside.py` shows it.
+**Still open.** The kernel runs no handler for a fault on a thread that blocks its signal, or that has overflowed its stack and has no second one. Only Rust's own threads in a Rust program have a second.
+The process then ends as if it had been killed, so the call is held and never set aside, and each later try stops another worker. Its exit status would not tell whose thread it was, and some of the runtime's threads block signals too.
+`testing/known-bugs/crash-without-a-handler-is-not-set-aside.py` shows it.
 
 **Attacked.** An independent check tried Python calls that abort, cause a segmentation fault, or take memory without end. Each was
 set aside after two crashes. One that called `os._exit` was not, and had killed seven workers after 40 s. Inside a function,

@@ -230,6 +230,31 @@ def test_a_function_that_exits_without_a_trace_is_set_aside(tmp_path: Path) -> N
         client.entity("door", "a").leave()
 
 
+THREAD_APP = """
+import ctypes
+from epochwright import Entity
+
+libc = ctypes.CDLL(None)
+
+class Box(Entity):
+    def crash(self) -> None:
+        thread = ctypes.c_ulong()
+        libc.pthread_create(ctypes.byref(thread), None, libc.abort, None)
+        libc.pthread_join(thread, None)
+"""
+
+
+@pytest.mark.slow
+def test_a_function_whose_native_thread_crashes_is_set_aside(tmp_path: Path) -> None:
+    (app := tmp_path / "box.py").write_text(THREAD_APP)
+    with (
+        up(app, tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+        pytest.raises(Aborted, match="set_aside"),
+    ):
+        client.entity("box", "a").crash()
+
+
 def test_the_version_follows_code_and_ignores_prose(tmp_path: Path) -> None:
     def version(app: str, helper: str) -> str:
         (tmp_path / "small.py").write_text("import helper\n" + app)

@@ -112,7 +112,10 @@ fn run<S: Subcommands>(
     raise_open_file_limit();
     let command = arguments.command;
     match &command {
-        Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),
+        Command::Worker(args) => {
+            crate::worker::mark_runtime_threads();
+            args.memory_limit().into_iter().for_each(crate::heap::set_limit);
+        }
         // A gateway's only state is the calls in flight.
         Command::Gateway(_) => crate::heap::set_expected_bytes(TUNING.heap.slack_bytes),
         _ => {}

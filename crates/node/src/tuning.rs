@@ -160,9 +160,9 @@ pub(crate) struct GuardTuning {
     pub(crate) report_timeout: Duration,
     /// How often the running call is checked. It bounds how far a call can exceed its memory limit.
     pub(crate) watchdog_tick: Duration,
-    /// How long a crashed thread waits for the watchdog. The crash may have broken the watchdog
-    /// too, and then the process ends normally.
-    pub(crate) suspend_seconds: u32,
+    /// How long a crashed thread waits for the watchdog, beyond the limit on a call's time. The crash
+    /// may have broken the watchdog too, and then the process ends normally.
+    pub(crate) suspension: Duration,
     /// The signal handlers' own stack, which they need after a stack overflow.
     pub(crate) handler_stack_bytes: usize,
     /// Limits the logging of application panics, which can happen in every call.
@@ -458,7 +458,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         report_retry_pause: Duration::from_millis(50),
         report_timeout: Duration::from_secs(2),
         watchdog_tick: Duration::from_millis(25),
-        suspend_seconds: 10,
+        suspension: Duration::from_secs(10),
         handler_stack_bytes: 128 << 10,
         panic_log_interval: Duration::from_secs(1),
     },

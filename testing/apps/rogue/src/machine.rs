@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use nix::libc;
@@ -22,6 +23,23 @@ thread_local! {
 /// between steps.
 pub(crate) fn doom() {
     IS_DOOMED.set(true);
+}
+
+/// Stands for a bug in the runtime: one of its threads crashes with a lock that the caller then needs.
+pub(crate) fn crash_main_thread_with_a_lock() {
+    static HAS_LOCK: OnceLock<()> = OnceLock::new();
+    extern "C" fn crash(_: c_int) {
+        let _held = std::io::stdout().lock();
+        HAS_LOCK.get_or_init(|| ());
+        std::process::abort();
+    }
+    // SAFETY: none. This is meant to crash.
+    unsafe {
+        libc::signal(libc::SIGURG, crash as *const () as libc::sighandler_t);
+        libc::syscall(libc::SYS_tgkill, libc::getpid(), libc::getpid(), libc::SIGURG);
+    }
+    HAS_LOCK.wait();
+    drop(std::io::stdout().lock());
 }
 
 pub(crate) fn rig() {

@@ -3,13 +3,17 @@
 #![allow(unsafe_code, unreachable_pub)]
 
 mod chatty;
+mod helper;
 mod machine;
 
 use std::hint::black_box;
+use std::sync::LazyLock;
+use std::thread;
 use std::time::Duration;
 
 use chatty::Chatty;
 use epochwright::{Result, application, entity, functions, value};
+use helper::Helper;
 use nix::sys::signal::{Signal, raise};
 use nix::time::ClockId;
 
@@ -77,6 +81,9 @@ impl Rogue {
     }
 }
 
+/// It is older than any call, as the threads of a library's pool are.
+static POOL: LazyLock<Helper> = LazyLock::new(Helper::start);
+
 fn indulge(vice: &str) {
     match vice {
         "none" => {}
@@ -86,14 +93,14 @@ fn indulge(vice: &str) {
         "block" => {
             let _held = std::io::stderr().lock();
             loop {
-                std::thread::park();
+                thread::park();
             }
         }
         "hoard" => loop {
             black_box(vec![1u8; 1 << 20].leak());
-            std::thread::sleep(Duration::from_micros(100));
+            thread::sleep(Duration::from_micros(100));
         },
-        "leak" => _ = std::thread::spawn(|| _ = black_box(vec![1u8; 420 << 20].leak())),
+        "leak" => _ = thread::spawn(|| _ = black_box(vec![1u8; 420 << 20].leak())),
         "abort" => std::process::abort(),
         "exit" => std::process::exit(0),
         "overflow" => _ = descend(0),
@@ -108,6 +115,16 @@ fn indulge(vice: &str) {
             _ = killer.args(["-c", "kill -9 $PPID"]).status();
         }
         "poison" => machine::doom(),
+        "wait for the pool" => {
+            POOL.crash();
+            loop {
+                thread::park();
+            }
+        }
+        "outlive the pool" => POOL.crash(),
+        "outlive a thread" => Helper::start().crash(),
+        "wait for the runtime" => machine::crash_main_thread_with_a_lock(),
+        "overflow on a thread" => _ = thread::spawn(|| descend(0)).join(),
         _ => panic!("no such vice"),
     }
 }
@@ -153,6 +170,7 @@ fn main() -> std::process::ExitCode {
     // Small enough to be reached long before the limit on time, even on a slow machine.
     // SAFETY: there is no other thread yet.
     unsafe { std::env::set_var("EPOCHWRIGHT_CALL_MEMORY", "128") };
+    LazyLock::force(&POOL);
     let is_next_version = std::env::var_os("ROGUE_NEXT_VERSION").is_some();
     epochwright::main!(
         application = if is_next_version {

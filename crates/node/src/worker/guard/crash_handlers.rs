@@ -1,18 +1,28 @@
-//! Suspends the engine thread when application code is about to end the process.
+//! Suspends a thread on which application code is about to end the process.
 //!
-//! A signal handler may do almost nothing, so it sets a flag and sleeps, and the watchdog does the
+//! A signal handler may do almost nothing, so it leaves a note and sleeps, and the watchdog does the
 //! rest.
+//!
+//! The running call is to blame if the thread is the engine's, or one that this isolated retry has
+//! started. Another thread of the application, such as one of a library's pool, may have nothing to do
+//! with the call. So the call goes on without it. A call that waits for the thread then hangs, and is
+//! reported. If the call finishes, the process ends as if it had been killed. It does so at once if
+//! the thread is one of the runtime's.
 
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Instant;
 
 use nix::errno::Errno;
 use nix::libc;
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 
 use super::monitor::IN_APPLICATION;
+use super::{CallGuard, threads};
 use crate::tuning::TUNING;
 
 const FATAL: [Signal; 6] = {
@@ -29,7 +39,10 @@ const FATAL_BY_DEFAULT: [Signal; 11] = {
     ]
 };
 
+static GUARD: OnceLock<Arc<CallGuard>> = OnceLock::new();
 static CRASHED: AtomicBool = AtomicBool::new(false);
+/// The run that is to blame for the crash, or 0.
+static BLAMED: AtomicU64 = AtomicU64::new(0);
 /// A process that a function has forked has another ID, and no watchdog.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
 
@@ -37,9 +50,14 @@ pub(super) fn has_crashed() -> bool {
     CRASHED.load(Ordering::Acquire)
 }
 
+pub(super) fn blames(run: u64) -> bool {
+    BLAMED.load(Ordering::Acquire) == run
+}
+
 /// Must be called on the engine thread. Its handlers get their own stack, in case its stack has
 /// overflowed.
-pub(super) fn set() -> nix::Result<()> {
+pub(super) fn set(guard: Arc<CallGuard>) -> nix::Result<()> {
+    let _ = GUARD.set(guard);
     let memory = vec![0u8; TUNING.guard.handler_stack_bytes].leak();
     let stack =
         libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: memory.len() };
@@ -101,9 +119,35 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
     }
 }
 
+/// Returns when the process should end in the usual way.
 pub(super) extern "C" fn hold() {
-    if IN_APPLICATION.get() && nix::unistd::getpid().as_raw() == PROCESS.load(Ordering::Relaxed) {
-        CRASHED.store(true, Ordering::Release);
-        nix::unistd::sleep(TUNING.guard.suspend_seconds);
+    let is_worker = nix::unistd::getpid().as_raw() == PROCESS.load(Ordering::Relaxed);
+    let Some(guard) = GUARD.get().filter(|_| is_worker) else { return };
+    let Some((run, running)) = guard.slot.read() else { return };
+    let mark = threads::own_mark();
+    let is_of_retry =
+        running.is_isolated_retry && mark == Some(guard.retry_mark.load(Ordering::Relaxed));
+    if IN_APPLICATION.get() || is_of_retry {
+        BLAMED.store(run, Ordering::Release);
+    } else if mark.is_none_or(|mark| mark == threads::RUNTIME)
+        || guard.application.is_interpreter_thread()
+    {
+        return;
+    }
+    CRASHED.store(true, Ordering::Release);
+    let (began, timeout) = (Instant::now(), *guard.limits.call_time + TUNING.guard.suspension);
+    while guard.slot.read() == Some((run, running)) && began.elapsed() < timeout {
+        thread::sleep(TUNING.guard.watchdog_tick);
+    }
+}
+
+/// Stops the engine thread at the end of a call during which another thread has crashed, since the
+/// call must not commit. The crash marker stays.
+pub(super) fn await_end(guard: &CallGuard) -> ! {
+    if !guard.slot.read().is_some_and(|(run, _)| blames(run)) {
+        guard.slot.leave();
+    }
+    loop {
+        thread::park();
     }
 }

@@ -6,6 +6,7 @@
 //! report to the control log, and only then restarts the program in the same process. So the next
 //! view already has a quarantine decision. SIGKILL cannot be caught, so the next start finds the
 //! call in a `crash_marker` instead. If the call itself sends that signal, the `exit_trap` shows it.
+//! Each of the other `threads` has a mark that tells whether the application started it.
 //!
 //! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
 
@@ -13,6 +14,7 @@ mod crash_handlers;
 mod crash_marker;
 mod exit_trap;
 mod monitor;
+mod threads;
 mod watchdog;
 
 use std::path::Path;
@@ -22,8 +24,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
-use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
+use epochwright_engine::{Application, FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
+pub(crate) use threads::mark_runtime_threads;
 use tokio::runtime::Handle;
 pub(super) use watchdog::{IS_STOPPING, replace_process};
 
@@ -104,11 +107,14 @@ impl CallSlot {
 pub(super) struct CallGuard {
     worker: String,
     limits: Limits,
+    application: Arc<dyn Application>,
     log: Arc<dyn Log>,
     runtime: Handle,
     slot: CallSlot,
     /// See [`Monitor::reached`].
     reach: AtomicU32,
+    /// The [mark](threads::Mark) of the latest isolated retry.
+    retry_mark: AtomicU64,
     crash_marker: CrashMarker,
     crash_marker_epochs: AtomicU32,
 }
@@ -119,6 +125,7 @@ impl CallGuard {
         worker: String,
         limits: Limits,
         folder: &Path,
+        application: Arc<dyn Application>,
         log: Arc<dyn Log>,
     ) -> Arc<Self> {
         let crash_marker = CrashMarker::open(folder);
@@ -132,10 +139,12 @@ impl CallGuard {
         Arc::new(Self {
             worker,
             limits,
+            application,
             log,
             runtime,
             slot,
             reach,
+            retry_mark: threads::RUNTIME.into(),
             crash_marker,
             crash_marker_epochs,
         })
@@ -147,8 +156,13 @@ impl CallGuard {
 
     /// Must be called on the engine's thread.
     pub(super) fn start(self: &Arc<Self>, health: HealthReporter) -> anyhow::Result<()> {
-        crash_handlers::set()?;
+        crash_handlers::set(Arc::clone(self))?;
         watchdog::start(Arc::clone(self), health)
+    }
+
+    /// Must be called on the engine's thread, before it starts threads for the runtime.
+    pub(super) fn end_calls(&self) {
+        threads::mark(threads::RUNTIME);
     }
 
     pub(super) fn observe(&self, observation: &Observation) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_engine::{Function, Monitor, Running};
 
-use super::{CallGuard, Metrics, exit_trap};
+use super::{CallGuard, Metrics, crash_handlers, exit_trap, threads};
 use crate::tuning::TUNING;
 
 thread_local! {
@@ -67,6 +67,10 @@ impl Monitor for CallMonitor {
         {
             tracing::warn!("a call that kills its own process cannot be set aside: {error:#}");
         }
+        threads::mark(match running.is_isolated_retry {
+            true => self.guard.retry_mark.fetch_add(1, Relaxed) + 1,
+            false => threads::APPLICATION,
+        });
         self.runs.update(|runs| runs + 1);
         if running.suspect || self.guard.crash_marker_epochs.load(Relaxed) > 0 {
             self.guard.crash_marker.enter(self.runs.get(), running);
@@ -79,6 +83,9 @@ impl Monitor for CallMonitor {
 
     fn leave(&self) {
         IN_APPLICATION.set(false);
+        if crash_handlers::has_crashed() {
+            crash_handlers::await_end(&self.guard);
+        }
         self.guard.slot.leave();
         if self.has_left_crash_marker.take() {
             self.guard.crash_marker.leave();

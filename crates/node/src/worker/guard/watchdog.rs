@@ -86,12 +86,11 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
     let (mut last_run, mut slow_run) = (0, None);
     loop {
         thread::sleep(TUNING.guard.watchdog_tick);
-        let has_crashed = crash_handlers::has_crashed();
         let present = guard.slot.read();
         crate::heap::pause_reserve(present.is_some_and(|(run, _)| run == last_run));
         pulse.tick(present.is_some(), stat, health);
         let Some((run, running)) = present else { continue };
-        if has_crashed {
+        if crash_handlers::blames(run) {
             return (running, CrashKind::Crashed);
         }
         if std::mem::replace(&mut last_run, run) != run {
@@ -109,7 +108,7 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
         *slept += TUNING.guard.watchdog_tick * u32::from(usage.is_asleep);
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
         let crash_kind = if usage.cpu - opening.cpu + *slept > *guard.limits.call_time {
-            CrashKind::Hung
+            if crash_handlers::has_crashed() { CrashKind::Crashed } else { CrashKind::Hung }
         } else if grown_mib > guard.limits.call_memory {
             CrashKind::OverMemoryLimit
         } else {

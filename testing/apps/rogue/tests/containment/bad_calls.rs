@@ -238,6 +238,37 @@ fn calls_that_end_their_process_without_a_trace_are_set_aside() {
 }
 
 #[test]
+fn calls_that_wait_for_a_thread_that_crashes_are_set_aside_without_a_supervisor() {
+    let rig = Rig::start(3);
+    contain(&rig, &["overflow on a thread", "wait for the pool"]);
+    rig.client.await_workers(3);
+}
+
+#[test]
+fn a_call_that_does_not_wait_for_its_crashing_thread_is_set_aside() {
+    let mut rig = Rig::start(2);
+    rig.cluster.stop().unwrap();
+    rig.cluster.start_again(&["--workers", "2"]).unwrap();
+    contain(&rig, &["outlive a thread"]);
+}
+
+#[test]
+fn crashes_of_threads_that_may_not_be_the_calls_count_as_kills() {
+    for vice in ["outlive the pool", "wait for the runtime"] {
+        let mut rig = Rig::start(1);
+        rig.cluster.stop().unwrap();
+        rig.cluster.start_again(&["--workers", "1"]).unwrap();
+        let call = [line("innocent", "0", "commit", json!({"vice": vice}))];
+        eventually("an isolated retry", || {
+            assert_eq!(rig.client.attempt(&call), None, "{vice}");
+            rig.log("worker-0").contains("is_isolated_retry=true").then_some(())
+        });
+        let log = rig.log("worker-0");
+        assert_eq!(log.matches("crash_kind=").count(), log.matches("crash_kind=Killed").count());
+    }
+}
+
+#[test]
 fn a_call_that_crashes_after_thousands_of_reads_is_set_aside() {
     let (rig, began) = (Rig::start(2), Instant::now());
     let bad = [line("bad", "", "survey", json!({"count": 20_000, "vice": "abort"}))];
