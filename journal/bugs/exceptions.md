@@ -47,7 +47,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |
 | A busy cluster may place partitions by load, up to 20% above the average. | **Unavoidable** if a skewed load is to be spread. With three hot partitions of 1,024 on eight workers, as in `hot_partitions_are_parted_once_and_counts_return_when_they_cool`, equal counts leave some worker 28% above the mean load. Counts stay equal under an even load, and become so again when the skew ends. |
 | An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). A call that has another process kill its worker is then only held, which is **unavoidable**: nothing tells that from an operator's kill. That one which crashes on a thread of its own is only held too is a **known issue**. |
-| A worker stays within its memory limit only if that is at least 1 GiB. | **Unavoidable** for some minimum. With 256, 320 and 512 MiB, two workers stayed within the limit through a sale, 300 MB of profiles and a kill, in one run each. With 192 and 128 MiB they did too, but did not finish the loads. With 64 MiB they took 100. A limit below 512 MiB gets a warning. It is a **known issue** that one below 256 MiB is not refused ([B17](B17.md)). |
+| A worker stays within its memory limit only if that is at least 1 GiB. | **Unavoidable** for some minimum. With 256, 320 and 512 MiB, two workers stayed within the limit through a sale, 300 MB of profiles and a kill, in one run each. With 192 and 128 MiB they did too, but did not finish the loads. With 64 MiB they took 100. A limit below 512 MiB gets a warning. One below 256 MiB is refused ([B17](B17.md)). |
 
 ## Time, timers and events
 

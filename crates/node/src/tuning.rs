@@ -141,7 +141,7 @@ pub(crate) struct MemoryTuning {
     /// The margin for a load that continues for a moment after it is abandoned.
     pub(crate) overshoot_bytes: u64,
     /// A worker can need this much with hardly any state, so below it abandoning a load would not
-    /// help.
+    /// help, and a lower limit is refused.
     pub(crate) min_full_bytes: u64,
     /// A worker restarts after an unexplained shortage of this length. That is well within the 30
     /// seconds in which commits must resume.

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
+use anyhow::ensure;
 use epochwright_cluster::Activity;
 use epochwright_cluster::worker::{Event, Pressure, Settings};
 use epochwright_engine::Reply;
@@ -21,7 +22,7 @@ use crate::tuning::TUNING;
 #[derive(clap::Args)]
 pub(super) struct MemoryArgs {
     /// The worker drops large values to stay well below this much memory. If the rest does not fit
-    /// either, new calls get `retry` [default: the cgroup's limit, or the machine's]
+    /// either, new calls get `retry`. At least 256 [default: the cgroup's limit, or the machine's]
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT")]
     memory_limit: Option<u32>,
     /// Memory for recent replies, up to a sixteenth of the limit. Older ones are fetched from the
@@ -47,6 +48,21 @@ impl MemoryArgs {
         settings.fetch_bytes = settings.fetch_bytes.min(limit / 256);
         settings.load_bytes = settings.load_bytes.min(limit / 8);
         settings.redo_log_bytes = settings.redo_log_bytes.min(limit / 16);
+    }
+
+    /// Refuses a limit that the worker could not keep, even without any state.
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        let Some(limit) = self.limit() else { return Ok(()) };
+        let used = read_proc_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
+        let needed = TUNING.memory.min_full_bytes.max(used);
+        ensure!(
+            limit >= needed,
+            "this worker cannot keep a memory limit of {} MiB, since it needs {} MiB without any state; \
+             give it at least 1 GiB, with --memory-limit or its cgroup",
+            limit >> 20,
+            needed.div_ceil(1 << 20)
+        );
+        Ok(())
     }
 
     pub(super) fn limit(&self) -> Option<u64> {

@@ -28,7 +28,7 @@ fn sorted(mut replies: Vec<Value>) -> Vec<Value> {
 
 #[test]
 fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store() {
-    let (_dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
+    let (dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
     let client = Client::of(&cluster, 0);
     let first = sorted(client.batch(&deposits(1)));
     let last = first.iter().filter_map(|reply| reply["position"][0].as_u64()).max();
@@ -37,8 +37,14 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
 
     cluster.kill("worker-0").unwrap();
     let command = &cluster.manifest().process("worker-0").unwrap().command;
-    let low_limit = ["--memory-limit", "1"];
-    let mut worker = Command::new(&command[0]).args(&command[1..]).args(low_limit).spawn().unwrap();
+    let library = dir.path().join("ballast.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/ballast.c");
+    let compiled =
+        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(compiled.unwrap().success());
+    let mut worker = Command::new(&command[0]);
+    worker.args(&command[1..]).args(["--memory-limit", "256"]).env("LD_PRELOAD", library);
+    let mut worker = worker.spawn().unwrap();
     assert_eq!(sorted(client.batch(&deposits(1))), first);
     assert!(client.batch(&deposits(2)).iter().all(|reply| reply["error"]["code"] == "id_reused"));
     assert_eq!(client.get("/v1/requests/old-0").body, first[0]);
@@ -53,6 +59,14 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
     worker.wait().unwrap();
     cluster.revive("worker-0").unwrap();
     assert_eq!(client.commit("new", "wallet/ada/get", "")["balance"], 2000);
+}
+
+#[test]
+fn a_limit_that_a_worker_cannot_keep_is_refused() {
+    let (dir, limit) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_MEMORY_LIMIT", "255")]);
+    let started = Cluster::start_with(LARKSPUR, dir.path(), &["--workers", "1"], &limit);
+    let error = format!("{:#}", started.err().expect("it started"));
+    assert!(error.contains("cannot keep a memory limit of 255 MiB"), "{error}");
 }
 
 fn peak_mib(pid: u32) -> u64 {
