@@ -14,18 +14,18 @@ An entity could still set more timers than one deletion can remove, and those wi
 limit of a million is now enforced: a call that would give an entity over 1,024,000 aborts with `too_many_timers`. A worker that
 has only some of the entity's timers asks for the names that it cannot count, and only near that limit.
 
+That was not enough with a long key, since each removed timer was noted with its entity's key: only 68,000 could be removed with a key of 1,000 bytes. Now the notes for a checkpoint, a redo and a rollback
+hold that key once for all the entries that one write removes. In a snapshot, blocks of removed entries grow with their keys, so that compression leaves little of those. A removed timer therefore counts only 1/128 of its entity's key,
+and a million without a name fit even with the longest key.
+
 **Test.** `while_memory_is_short_only_calls_that_free_some_commit` and `an_entity_with_a_million_timers_can_be_deleted`, in
-`crates/engine/tests/limits.rs`.
+`crates/engine/tests/limits.rs`. For long keys, `removed_timers_take_little_room_however_long_their_entitys_key_is` there, and its namesake for entries in `crates/snapshot/tests/snapshots/bounds.rs`.
 
-**Cost.** Some refusals take one or two epochs longer. The protocol changes. A log of an earlier build cannot be replayed if it
-sets a timer beyond the limit after its last checkpoint.
+**Cost.** Some refusals take one or two epochs longer. The protocol changes, and so do the redo logs. A log of an earlier build cannot be replayed if it
+sets a timer beyond the limit after its last checkpoint, or has such a deletion that aborted. A checkpoint sorts 48 bytes for each write, instead of 32.
+It still compresses the whole key of each removed timer, which is 1 GB for a million with the longest key that a client can send.
 
-**Limits.** A sorted map with over a million entries must be emptied over several calls, which also commit while memory is short.
-
-**Still open.** A checkpoint notes each removed timer with its entity's key, so fewer can be removed if that key is long: 68,000
-with a key of 1,000 bytes. Timers do not run while memory is short. If the arguments of such an entity's timers fill a worker, the
-worker needs a higher limit until they have run. A lower limit on such timers would break the guide's promise of a million. A fix
-needs snapshots that can delete a range of keys. `testing/known-bugs/too-many-timers-to-delete.py` shows it.
+**Limits.** A sorted map with over a million entries, or fewer under a long key, must be emptied over several calls, which also commit while memory is short. So must hundreds of thousands of timers with long names be cancelled.
 
 **Attacked.** An independent check tried small timers instead of large ones. With 2.7 million of them, the deletion aborted with
 `transaction_too_large`, which led to the limit. It read the rest. Of one function's calls that free memory only on other workers,

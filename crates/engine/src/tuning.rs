@@ -122,6 +122,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         erased_at_once: 2000,
         erasure_record_bytes: 128 << 10,
         bytes_per_value: 320,
+        omitted_prefix_divisor: 32,
         page_bytes: 128 << 10,
         sparse_page_factor: 4,
         max_page_bytes: 4 << 20,
@@ -385,6 +386,9 @@ pub(crate) struct State {
     /// The memory that a large value takes even while it is absent: its cell, its entity's slot and
     /// lists, and its entry in the snapshots' value index.
     pub(crate) bytes_per_value: usize,
+    /// A prefix that removed keys share counts for this fraction of itself among the unsaved bytes of
+    /// each. It takes no memory, but a checkpoint needs time to compress it.
+    pub(crate) omitted_prefix_divisor: usize,
     /// The mean size of a packed page. It bounds the work of splitting or reindexing one, which a
     /// single write may cause.
     pub(crate) page_bytes: usize,

@@ -7,7 +7,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use epochwright_engine::kind::FIELD;
-use epochwright_engine::limits::{CALLS, ENTITY_BYTES, TIMERS, TOPICS, TRANSACTION_BYTES};
+use epochwright_engine::limits::{
+    CALLS, ENTITY_BYTES, KEY_BYTES, TIMERS, TOPICS, TRANSACTION_BYTES,
+};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput, EpochReport,
     FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json, Lockstep,
@@ -413,6 +415,34 @@ fn removed_entries_count_towards_the_limit() {
 }
 
 #[test]
+fn removed_timers_take_little_room_however_long_their_entitys_key_is() {
+    const COUNT: usize = 12_000;
+    let (mut cluster, key) = (Cluster::new(1), "k".repeat(KEY_BYTES));
+    let removable = TRANSACTION_BYTES / TIMERS * COUNT;
+    // A client's key is shorter, but the engine does not check that.
+    (0..2).for_each(|_| assert_eq!(cluster.call(&key, "remind", COUNT / 2), "0"));
+    let (saved, before) = (cluster.engines.epoch, cluster.engines.fingerprint());
+    let engine = &mut cluster.engines.engines[0];
+    engine.checkpoint(saved);
+    engine.release(saved);
+
+    assert_eq!(cluster.call(&key, "delete", 0), "0");
+    let engine = &mut cluster.engines.engines[0];
+    let writes = engine.take_writes();
+    assert!(engine.next_timer().is_none() && writes.bytes() < removable);
+    assert!(engine.unsaved_bytes() < COUNT * KEY_BYTES / 16);
+    engine.roll_back(saved);
+    assert_eq!(cluster.engines.fingerprint(), before);
+
+    let engine = &mut cluster.engines.engines[0];
+    writes.by_partition().for_each(|(id, part)| engine.redo(id, &[part]));
+    assert!(engine.next_timer().is_none());
+    let changes = engine.checkpoint(saved + 1);
+    let removed = changes.iter().flat_map(|(_, it)| it.iter()).filter(|(_, value)| value.is_none());
+    assert_eq!(removed.filter(|(key, _)| key.len() > KEY_BYTES).count(), COUNT);
+}
+
+#[test]
 fn an_entity_with_a_million_timers_can_be_deleted() {
     let (mut cluster, key) = (Cluster::new(2), full_key());
     for _ in 0..10 {
@@ -559,8 +589,8 @@ fn a_replay_holds_few_of_the_values_that_it_reads() {
             (Partition::empty(id, Secret::PUBLIC), BTreeMap::from_iter(changes.iter()));
         for (key, value) in changes.into_iter().filter_map(|(key, value)| Some((key, value?))) {
             match key[0] {
-                FIELD => _ = store.insert(key.to_vec(), Found::new(key, value)),
-                _ => partition.restore(key, value).unwrap(),
+                FIELD => _ = store.insert(key.to_vec(), Found::new(&key, value)),
+                _ => partition.restore(&key, value).unwrap(),
             }
         }
         heirs[id as usize % 2].install(partition);

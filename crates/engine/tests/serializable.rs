@@ -348,7 +348,7 @@ impl Store {
             for (key, value) in changes.iter() {
                 match value {
                     Some(value) => self.0[id as usize].insert(key.to_vec(), value.to_vec()),
-                    None => self.0[id as usize].remove(key),
+                    None => self.0[id as usize].remove(&*key),
                 };
             }
         }

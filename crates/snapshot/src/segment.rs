@@ -27,6 +27,9 @@ use crate::fetch::Extent;
 use crate::name::ObjectName;
 use crate::{Error, Tuning, compression};
 
+/// Blocks of removed entries hold as many longer keys as they would hold keys of this length.
+const SHORT_KEY_BYTES: usize = 64;
+
 /// A key and its value, or `None` where it was deleted.
 pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
 
@@ -205,8 +208,13 @@ impl<L> SegmentWriter<L> {
             }
             _ => {}
         }
-        if key[0] == kind::FIELD || (self.bytes.len() - self.block_start) as u64 >= self.block_bytes
-        {
+        // A block and its index entry hold three whole keys. One deletion can remove a million entries
+        // whose keys differ only at the end, so their blocks grow with the key.
+        let is_removal = key[0] == kind::ENTRY && value.is_none();
+        let factor = if is_removal { key.len().div_ceil(SHORT_KEY_BYTES) } else { 1 };
+        let is_full =
+            (self.bytes.len() - self.block_start) as u64 >= self.block_bytes * factor as u64;
+        if key[0] == kind::FIELD || is_full {
             self.end_block();
         }
     }

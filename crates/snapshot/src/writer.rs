@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex, kind};
+use epochwright_engine::{Changes, Epoch, PartitionId, Secret, SplitKey, WorkerIndex, kind};
 use parking_lot::Mutex;
 
 use crate::manifest::{Contents, Manifest, StackId, Stacks, incarnation};
 use crate::name::{ObjectName, Origin, Salt};
 use crate::policy::Policy;
 use crate::reply_lookup::Cache;
-use crate::segment::{Entry, Segment, SegmentWriter};
+use crate::segment::{Segment, SegmentWriter};
 use crate::{Error, Snapshots, parity};
 
 /// Writes checkpoints and plans compactions. When the view ends, drop it and everything that came
@@ -119,7 +119,7 @@ impl Writer {
         let mut object =
             SegmentWriter::new(name, self.secret, &self.snapshots.tuning, entry_bytes, previous);
         for ((kind, partition), entries) in by_stack(changes) {
-            entries.into_iter().for_each(|entry| object.push(entry));
+            entries.into_iter().for_each(|(key, value)| object.push((&key.joined(), value)));
             object.end_segment(StackId { partition, kind });
         }
         let (mut object, segments) = object.finish();
@@ -140,17 +140,19 @@ impl Writer {
     }
 }
 
+type Change<'a> = (SplitKey<'a>, Option<&'a [u8]>);
+
 /// The newest entry for each key, sorted. Stacks are ordered by kind first, because compaction
 /// reads one kind at a time.
-fn by_stack(changes: &[(PartitionId, Changes)]) -> BTreeMap<(u8, PartitionId), Vec<Entry<'_>>> {
+fn by_stack(changes: &[(PartitionId, Changes)]) -> BTreeMap<(u8, PartitionId), Vec<Change<'_>>> {
     let mut stacks = BTreeMap::new();
     for (partition, changes) in changes {
-        let mut entries: Vec<Entry> = changes.iter().collect();
+        let mut entries: Vec<Change> = changes.iter_split().collect();
         entries.reverse();
-        entries.sort_by_key(|(key, _)| *key);
-        entries.dedup_by_key(|(key, _)| *key);
-        for stack in entries.chunk_by(|(a, _), (b, _)| a.first() == b.first()) {
-            let kind = *stack[0].0.first().expect("a key starts with its kind");
+        entries.sort_by(|(a, _), (b, _)| a.compare(b));
+        entries.dedup_by(|(a, _), (b, _)| a.compare(b).is_eq());
+        for stack in entries.chunk_by(|(a, _), (b, _)| a.kind() == b.kind()) {
+            let kind = stack[0].0.kind();
             let earlier = stacks.insert((kind, *partition), stack.to_vec());
             assert!(earlier.is_none(), "no partition is listed twice");
         }

@@ -88,10 +88,11 @@ impl Worker {
         let entries = BTreeMap::from_iter(self.saved.iter().flat_map(Changes::iter));
         let mut rows = Changes::default();
         let entities = entries.into_iter().filter(|(key, _)| key[0] == b'e');
-        let count = entities.filter_map(|(key, value)| value.map(|row| rows.put(key, row))).count();
+        let count =
+            entities.filter_map(|(key, value)| value.map(|row| rows.put(&key, row))).count();
         let load = |id| {
             let mut partition = Partition::empty(id, Secret::PUBLIC);
-            rows.iter().for_each(|(key, row)| partition.restore(key, row.unwrap()).unwrap());
+            rows.iter().for_each(|(key, row)| partition.restore(&key, row.unwrap()).unwrap());
             partition.restore_old_ids(&[], 1);
             partition
         };

@@ -34,6 +34,10 @@ pub const MAP_OPERATION_BYTES: usize = 64;
 /// A removed entry's size is its entity's key, its own key and the first 32 bytes of its value. Only
 /// what a map's entries have beyond this average counts, so that a million timers can be deleted.
 pub const SHORT_ENTRY_BYTES: usize = 128;
+/// A removed timer counts only this fraction of its entity's key, which is about what it takes in a
+/// snapshot. So one without a name is short even with the longest key.
+pub const TIMER_KEY_DIVISOR: usize = 128;
+const _: () = assert!(KEY_BYTES / TIMER_KEY_DIVISOR + 16 + 32 <= SHORT_ENTRY_BYTES);
 /// One event's value, as JSON: `event_too_large`. A default Kafka consumer takes twice this.
 /// Each event also counts towards [`TRANSACTION_BYTES`], with its entity's key and [`ENTITY_BYTES`].
 pub const EVENT_BYTES: usize = 512 << 10;

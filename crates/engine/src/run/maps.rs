@@ -62,12 +62,13 @@ impl WorkingCopy {
     }
 
     /// What removing all the entries of one map, or of every map, adds to the transaction's size.
-    /// The owner notes each entry under its entity's key, for a checkpoint and for a rollback.
+    /// The owner notes each entry for a checkpoint and for a rollback.
     pub(super) fn weigh_removal(&self, entity: &EntityKey, only: Option<FieldId>) -> usize {
         let maps = self.row.maps();
         let weigh = |field| {
             let entries = maps.len(field);
-            let bytes = entries * entity.name().len() + maps.weight(field);
+            let divisor = if field == TIMERS { limits::TIMER_KEY_DIVISOR } else { 1 };
+            let bytes = entries * (entity.name().len() / divisor) + maps.weight(field);
             entries * limits::MAP_OPERATION_BYTES
                 + bytes.saturating_sub(entries * limits::SHORT_ENTRY_BYTES)
         };

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES, SHORT_ENTRY_BYTES};
+use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES, SHORT_ENTRY_BYTES, TIMER_KEY_DIVISOR};
 use crate::model::key::EntityKey;
 use crate::model::timer::{TIMERS, Timer, TimerId};
 use crate::run::schedule::Scheduled;
@@ -242,8 +242,8 @@ impl Serial<'_> {
 
     fn removed_bytes(&self, field: FieldId) -> usize {
         let map = self.map(field);
-        let sizes =
-            map.iter().map(|(key, value)| self.key_bytes() + key.len() + value.len().min(32));
+        let entity_bytes = self.key_bytes() / if field == TIMERS { TIMER_KEY_DIVISOR } else { 1 };
+        let sizes = map.iter().map(|(key, value)| entity_bytes + key.len() + value.len().min(32));
         let excess = sizes.sum::<usize>().saturating_sub(map.len() * SHORT_ENTRY_BYTES);
         map.len() * MAP_OPERATION_BYTES + excess
     }

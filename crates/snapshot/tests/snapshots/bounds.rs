@@ -1,6 +1,6 @@
 //! The bounds that compaction guarantees, in bytes and requests, at 1/64 of the usual sizes.
 
-use epochwright_engine::{Partition, Placement};
+use epochwright_engine::{Partition, Placement, kind, limits};
 use epochwright_snapshot::Tuning;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -124,4 +124,20 @@ fn an_idle_partition_does_not_pin_the_objects_that_it_shared() {
     (0..3).for_each(|_| tick(&mut cluster));
     assert!(cluster.stored_bytes() < cluster.live_bytes() * 3 / 2);
     restore(&cluster);
+}
+
+#[test]
+fn removed_entries_take_little_room_however_long_their_entitys_key_is() {
+    const COUNT: u64 = 2000;
+    let mut random = StdRng::seed_from_u64(1);
+    for length in [100, 1024, limits::KEY_BYTES] {
+        let mut cluster = cluster(1, 1);
+        let entity = Vec::from_iter((0..length).map(|_| random.random::<u8>()));
+        for _ in 0..COUNT {
+            let name = random.random::<u128>().to_le_bytes();
+            cluster.write(0, [&[kind::ENTRY], &entity[..], &name].concat(), None);
+        }
+        let bytes = cluster.stage()[0].bytes() as u64 / COUNT;
+        assert!(bytes < 160, "{bytes} bytes for each, with a key of {length}");
+    }
 }

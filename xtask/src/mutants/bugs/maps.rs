@@ -48,7 +48,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a checkpoint and the redo log miss removed entries",
-        edits: &[("engine/src/state/partition/maps.rs", "None => self.changes.delete(&stored),", "None => {}")],
+        edits: &[("engine/src/state/partition/maps.rs", "self.changes.delete_all(removals);", "")],
     },
     Mutant {
         bug: "a rollback undoes the writes of entries oldest first",

@@ -231,7 +231,7 @@ impl World {
             for (key, value) in changes.iter() {
                 match value {
                     Some(value) => image.insert(key.into(), value.into()),
-                    None => image.remove(key),
+                    None => image.remove(&*key),
                 };
             }
             self.store.insert((view, epoch, id), image);

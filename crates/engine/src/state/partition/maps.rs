@@ -13,7 +13,8 @@ use crate::model::kind::ENTRY;
 use crate::model::map::{CLEARED_VALUE_BYTES, COPIED_VALUE_BYTES, Change};
 use crate::model::row::Row;
 use crate::model::timer::{TIMERS, Timer};
-use crate::{FieldId, Malformed};
+use crate::state::changes::Removals;
+use crate::{FieldId, Malformed, SplitKey};
 
 /// An entry's key in a snapshot, taken apart.
 #[derive(Clone, Copy)]
@@ -62,28 +63,37 @@ impl Partition {
     /// Notes the entries that a write changes, for the next checkpoint and for a rollback.
     pub(super) fn log_entries(&mut self, entity: &EntityKey, old: &Row, new: &Row) {
         let mut stored = Vec::new();
-        for (field, change) in new.entry_changes(old) {
+        for (field, changes) in &new.entry_changes(old).chunk_by(|(field, _)| *field) {
             stored.clear();
             stored.push(ENTRY);
-            EntryKey { entity: entity.bytes(), field, key: change.key }.write(&mut stored);
-            match change.new {
-                Some(value) => self.changes.put(&stored, value),
-                None => self.changes.delete(&stored),
-            }
-            let undo = self.undo.back_mut().expect("an installed partition");
+            EntryKey { entity: entity.bytes(), field, key: &[] }.write(&mut stored);
+            let (prefix_bytes, mut removals) = (stored.len(), Removals::default());
             let is_cleared = 2 * new.maps().len(field) < old.maps().len(field);
             let copied_bytes = if is_cleared { CLEARED_VALUE_BYTES } else { COPIED_VALUE_BYTES };
-            let is_shared = change.old.is_some_and(|old| old.len() > copied_bytes);
-            if is_shared {
-                let shared = old.maps().tree(field).and_then(|tree| tree.share(change.key));
-                let shared = shared.expect("it had a value");
-                undo.shared_bytes += size_of_val(&shared)
-                    + if is_cleared { shared.value().len() } else { shared.held_bytes() };
-                undo.shared.push(shared);
+            for (number, (_, change)) in changes.enumerate() {
+                stored.truncate(prefix_bytes);
+                match change.new {
+                    Some(value) => {
+                        stored.extend_from_slice(change.key);
+                        self.changes.put(&stored, value);
+                    }
+                    None => removals.push(SplitKey { prefix: &stored, rest: change.key }),
+                }
+                let undo = self.undo.back_mut().expect("an installed partition");
+                let is_shared = change.old.is_some_and(|old| old.len() > copied_bytes);
+                if is_shared {
+                    let shared = old.maps().tree(field).and_then(|tree| tree.share(change.key));
+                    let shared = shared.expect("it had a value");
+                    undo.shared_bytes += size_of_val(&shared)
+                        + if is_cleared { shared.value().len() } else { shared.held_bytes() };
+                    undo.shared.push(shared);
+                }
+                let map = (number == 0).then(|| Bytes::new(&stored[1..prefix_bytes]));
+                let copied = change.old.filter(|_| !is_shared).map(Bytes::new);
+                append(&mut undo.entries, &(map, Bytes::new(change.key), copied, is_shared));
+                self.note_entry(entity, field, change);
             }
-            let copied = change.old.filter(|_| !is_shared).map(Bytes::new);
-            append(&mut undo.entries, &(Bytes::new(&stored[1..]), copied, is_shared));
-            self.note_entry(entity, field, change);
+            self.changes.delete_all(removals);
         }
     }
 

@@ -9,11 +9,12 @@ use super::Partition;
 use super::entries::split_field_key;
 use super::maps::EntryKey;
 use crate::FieldId;
-use crate::model::encoding::{append, read_all};
+use crate::model::encoding::append;
 use crate::model::key::EntityKey;
 use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
 use crate::model::large::Large;
 use crate::state::admitted::Admitted;
+use crate::state::changes::read_changes;
 use crate::state::entities;
 use crate::state::ids::{self, shorten};
 use crate::tuning::TUNING;
@@ -44,8 +45,13 @@ impl Partition {
     pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
         let (mut rows, mut replies, mut deferred) = (Vec::new(), Vec::new(), None);
         let mut entries = Vec::new();
-        for entry in parts.iter().flat_map(|part| read_all::<(&[u8], Option<&[u8]>)>(part)) {
-            match entry {
+        for (key, value) in parts.iter().flat_map(|part| read_changes(part)) {
+            if let [ENTRY, map @ ..] = key.prefix {
+                let map = EntryKey::parse(map).expect("a key from an engine");
+                entries.push((EntryKey { key: key.rest, ..map }, value));
+                continue;
+            }
+            match (key.rest, value) {
                 ([ENTITY, key @ ..], small) => rows.push((self.entities.key(key), None, small)),
                 ([FIELD, rest @ ..], large) => {
                     let (key, field) =

@@ -29,7 +29,7 @@ pub(super) struct Undo {
     /// Without sorted maps. Keeping one would keep a whole leaf for each entry that is written.
     pub(super) large: Vec<Arc<LargeFields>>,
     /// The entries of sorted maps that have been written since, each with the value that it had,
-    /// and whether that is in `shared` instead.
+    /// and whether that is in `shared` instead. Of one write's entries of a map, only the first names it.
     pub(super) entries: Vec<u8>,
     /// Copying long values would take much memory for a transaction that counts as small.
     pub(super) shared: Vec<SharedValue>,
@@ -127,9 +127,11 @@ impl Partition {
     fn undo_writes(&mut self, undone: &[Undo]) {
         let entries = undone.iter().flat_map(|undo| read_all(&undo.entries));
         let mut shared = undone.iter().flat_map(|undo| &undo.shared).map(SharedValue::value);
-        let entries = entries.map(|(key, copied, is_shared)| {
+        let mut map = &[][..];
+        let entries = entries.map(|(named, key, copied, is_shared): (Option<_>, _, _, _)| {
+            map = named.unwrap_or(map);
             let old = if is_shared { shared.next() } else { copied };
-            (EntryKey::parse(key).expect("it was logged"), old)
+            (EntryKey { key, ..EntryKey::parse(map).expect("it was logged") }, old)
         });
         self.set_entries(Vec::from_iter(entries).into_iter().rev());
         let has_maps = self.map_entries > 0;
