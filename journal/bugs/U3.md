@@ -87,8 +87,8 @@ They then run in batches without other functions. The first batch of a view take
 **Cost.** While input is screened, half of the functions wait for a view's second batch. A function whose batches were open at two failures in a row gets `retry` for 2.5 s, even if it is harmless.
 Giving every function a batch of its own was tried, and was too slow in the simulator. The workers' transcripts count a listed function as one more request.
 
-**Still open.** With several workers, each reads its own input, so harmless calls on one share the strikes of the poison on another until the function is known. With three, the other client got over 500 commits in 50 s and waited
-for at most 3 s, but through as many as seven crashes, where the guarantees promise four. `testing/known-bugs/stream-of-poison-starves-other-calls.py` shows that, and is expected to fail.
+**Still open.** With several workers, a stream kills several of them before one recovery has begun, and each counts as a crash. With three, the other client got over 700 commits in 50 s. It waited for under 4 s and four recoveries,
+but through nine crashes, where the guarantees promise four. Screening cannot keep that number: five workers can die in one epoch, before anything is known. `testing/known-bugs/stream-of-poison-starves-other-calls.py` shows that, and is expected to fail.
 Harmless calls of the poison's own function are refused with it, and if enough of their batches pass, the function is never suspected. Nothing tells a new harmless request from a new bad one before it runs.
 
 **Attacked.** An independent check killed the only worker twelve times, each just after its first commit. That made a suspect of a harmless function, whose refusal then grew to 10 s: commits resumed after 10 to 13 s, instead of 3.5 s.

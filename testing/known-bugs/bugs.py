@@ -18,10 +18,9 @@ BUGS = [
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
-    Bug("W2", "crash-on-another-thread-is-not-set-aside.py"),
+    Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
     Bug("H7", "stuck-member-holds-up-a-move.py", needs_root=True),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
-    Bug("H22", "too-many-timers-to-delete.py"),
     Bug("H23", "repeat-runs-after-restart.py"),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("H38", "one-worker-replays-for-many.py"),
@@ -31,5 +30,4 @@ BUGS = [
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("W5", "loop-over-an-open-file-is-not-refused.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
-    Bug("B17", "tiny-memory-limit-is-accepted.py"),
 ]

@@ -1,4 +1,4 @@
-"""The application of the scripts for H15, H22, H23 and B5."""
+"""The application of the scripts for H15, H23 and B5."""
 from datetime import timedelta
 
 from epochwright import Entity, internal, read_only
@@ -25,10 +25,6 @@ class Clock(Entity):
         for topic in topics:
             self.after(timedelta(0)).tick(topic)
 
-    def plan_next_week(self, count: int, topic: str = "later") -> None:
-        for _ in range(count):
-            self.after(timedelta(days=7)).tick(topic)
-
     @internal
     def tick(self, topic: str) -> None:
         self.emit(topic, 1)
@@ -40,9 +36,6 @@ class Clock(Entity):
 
     def add(self) -> None:
         self.ticks += 1
-
-    def close(self) -> None:
-        self.delete()
 
 
 class File(Entity):
