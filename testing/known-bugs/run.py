@@ -13,10 +13,14 @@ from bugs import BUGS
 
 HERE = pathlib.Path(__file__).resolve().parent
 TIMEOUT = 300
+#: How long a script that is out of time gets to stop its cluster.
+STOP_TIMEOUT = 30
 #: Each script may use this many ports, from PORT up.
 PORTS = 250
 
 first_port, at_once, chosen = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3:]
+# A shell starts a background job with SIGINT ignored, and the scripts would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 free_ports = queue.Queue()
 for slot in range(at_once):
     free_ports.put(first_port + PORTS * slot)
@@ -32,12 +36,24 @@ def run(script):
         try:
             status = process.wait(TIMEOUT)
         except subprocess.TimeoutExpired:
-            process.send_signal(signal.SIGINT)  # so that it stops its cluster
-            process.wait()
+            stop(process)
             status = 2
         free_ports.put(port)
         output.seek(0)
-        return status, (output.read().strip().splitlines() or [""])[-1][:300]
+        lines = output.read().strip().splitlines() or [""]
+    # Python also exits with 1 if a script cannot be compiled or imported.
+    if status == 1 and not any("BROKEN:" in line for line in lines):
+        status = 2
+    return status, lines[-1][:300]
+
+
+def stop(process):
+    process.send_signal(signal.SIGINT)
+    try:
+        process.wait(STOP_TIMEOUT)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        process.wait()
 
 
 def judge(bug):
