@@ -116,7 +116,7 @@ fn a_cluster_reports_on_itself() {
     for path in ["/healthz", "/readyz", "/metrics"] {
         assert_eq!(client.get(path).status, 200, "{path}");
     }
-    let mut shares = client.shares();
+    let mut shares = client.shares_of(3, &cluster);
     shares.sort_unstable();
     assert_eq!(shares, [5, 5, 6]);
 

@@ -1,9 +1,10 @@
 //! A plain HTTP client that follows the rules for sending a call again.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use epochwright_infra::Cluster;
-use epochwright_local::http_client;
+use epochwright_local::{Role, http_client};
 use reqwest::blocking::Response;
 use serde_json::Value;
 
@@ -87,6 +88,24 @@ impl Client {
         let workers = status["workers"].as_array().unwrap();
         workers.iter().map(|worker| worker["partitions"].as_u64().unwrap()).collect()
     }
+
+    /// The shares of a cluster that must have this many workers by now. A busy machine can get a live
+    /// worker evicted at any time, so if that has happened, this waits until it is back.
+    pub(crate) fn shares_of(&self, workers: usize, cluster: &Cluster) -> Vec<u64> {
+        eventually("an evicted worker to rejoin", || {
+            let shares = self.shares();
+            let is_excused = || shares.len() < workers && has_evicted_a_live_worker(cluster);
+            assert!(shares.len() == workers || is_excused(), "{shares:?} for {workers} workers");
+            (shares.len() == workers).then_some(shares)
+        })
+    }
+}
+
+fn has_evicted_a_live_worker(cluster: &Cluster) -> bool {
+    let coordinators = cluster.manifest().with_role(Role::Coordinator);
+    let logs = String::from_iter(coordinators.map(|it| fs::read_to_string(&it.log_file).unwrap()));
+    let evictions = logs.lines().filter_map(|line| line.split_once(": evicting "));
+    evictions.flat_map(|(_, faults)| faults.split('(').skip(1)).any(|it| !it.starts_with("Dead"))
 }
 
 impl Reply {

@@ -61,7 +61,7 @@ fn sell_through_a_crash(cluster: &mut Cluster, workers: usize) {
     });
     let (killed, late) = crash.unwrap();
     assert!(report.resumed_after(killed).is_some(), "the sale was over before the crash");
-    assert_eq!(client.shares().len(), workers);
+    assert_eq!(client.shares_of(workers, cluster).len(), workers);
     assert_eq!((send("early"), send("late")), (early, late));
     assert_eq!(client.commit("read", "wallet/ada/get", "")["balance"], 4);
 }

@@ -14,7 +14,7 @@ use crate::{LARKSPUR, start};
 /// Runs `scale`, and checks everything that must hold when it returns.
 fn scale(cluster: &mut Cluster, workers: u16) {
     assert!(cluster.scale(workers).unwrap().wait().unwrap().success());
-    let shares = Client::of(cluster, 1).shares();
+    let shares = Client::of(cluster, 1).shares_of(workers.into(), cluster);
     assert_eq!((shares.len(), shares.iter().sum::<u64>()), (workers.into(), 1024));
     let manifest = cluster.reread().unwrap().clone();
     assert_eq!(manifest.with_role(Role::Worker).count(), usize::from(workers));
@@ -97,8 +97,10 @@ fn a_sale_stays_right_when_either_side_of_a_move_crashes() {
 fn a_leaving_worker_that_fails_is_started_again_if_the_rest_cannot_take_over() {
     let (_dir, mut cluster) = start(&["--workers", "2"]);
     cluster.freeze("worker-0").unwrap();
+    let leaving = cluster.pid("worker-1").unwrap();
     let mut scaling = cluster.scale(1).unwrap();
-    eventually("its end", || cluster.pid("worker-1").err());
+    // It may be started again between two looks.
+    eventually("its end", || (cluster.pid("worker-1").ok() != Some(leaving)).then_some(()));
     let client = Client::of(&cluster, 0);
     let has_committed =
         || client.call_once("after", "wallet/ada/get", "").is_some_and(|it| it.status == 200);

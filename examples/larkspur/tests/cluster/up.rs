@@ -96,7 +96,7 @@ fn a_later_run_carries_on_with_any_workers_and_ports() {
     assert_ne!(moved.manifest().gateways, cluster.manifest().gateways);
     assert!(!cluster.manifest().processes.iter().any(is_running));
     let client = Client::of(&moved, 1);
-    assert_eq!(client.shares(), [3; 4]);
+    assert_eq!(client.shares_of(4, &moved), [3; 4]);
     assert_eq!(client.call("first", DEPOSIT, FIVE), first);
     assert_eq!(client.commit("third", DEPOSIT, FIVE)["balance"], 15);
 }
