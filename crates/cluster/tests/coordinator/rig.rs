@@ -60,6 +60,8 @@ pub(crate) struct Rig {
     pub(crate) workers: Vec<Worker>,
     pub(crate) frozen: Vec<Node>,
     pub(crate) cuts: Vec<[Node; 2]>,
+    /// The log answers probes and reads, but takes no record from anyone.
+    pub(crate) is_log_read_only: bool,
     /// Each with the number of records that it has read.
     coordinators: Vec<(Coordinator, usize)>,
     records: Vec<ControlRecord>,
@@ -96,6 +98,7 @@ impl Rig {
             workers: Vec::new(),
             frozen: Vec::new(),
             cuts: Vec::new(),
+            is_log_read_only: false,
             coordinators: (0..2).map(coordinator).collect(),
             records: Vec::new(),
             log: ControlLog::default(),
@@ -392,6 +395,9 @@ impl Rig {
     }
 
     fn append(&mut self, record: ControlRecord) {
+        if self.is_log_read_only {
+            return;
+        }
         let counts = self.log.accept(self.records.len() as u64, &record);
         self.records.push(record.clone());
         match record {

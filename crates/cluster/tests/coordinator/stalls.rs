@@ -43,6 +43,17 @@ fn stalls_that_show_one_after_another_take_under_30_seconds_in_all() {
 }
 
 #[test]
+fn a_worker_that_cannot_append_is_blamed_only_for_the_time_in_which_others_could() {
+    let mut rig = Rig::running(3).quiet();
+    (rig.workers[0].stuck, rig.workers[0].wait) = (Some(Activity::Running), Wait::Append(1));
+    rig.is_log_read_only = true;
+    rig.run(30_000);
+    rig.is_log_read_only = false;
+    assert_eq!(rig.run(3000), 0, "it had no time to append again");
+    assert_eq!((rig.run(7000), rig.members()), (1, vec![1, 2]));
+}
+
+#[test]
 fn a_slow_recovery_after_a_long_stall_evicts_nobody() {
     let mut rig = Rig::running(4).quiet();
     rig.workers[3].engine = Computing;

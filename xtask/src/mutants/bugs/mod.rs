@@ -17,6 +17,7 @@ mod shared_reads;
 mod store;
 mod timer_queues;
 mod timers;
+mod transcripts;
 
 use super::{Area, Finder, Mutant};
 
@@ -37,5 +38,6 @@ pub(super) const AREAS: &[Area] = &[
     log_lines::AREA,
     timer_queues::AREA,
     detection::AREA,
+    transcripts::AREA,
     store::AREA,
 ];

@@ -73,10 +73,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/epoch/shard.rs", "part.clone().map(", "part.clone().filter(|_| false).map(")],
     },
     Mutant {
-        bug: "a reader's lost report is never sent again",
-        edits: &[("cluster/src/worker/epoch/input_reader.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
-    },
-    Mutant {
         bug: "a late proposal is accepted as a view",
         edits: &[("cluster/src/control/mod.rs", "view.number == self.view_number() + 1 && view.has", "view.has")],
     },
