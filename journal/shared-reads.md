@@ -69,7 +69,7 @@ before, and the redo covers the rest. From the view until all workers ran took 9
 - **A slow disk under Kafka's active controller.** The watchdog asks the other two controllers to depose that node, and then sends its fence to whichever of them is active. But they went on
   following a controller that still answered, so nobody was sent the fence. In two trials of three, calls took over 9 s and 1.7 million got `retry`; in the third, 2.1 s and 195,000. The node now also sends the
   fence to itself (48e5720). Three more trials gave 6.0, 5.7 and 4.5 s, and 650,000 to 820,000. So the worst case is better, the last trial was worse, and the target is still missed.
-  No test covers this change.
+  A test covers this change only [since later](bugs/U9.md).
 - Under an overload of 400,000 calls a second, the watchdog once fenced a Kafka node that had no fault.
 - A new worker that read a shard had not learned an epoch's size, and refused 624 calls while the cluster grew (fixed in 2560c7d).
 

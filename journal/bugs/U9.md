@@ -10,10 +10,16 @@ Mirrors are in the simulator's `--shared-reads` runs. They are often behind, sho
 
 `a_call_that_spins` failed once on a busy machine, when a worker was evicted as slow. An evicted worker goes on with the call and reports it, and so does its heir. That is right, but the test allowed only one report. It now allows another only from a worker that was evicted first. `a_call_that_spins_while_its_worker_is_evicted` causes that on purpose.
 
-**Test.** `commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down`, in `testing/chaos/src/injection.rs`, and `values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill`.
+The fence for a slow Kafka controller is part of the launcher, which the simulator leaves out. It now runs against three scripted controllers that speak Kafka's protocol. In one test they depose the slow node, in one they go on following it, and in one it is frozen. The second fails without commit 48e5720.
+
+Four tests counted a cluster's workers at one moment. At a load average of 186, one of them failed because a worker had just been evicted as slow. They now wait for the missing worker, but only if a coordinator has evicted a live one. Another test looked every 50 ms for the absence of a worker that `up` may restart at once. It now waits for the end of that process.
+
+The runner of the known bugs took a script that could not be compiled for a broken promise. And it waited for ever for a script that was out of time and ignored SIGINT, as every script does in a shell's background job. It now wants the verdict in the output, and kills such a script.
+
+**Test.** `commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down`, in `testing/chaos/src/injection.rs`, and `values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill`. The tests of the fence are in `testing/infra/src/kafka/watchdog.rs`.
 
 **Cost.** None.
 
-**Still open.** The fence for a slow Kafka controller is in no simulation. The four tests that failed at a load average of over 100 have not been traced.
+**Still open.** The four tests that failed at a load average of over 100 have not been traced.
 
 **Attacked.** An independent check found that any later eviction of a worker excused its repeated report. Now the eviction must lie between the two runs. The test of erasures failed when workers ignored them.

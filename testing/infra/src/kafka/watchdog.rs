@@ -201,6 +201,31 @@ fn try_connect(peer: &Peer) -> Reach {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::kafka::scripted_controllers::Quorum;
+
+    /// Has broker 1 fenced, whose controller is the active one.
+    fn fence_the_active_node(hold: Duration, ignores_resignations: bool) -> Quorum {
+        let quorum = Quorum { active: 1, ignores_resignations, max_fences: 3, ..Quorum::default() };
+        let (peers, quorum) = quorum.serve();
+        fence(&peers, 1, 77, hold);
+        std::mem::take(&mut quorum.lock().unwrap())
+    }
+
+    #[test]
+    fn a_slow_node_is_deposed_and_then_kept_fenced_by_its_successor() {
+        assert_eq!(fence_the_active_node(Duration::MAX, false).fences, [(0, 1, 77); 3]);
+    }
+
+    #[test]
+    fn a_slow_node_that_the_others_keep_following_is_fenced_by_its_own_controller() {
+        assert_eq!(fence_the_active_node(Duration::MAX, true).fences, [(1, 1, 77); 3]);
+    }
+
+    #[test]
+    fn a_frozen_node_is_fenced_once_without_waiting_for_its_controller() {
+        let quorum = fence_the_active_node(Duration::ZERO, false);
+        assert_eq!((quorum.fences, quorum.requests[1]), (vec![(0, 1, 77)], 0));
+    }
 
     #[test]
     fn a_broker_that_refuses_both_peers_is_not_reached() {
