@@ -10,7 +10,8 @@ The launcher asks exactly when states change: while an empty or doubted disk wai
 The tests' store restarts a node that ends by itself, as `up` does, and prints why it ended. A failed test shows a crashed daemon's assertion or signal with its backtrace.
 
 **Test.** The race is inside Ceph, so no test can force it. We changed the primaries several times a second while six threads asked. With the old question an OSD crashed within 34,000 answers. With the new one none did in 964,000.
-`daemons_that_crash_while_a_new_replica_joins_come_back`, in `testing/infra/tests/ceph.rs`, tests the restart. `a_group_counts_only_once_it_has_peered_and_lacks_nothing` is beside the code.
+`daemons_that_crash_while_a_new_replica_joins_come_back`, in `testing/infra/tests/ceph.rs`, tests the restart.
+The new question is tested by `a_group_counts_only_once_it_has_peered_and_lacks_nothing`, beside the code, and by `an_empty_osd_is_filled_from_the_only_one_that_is_up`, in `testing/infra/src/ceph/test_store.rs`.
 
 **Cost.** One more short process for each check.
 

@@ -10,6 +10,7 @@ use epochwright_local::{http_client, wait_until};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
 use super::cli::{CephCli, output};
+use crate::daemon::kill_with_parent;
 
 const BUCKET: &str = "epochwright";
 /// Ceph's own ports need no key, so keeping this key secret would protect nothing.
@@ -61,7 +62,8 @@ fn create_bucket(cli: &CephCli, listen: SocketAddr) -> anyhow::Result<()> {
     let (bucket, credentials) = bucket(listen)?;
     let url = bucket.create_bucket(&credentials).sign(2 * BUCKET_TIMEOUT);
 
-    let mut gateway = daemon(cli, listen).arg("--log-to-stderr=false").spawn()?;
+    // If it outlived this launcher, `up` would take it for the node, and nobody would finish the job.
+    let mut gateway = kill_with_parent(daemon(cli, listen).arg("--log-to-stderr=false")).spawn()?;
     wait_until(BUCKET_TIMEOUT, || {
         TcpStream::connect(listen).is_ok() || !matches!(gateway.try_wait(), Ok(None))
     });

@@ -419,6 +419,21 @@ mod tests {
         rados(&store, &["stat", "only-on-two"]).map(drop)
     }
 
+    /// Its placement groups then have peered, but do not serve.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn an_empty_osd_is_filled_from_the_only_one_that_is_up() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.await_caught_up()?;
+        rados(&store, &["create", "kept"])?;
+        ["osd-1", "osd-2"].into_iter().try_for_each(|node| store.kill(node))?;
+        fs::remove_dir_all(store.data_dir("osd-2")?)?;
+        store.revive_only(|node| node == "osd-2")?;
+        let has_two = || health::complete_copies(&store.cli) == Some(2);
+        ensure!(wait_until(TIMEOUT, has_two), "the empty OSD was not filled\n{}", store.logs());
+        rados(&store, &["stat", "kept"]).map(drop)
+    }
+
     /// Flips a bit wherever the written parts of a file hold `text`.
     fn flip_all(file: &Path, text: &str) -> anyhow::Result<usize> {
         flip_where(file, text.as_bytes(), |_| true)
