@@ -327,3 +327,42 @@ Each was repeated once, after the fixes for H7 and H45, at load averages of 40 t
 
 **The first reproductions, at de1c71ba.** Of 110 scripts, 107 held. Those of [H30](bugs/H30.md) and [H37](bugs/H37.md) failed, and fail in some runs, so both bugs have a remainder.
 [H35](bugs/H35.md)'s could not run, and then held in four of six more runs. In the one that we examined, the new OSD had started, but the script never saw the line that it waits for in the monitors' logs.
+
+## Other promises again, at commit 161bbe7c
+
+An independent check tried what earlier ones had not reached, and variations of the known bugs. The load average was 20 to 180.
+**No committed call was lost, and no reply under faults differed from the model's.** It found 13 bugs, mostly in clients, exports and the gateway's limits.
+
+| subject | promises | what ran | result |
+|---|---|---|---|
+| Wrong clocks | P67, P71 to P75, P112, P118, P121 | Seeds 31011, 31014 with scaling, and 31015 on Kafka and Ceph: 84,548 requests in Python. The clock of one machine of three jumped 40 times, by 3 s to 158 years, among kills, freezes, upgrades and purges. | held; the longest gap was 21.3 s |
+| All clocks jump | P29, P71, P100 | Ahead, and then back during a crash of all nodes, six times. Backups, purges and restores beside a wrong clock. | held |
+| Scaling | P109, P112 | Seed 31013: 26,664 requests, with nine changes of size among other faults. | held |
+| Two faults at once | P65 | Seed 31012: 38,159 requests. Objects were removed, cut, swapped or flipped 12 times, each time with a node's failure, and put back later. Twice, all objects were lost for good. | no wrong answer; commits stopped after the loss for good |
+| A failing S3 | P65, P102 to P104 | Seeds 31041 and 31042: 38,240 replies and 38 backups, with late writes and deletions, garbled answers, incomplete listings and killed workers. | held |
+| Power cuts | P1, P5, P67 | Seeds 31001 to 31004: 58 cuts on the embedded log, also with full disks and failing writes. Cuts right after `credentials`, `token add`, `backup`, `restore`, `export`, `purge` and `upgrade`. | held |
+| Events | P85, P89, P93, P101 | Seeds 31031, and 31032 on Kafka: readers that pause, beside kills and purges. A webhook that was killed 12 times, with a failing receiver. | held |
+| Tokens and hostile input | P134 to P136, P139 to P141 | Seven tokens on 15 requests, about 20 floods, and 16 hostile arguments in Python. | V8 to V11 |
+| Clients | P126 to P128 | Forks, and calls and events through a proxy that cuts and garbles. | W30, W31, W34, H46, H48 |
+| The rest | P78, P95, P96, P119, P125 | 160,000 timers at once, exports of odd values, 34 refusals that Python code tries to catch, and the Rust tutorial as written. | W32, W33, W35, B18 |
+
+| bug | found |
+|---|---|
+| V8 | Without a token, 6.5 MB of HTTP/2 requests took a gateway to 2.5 GB. |
+| W30 | The Python client gave an event another ID than the webhook does. The second fix for [W27](bugs/W27.md) had caused that. |
+| W34 | The Rust client sent `Some(f64::INFINITY)` as `None`, and one variant of an untagged enum as another. The calls committed. |
+| W35 | A pure function under `functools.cache` took one instant in two offsets for the same argument. A call got the wrong date, and its replay stopped the cluster. |
+| W32 | A Python application's `export` printed `null` for an infinity or a NaN. |
+| W33 | Beside a map key that is not text, `export` printed times and 128-bit integers as lists of bytes. It also merged two keys. |
+| W31 | In Python, a stream with `follow=False` looked complete if its client was closed meanwhile. |
+| V9 | A token that may call nothing got most other calls refused, with batches of junk whose rejections it never read. |
+| V10 | One short argument froze a Python gateway, through an enum's `_missing_`, or through `int` of a `Decimal` in `__post_init__`. |
+| V11 | Each new value of an `IntFlag` argument stayed in the memory of a gateway and a worker. |
+| H46 | One result or event with a repeated name blocked the TypeScript client's stream, and the other calls of its batch. |
+| H48 | 20,000 calls that kept getting `retry` held up all other calls of a Python client. |
+| B18 | Without a terminal, a signal to the process group of `up` left no last checkpoint, so an edited application was refused. |
+
+The check itself was wrong twice, and was corrected by its author. It first gave all Python nodes the same clock, and it took a partial backup for a damaged one.
+
+It did not reach the containers (P132), for lack of a Docker engine. Nor did it reach power cuts on XFS or on Kafka and Ceph, wrong clocks on Kafka's and Ceph's own machines, variations of [W6](bugs/W6.md) and [W12](bugs/W12.md),
+or P62 to P64, P70, P111, P117, P131, P137, P138 and P142. The runs with a model used only Python.
