@@ -28,6 +28,9 @@ pub(crate) struct Worker {
     /// and the workers' busy time in them adds up to this fraction. The rest is left for the calls that
     /// were already admitted, and for loading.
     pub(crate) replay_divisor: u32,
+    /// Slow functions get only the second of those limits. Once they have passed it, the next epoch waits
+    /// this long for the log or the store to take their writes.
+    pub(crate) cover_timeout: Duration,
     /// A worker spends about this share of an epoch's time on its timers, and of the time for which
     /// they had waited for it. Calls then wait about a third longer while timers have a backlog.
     pub(crate) timer_share: f64,
@@ -133,6 +136,7 @@ pub(super) const WORKER: Worker = Worker {
     catch_up_divisor: 4,
     unspilled_divisor: 6,
     replay_divisor: 3,
+    cover_timeout: Duration::from_secs(1),
     timer_share: 0.25,
     min_timer_budget: Duration::from_millis(2),
     max_timer_budget: Duration::from_millis(20),

@@ -10,14 +10,18 @@ pub(crate) struct Counter {
     version: String,
     /// Workers that differ in this are an application that is not deterministic.
     stride: u8,
-    functions: [Function; 3],
+    functions: [Function; 4],
 }
 
 impl Counter {
     pub(crate) fn new(version: String, stride: u8) -> Self {
         let function =
             |name: &str| Function { entity: "counter".into(), name: name.into(), internal: false };
-        Self { version, stride, functions: ["add", "time", "add_later"].map(function) }
+        Self {
+            version,
+            stride,
+            functions: ["add", "time", "add_later", "add_and_fill"].map(function),
+        }
     }
 }
 
@@ -41,6 +45,9 @@ impl Application for Counter {
         if self.functions[usize::from(call.function.0)].name == "add_later" {
             scope.schedule(None, 0, Invocation { function: FunctionId(0), ..call })?;
             return Ok(b"null"[..].into());
+        }
+        if self.functions[usize::from(call.function.0)].name == "add_and_fill" {
+            scope.write(FieldId::named("filling"), &[7; 10_000]);
         }
         let count = match scope.read(COUNT)? {
             Some(Stored::Small(&[count])) => count + self.stride,

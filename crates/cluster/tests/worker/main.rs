@@ -18,6 +18,8 @@
 //! | `call-time ID [shard=]` | append a call that returns the cluster's time |
 //! | `call-later ID` | append a call that sets a timer, which adds as soon as it can |
 //! | `busy` | from now on, workers count all the time that passes as work |
+//! | `slow MS` | from now on, each run of a function counts as this long, although no time passes |
+//! | `call-large ID` | append a call that also writes 10 kB |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, `saves`, `loads`, or `W`'s control reads |
@@ -32,6 +34,7 @@ mod world;
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use epochwright_cluster::worker::Settings;
@@ -88,6 +91,8 @@ impl Runner for World {
             }
             ("call-later", [id]) => self.call_other("add_later", 0, id),
             ("busy", []) => self.is_busy = true,
+            ("slow", [millis]) => self.run_millis.store(millis.parse()?, Relaxed),
+            ("call-large", [id]) => self.call_other("add_and_fill", 0, id),
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
             ("kill", names) => names.iter().for_each(|name| self.kill(name)),
@@ -150,6 +155,9 @@ scenarios! {
     workers_are_lost_as_the_store_returns
     long_epochs
     gap_in_a_redo_log
+    slow_calls_are_spilled
+    slow_calls_after_a_gap
+    oversized_redo_entry
     trimming
     trimming_during_a_move
     divergence

@@ -143,7 +143,7 @@ impl RedoLogs {
         self.by_author.get(&author)?.entries.back().filter(|entry| entry.epoch == epoch)
     }
 
-    /// The next entries to spill, if the log's epochs took longer than `long`. They end at
+    /// The next entries to spill, if the log's epochs took `long`. They end at
     /// `confirmed`, and fit in `room` bytes unless there is only one.
     pub(crate) fn take_unspilled(
         &mut self,
@@ -152,7 +152,7 @@ impl RedoLogs {
         long: Duration,
         room: usize,
     ) -> Vec<&RedoEntry> {
-        let redo_log = self.by_author.get_mut(&author).filter(|redo_log| redo_log.took > long);
+        let redo_log = self.by_author.get_mut(&author).filter(|redo_log| redo_log.took >= long);
         let Some(RedoLog { entries, spilled, .. }) = redo_log else { return Vec::new() };
         let (mut taken, mut bytes) = (Vec::new(), 0);
         for entry in entries.range(entries.partition_point(|entry| entry.epoch <= *spilled)..) {
@@ -164,6 +164,12 @@ impl RedoLogs {
             taken.push(entry);
         }
         taken
+    }
+
+    /// Whether there are entries to spill.
+    pub(crate) fn has_unspilled(&self, author: Author) -> bool {
+        let redo_log = self.by_author.get(&author);
+        redo_log.is_some_and(|it| it.entries.back().is_some_and(|last| last.epoch > it.spilled))
     }
 
     /// Frees memory by dropping the ends of long redo logs. Those epochs can be replayed instead.

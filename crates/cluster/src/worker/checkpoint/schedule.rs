@@ -48,6 +48,8 @@ pub(crate) struct Effort {
     pub(crate) time: Duration,
     /// The busy time of all workers together, which is what one worker would need to replay them.
     pub(crate) work: Duration,
+    /// The part of that which slow functions took.
+    pub(crate) slow_work: Duration,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -98,16 +100,22 @@ impl CheckpointSchedule {
         self.epochs_since += 1;
     }
 
-    pub(crate) fn note_effort(&mut self, epoch: Epoch, Effort { time, work }: Effort) {
+    pub(crate) fn note_effort(&mut self, epoch: Epoch, effort: Effort) {
         self.sums_before.push_back((epoch, self.sum));
-        self.sum = Effort { time: self.sum.time + time, work: self.sum.work + work };
+        self.sum.time += effort.time;
+        self.sum.work += effort.work;
+        self.sum.slow_work += effort.slow_work;
     }
 
     /// What the unsaved epochs after `epoch` took.
     pub(crate) fn effort_after(&self, epoch: Epoch) -> Effort {
         let first = self.sums_before.partition_point(|(other, _)| *other <= epoch);
         let before = self.sums_before.get(first).map_or(self.sum, |(_, sum)| *sum);
-        Effort { time: self.sum.time - before.time, work: self.sum.work - before.work }
+        Effort {
+            time: self.sum.time - before.time,
+            work: self.sum.work - before.work,
+            slow_work: self.sum.slow_work - before.slow_work,
+        }
     }
 
     /// About how long a replay from the last announced checkpoint would take.

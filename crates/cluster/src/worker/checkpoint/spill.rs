@@ -6,25 +6,28 @@
 //! its start, to one shard. If a recovery finds both the author and its backup gone, that shard's
 //! reader looks for the entries there and sends them to the new owners.
 //!
-//! - Only entries of confirmed epochs are spilled. They lie after the checkpoint's input, and so
-//!   are trimmed with the input and no sooner.
+//! - An entry is spilled only once the epoch before it is confirmed. It then lies after the input of
+//!   every checkpoint that needs it, and so is trimmed with the input and no sooner.
+//! - An entry that is too large for one record is spilled in [pieces](Piece).
 //! - One append is in flight at a time, and is repeated until it succeeds. So the first copies of
 //!   the entries are in order.
 //! - No answer depends on a spilled record. Readers of input skip it, and a redo checks its
 //!   digests.
 //! - Spills are about three times the bytes of the calls, and a log may have no room for them. So
-//!   they give way while calls are late.
+//!   they give way while calls are late. The exception is a backlog of slow calls, whose writes are few
+//!   and whose replay is long. That makes a spill *urgent*.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Epoch, WorkerIndex};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::redo_log::{Author, RedoEntry};
 use crate::tuning::TUNING;
-use crate::worker::{Context, Effect};
+use crate::worker::{Context, Effect, Wake};
 
 /// The first byte, where a record of calls has its format. A checksum of the rest follows.
 const TAG: u8 = 0x80;
@@ -39,35 +42,87 @@ pub(crate) struct Spiller {
     late_since: Option<Duration>,
     /// The runs of consecutive epochs that were spilled, each as its first and its last.
     spilled: VecDeque<[Epoch; 2]>,
+    /// An encoded entry that is being spilled in pieces, with its epoch and the bytes sent so far.
+    oversized: Option<(Epoch, Vec<u8>, usize)>,
+}
+
+/// Part of an encoded entry. It follows an empty list of entries, in a record of its own.
+#[derive(Serialize, Deserialize)]
+struct Piece<'a> {
+    epoch: Epoch,
+    start: usize,
+    is_last: bool,
+    #[serde(with = "serde_bytes")]
+    bytes: &'a [u8],
 }
 
 impl Spiller {
-    /// Needs no timer of its own, since even an idle cluster has epochs.
-    pub(crate) fn advance(&mut self, cx: &mut Context, author: Author) {
-        if self.is_appending || cx.now.elapsed < self.next_at || self.gives_way(cx.now.elapsed) {
-            return;
+    /// Returns when its pause ends. Only an urgent spill needs that, since even an idle cluster has epochs.
+    pub(crate) fn advance(&mut self, cx: &mut Context, author: Author, is_urgent: bool) -> Wake {
+        if self.is_appending || !is_urgent && self.gives_way(cx.now.elapsed) {
+            return None;
         }
+        if cx.now.elapsed < self.next_at {
+            return Some(self.next_at);
+        }
+        self.oversized.take_if(|(epoch, ..)| *epoch <= cx.history.base());
+        let record = match self.oversized {
+            Some(_) => self.next_piece(cx, author),
+            None => self.next_entries(cx, author, is_urgent),
+        }?;
+        self.is_appending = true;
+        while self.spilled.pop_front_if(|[_, last]| *last < cx.history.base()).is_some() {}
+        let (view, shard) = (author.0, shard_of(cx, author.1));
+        cx.effects.push_back(Effect::Spill { view, shard, record });
+        None
+    }
+
+    fn next_entries(&mut self, cx: &mut Context, author: Author, is_urgent: bool) -> Option<Bytes> {
         let confirmed = cx.history.last_cut().map_or(0, |cut| cut.epoch);
-        let long = cx.settings.unsaved_time / TUNING.worker.spill_divisor;
-        let entries =
-            cx.redo_logs.take_unspilled(author, confirmed, long, TUNING.worker.spill_bytes);
-        if entries.is_empty() {
-            return;
+        // An urgent entry goes to the log beside its cut.
+        let (last, long) = match is_urgent {
+            true => (confirmed + 1, Duration::ZERO),
+            false => (confirmed, cx.settings.unsaved_time / TUNING.worker.spill_divisor),
+        };
+        let room = piece_bytes(cx);
+        let entries = cx.redo_logs.take_unspilled(author, last, long, room);
+        let record = encode(&(author, Some(&entries).filter(|it| !it.is_empty())?));
+        if let [entry] = entries[..]
+            && record.len() > cx.settings.record_bytes
+        {
+            drop(record);
+            let encoded = postcard::to_stdvec(entry).expect("a vector takes any write");
+            self.oversized = Some((entry.epoch, encoded, 0));
+            return self.next_piece(cx, author);
         }
-        let record = encode(author, &entries);
-        // An entry that is too large leaves a gap, and a recovery replays from there.
-        if record.len() <= cx.settings.record_bytes {
-            self.is_appending = true;
-            for RedoEntry { epoch, .. } in entries {
-                match self.spilled.back_mut() {
-                    Some([_, last]) if *last + 1 == *epoch => *last = *epoch,
-                    _ => self.spilled.push_back([*epoch; 2]),
-                }
-            }
-            while self.spilled.pop_front_if(|[_, last]| *last < cx.history.base()).is_some() {}
-            let (view, shard) = (author.0, shard_of(cx, author.1));
-            cx.effects.push_back(Effect::Spill { view, shard, record });
+        entries.iter().for_each(|entry| self.note_spilled(entry.epoch));
+        Some(record)
+    }
+
+    fn next_piece(&mut self, cx: &Context, author: Author) -> Option<Bytes> {
+        let (epoch, encoded, sent) = self.oversized.as_mut()?;
+        let (epoch, start) = (*epoch, *sent);
+        *sent = encoded.len().min(start + piece_bytes(cx));
+        let is_last = *sent == encoded.len();
+        let piece = Piece { epoch, start, is_last, bytes: &encoded[start..*sent] };
+        let record = encode(&(author, Vec::<RedoEntry>::new(), piece));
+        if is_last {
+            self.oversized = None;
+            self.note_spilled(epoch);
         }
+        Some(record)
+    }
+
+    fn note_spilled(&mut self, epoch: Epoch) {
+        match self.spilled.back_mut() {
+            Some([_, last]) if *last + 1 == epoch => *last = epoch,
+            _ => self.spilled.push_back([epoch; 2]),
+        }
+    }
+
+    /// Whether it has more to spill.
+    pub(crate) fn is_behind(&self, cx: &Context, author: Author) -> bool {
+        self.oversized.is_some() || cx.redo_logs.has_unspilled(author)
     }
 
     /// The last epoch that a recovery could redo from the log, starting at the checkpoint `base`. It
@@ -99,9 +154,13 @@ pub(crate) fn shard_of(cx: &Context, author: WorkerIndex) -> u16 {
     author % cx.identity.shards
 }
 
-fn encode(author: Author, entries: &[&RedoEntry]) -> Bytes {
+fn piece_bytes(cx: &Context) -> usize {
+    TUNING.worker.spill_bytes.min(cx.settings.record_bytes / 2)
+}
+
+fn encode(body: &impl Serialize) -> Bytes {
     let mut record = vec![TAG; HEADER_BYTES];
-    postcard::to_io(&(author, entries), &mut record).expect("a vector takes any write");
+    postcard::to_io(body, &mut record).expect("a vector takes any write");
     let checksum = xxh3_64(&record[HEADER_BYTES..]);
     record[1..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
     record.into()
@@ -115,6 +174,37 @@ pub(crate) fn body(record: &[u8]) -> Option<&[u8]> {
     (*checksum == xxh3_64(body).to_le_bytes()).then_some(body)
 }
 
-pub(crate) fn decode(record: &[u8]) -> Option<(Author, Vec<RedoEntry>)> {
-    postcard::from_bytes(body(record)?).ok()
+/// Reads spilled records, in the order of their shards.
+#[derive(Default)]
+pub(crate) struct SpillReader {
+    /// The pieces so far of each author's latest oversized entry.
+    partial: BTreeMap<Author, (Epoch, Vec<u8>)>,
+}
+
+impl SpillReader {
+    /// The entries that this record completes, if it is from one of `authors`.
+    pub(crate) fn read(
+        &mut self,
+        record: &[u8],
+        authors: &[Author],
+    ) -> Option<(Author, Vec<RedoEntry>)> {
+        let (author, rest) = postcard::take_from_bytes(body(record)?).ok()?;
+        let rest = authors.contains(&author).then_some(rest)?;
+        let (entries, rest) = postcard::take_from_bytes(rest).ok()?;
+        if rest.is_empty() {
+            return Some((author, entries));
+        }
+        let Piece { epoch, start, is_last, bytes } = postcard::from_bytes(rest).ok()?;
+        let (latest, encoded) = self.partial.entry(author).or_default();
+        if epoch > *latest {
+            (*latest, *encoded) = (epoch, Vec::new());
+        }
+        // A repeated append leaves a copy of a piece, at any later place.
+        if (epoch, start) != (*latest, encoded.len()) {
+            return None;
+        }
+        encoded.extend_from_slice(bytes);
+        let whole = is_last.then(|| std::mem::take(encoded))?;
+        Some((author, vec![postcard::from_bytes(&whole).ok()?]))
+    }
 }

@@ -51,6 +51,8 @@ pub(crate) struct EpochStatus {
     pub(crate) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
     pub(crate) full: bool,
+    /// A recovery would have to replay too many slow calls, so this epoch runs no transaction.
+    pub(crate) sheds_all: bool,
     /// Some worker has requests that wait for the store.
     pub(crate) has_reply_lookups: bool,
     pub(crate) events: EventProgress,
@@ -81,6 +83,7 @@ impl Merge for PeerSummary {
         ours.draining += theirs.draining;
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
+        ours.sheds_all |= theirs.sheds_all;
         ours.has_reply_lookups |= theirs.has_reply_lookups;
         ours.events.merge(&theirs.events);
         ours.blocked_topics.extend(theirs.blocked_topics.iter().cloned());

@@ -23,7 +23,7 @@ use epochwright_engine::{Epoch, Partition, PartitionId, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::worker::checkpoint::redo_log::{Author, Digest, RedoEntry, backup};
-use crate::worker::checkpoint::spill;
+use crate::worker::checkpoint::spill::{self, SpillReader};
 use crate::worker::epoch::membership::Membership;
 use crate::worker::{Context, Effect};
 use crate::{View, Wait, shard_reader};
@@ -47,6 +47,7 @@ enum Stage {
     Reading {
         shards: BTreeSet<u16>,
         authors: Vec<Author>,
+        reader: SpillReader,
     },
     /// Sending redo batches. It holds the digests of the entries that this member sent.
     Sending(Vec<(Epoch, u64)>),
@@ -91,20 +92,20 @@ impl Redo {
         }));
         // Encoding the batches can take seconds. It is left to the next turn, so that the heartbeats
         // show the new view meanwhile. A member that stays in an old one is evicted.
-        Self { stage: Stage::Reading { shards, authors }, ..Self::default() }
+        let stage = Stage::Reading { shards, authors, reader: SpillReader::default() };
+        Self { stage, ..Self::default() }
     }
 
     /// Takes the next record of a shard that is being read, or `None` at its end.
     pub(crate) fn read(&mut self, cx: &mut Context, shard: u16, record: Option<Bytes>) {
-        let Stage::Reading { shards, authors } = &mut self.stage else { return };
+        let Stage::Reading { shards, authors, reader } = &mut self.stage else { return };
         cx.progress.advance();
         self.records_read += 1;
         let Some(record) = record else {
             shards.remove(&shard);
             return;
         };
-        if let Some((author, entries)) = spill::decode(&record).filter(|it| authors.contains(&it.0))
-        {
+        if let Some((author, entries)) = reader.read(&record, authors) {
             let needed = entries.into_iter().filter(|entry| entry.epoch > cx.history.base());
             needed.for_each(|entry| cx.redo_logs.extend(author, entry));
         }
@@ -118,7 +119,7 @@ impl Redo {
 
     /// Begins the first step, once the shards have been read.
     fn send_batches(&mut self, cx: &mut Context, membership: &mut Membership) {
-        if let Stage::Reading { shards, authors } = &self.stage
+        if let Stage::Reading { shards, authors, .. } = &self.stage
             && shards.is_empty()
         {
             let redo_logs =

@@ -217,7 +217,9 @@ impl World {
                     let result = String::from_utf8_lossy(result);
                     format!("answers {id} = {result}, from epoch {}", position.epoch)
                 }
-                Answer::SendAgain | Answer::Quarantined => format!("refuses {id}: {answer:?}"),
+                Answer::SendAgain | Answer::Quarantined | Answer::Shed => {
+                    format!("refuses {id}: {answer:?}")
+                }
                 _ => panic!("{answer:?}"),
             };
             self.say(name, text);

@@ -5,6 +5,8 @@ mod effects;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +16,8 @@ use epochwright_cluster::{
     version_hash,
 };
 use epochwright_engine::{
-    Action, Application, Backlog, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
-    PartitionId, Request, Secret, Unmonitored, WorkerIndex,
+    Action, Application, Backlog, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Monitor,
+    Partition, PartitionId, Request, Running, Secret, WorkerIndex,
 };
 
 /// It decides who answers which call, so another would change the transcripts.
@@ -34,6 +36,8 @@ pub(crate) struct World {
     pub(crate) is_store_taken: bool,
     /// Whether workers count all the time that passes as work.
     pub(crate) is_busy: bool,
+    /// How long a run of a function seems to take.
+    pub(crate) run_millis: Arc<AtomicU64>,
     millis: u64,
     nodes: BTreeMap<String, Node>,
     members: BTreeMap<String, Member>,
@@ -53,6 +57,22 @@ pub(crate) struct World {
 struct Stream {
     first: u64,
     records: Vec<Bytes>,
+}
+
+/// An engine's clock, which only functions advance.
+struct RunClock {
+    run_millis: Arc<AtomicU64>,
+    millis: AtomicU64,
+}
+
+impl Monitor for RunClock {
+    fn elapsed(&self) -> Duration {
+        Duration::from_millis(self.millis.load(Relaxed))
+    }
+
+    fn enter(&self, _: Running) {
+        self.millis.fetch_add(self.run_millis.load(Relaxed), Relaxed);
+    }
 }
 
 struct Node {
@@ -80,7 +100,8 @@ impl World {
         self.members.insert(name.into(), member.clone());
         let application_version = code.version().into();
         let identity = Identity { member, application_version, shards: SHARDS as u16, seed: 0 };
-        let engine = Engine::new(code, Box::new(Unmonitored));
+        let clock = RunClock { run_millis: self.run_millis.clone(), millis: AtomicU64::new(0) };
+        let engine = Engine::new(code, Box::new(clock));
         let worker = Worker::new(identity, settings.clone(), engine, Default::default());
         let (frozen, events, control, readers, peers, saving) = Default::default();
         let node = Node { worker, frozen, events, control, readers, peers, saving };
