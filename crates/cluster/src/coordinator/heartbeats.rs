@@ -17,6 +17,8 @@ pub(super) struct Entry {
     progressed: Duration,
     /// When its progress counter last rose.
     pub(super) advanced: Duration,
+    /// The same for its preloads as a member.
+    pub(super) preloaded: Duration,
     /// When it last took a step of a replay, which needs every member.
     pub(super) replayed: Duration,
     /// When it last got further in the control log.
@@ -68,6 +70,9 @@ impl HeartbeatTable {
             let (new, progress) = (heartbeat.condition, heartbeat.self_check.progress);
             let same = old.filter(|old| old.heartbeat.self_check.progress == progress);
             let advanced = same.map_or(now, |old| old.advanced);
+            let progress = heartbeat.self_check.preload_progress;
+            let same = old.filter(|old| old.heartbeat.self_check.preload_progress == progress);
+            let preloaded = same.map_or(now, |old| old.preloaded);
             let same = old.filter(|old| old.heartbeat.condition.read == new.read);
             let read_at = same.map_or(now, |old| old.read_at);
             let in_view = old.filter(|old| old.heartbeat.condition.view == new.view);
@@ -91,6 +96,7 @@ impl HeartbeatTable {
                 heard: now,
                 progressed,
                 advanced,
+                preloaded,
                 replayed,
                 read_at,
                 waits_since,
@@ -143,13 +149,14 @@ impl HeartbeatTable {
             reports.entry(report.incarnation).or_default().push((&prober.member, report));
         }
         let version = view.map_or(0, View::version);
-        ClusterHealth { heartbeats: self, number, version, members, heard, spares, reports }
+        ClusterHealth { heartbeats: self, view, number, version, members, heard, spares, reports }
     }
 }
 
 /// The latest heartbeats, compared with the current view.
 pub(super) struct ClusterHealth<'a> {
     heartbeats: &'a HeartbeatTable,
+    pub(super) view: Option<&'a View>,
     pub(super) number: ViewNumber,
     pub(super) version: u64,
     pub(super) members: &'a [Member],

@@ -7,10 +7,15 @@
 //! Only a finished preload shows that a view fits in memory, and will load in time. So a view that
 //! releases a member is never forced before it is ready, however long that takes. One that only adds
 //! workers makes more room, and is forced in the end, since a preload may never catch up with the
-//! checkpoints. A newcomer whose preload is stuck is not let in, and does not hold up the other changes
-//! for ever. It drops out, and tries again later.
+//! checkpoints. That does not hold for a newcomer with less memory for each partition than any member.
+//!
+//! No preload holds up the other changes for ever. A newcomer that is stuck, or is small and overdue,
+//! drops out and tries again later. A member that is stuck still commits, and the rest may have no room
+//! for its partitions. So it is not evicted. The move is planned again, and gives it nothing new.
 
 use std::time::Duration;
+
+use epochwright_engine::WorkerIndex;
 
 use super::heartbeats::ClusterHealth;
 use crate::tuning::TUNING;
@@ -21,6 +26,8 @@ pub(super) struct Moves {
     current: Option<SeenIntent>,
     /// Until then, the last record that this coordinator proposed may be on its way.
     quiet_until: Duration,
+    /// The fingerprint of the last intent that it proposed in order to avoid stuck members.
+    detour: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -47,7 +54,7 @@ impl Moves {
             first_read,
             last_read: now,
         };
-        *self = Self { current: Some(seen), quiet_until: now };
+        (self.current, self.quiet_until) = (Some(seen), now);
     }
 
     /// What to append now, if anything, on the way to a view with these members.
@@ -59,8 +66,8 @@ impl Moves {
         plan: impl FnOnce() -> View,
     ) -> Option<ControlRecord> {
         // A view that does not fit, or cannot be loaded, would stop all commits. It is never forced.
-        let is_unsafe =
-            health.any_worker(|it| it.condition.lacks_memory) || health.misses_checkpoint();
+        let lacks_memory = health.any_worker(|it| it.condition.lacks_memory);
+        let is_unsafe = lacks_memory || health.misses_checkpoint();
         if let Some(seen) = &mut self.current
             && is_unsafe
         {
@@ -71,8 +78,18 @@ impl Moves {
         }
         let record = match self.seen(now) {
             Some(seen) if !includes_changes(health, members, &seen.intent.view.members) => None,
-            Some(seen) if includes_changes(health, &seen.intent.view.members, members) => {
-                seen.follow_up(now, health)
+            // If the others have no room for a stuck member's gains, that member gets another chance.
+            Some(seen)
+                if includes_changes(health, &seen.intent.view.members, members)
+                    && !(lacks_memory && self.detour == Some(seen.fingerprint)) =>
+            {
+                match seen.around_stuck_members(now, health) {
+                    Some(intent) => {
+                        self.detour = Some(intent.fingerprint());
+                        Some(ControlRecord::Intent(intent))
+                    }
+                    None => seen.follow_up(now, health),
+                }
             }
             _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
         }?;
@@ -114,18 +131,73 @@ impl SeenIntent {
         let advanced = health.lately(member).map_or(now, |it| it.advanced);
         !health.members.contains(member)
             && !self.is_prepared(member, health)
-            && now - advanced.max(self.first_read) >= TUNING.views.stuck_preload
+            && (now - advanced.max(self.first_read) >= TUNING.views.stuck_preload
+                || self.is_overdue(now, health) && self.may_not_fit(member, health))
     }
 
-    /// Whether it only adds workers, and their preloads have had the time to fill their memory.
-    fn is_overdue_growth(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
-        let view = &self.intent.view;
-        let loading = view.members.iter().filter(|member| !self.is_prepared(member, health));
+    /// Whether it would have less memory for each partition than any member has now.
+    fn may_not_fit(&self, member: &Member, health: &ClusterHealth<'_>) -> bool {
+        let room = |view: &View, member: &Member| {
+            let partitions = view.placement.owned_by(view.index_of(member)?).count();
+            Some(health.lately(member)?.heartbeat.condition.state_bytes as f64 / partitions as f64)
+        };
+        let present = health.members.iter().filter_map(|it| room(health.view?, it));
+        room(&self.intent.view, member) < present.reduce(f64::min)
+    }
+
+    /// The same change of members, in which those whose preloads are stuck gain nothing. There is
+    /// none until the other preloads are ready, which shows that the store works.
+    fn around_stuck_members(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Intent> {
+        let (old, planned) = (health.view?, &self.intent.view);
+        let is_stuck = |member: &Member| {
+            let preloaded = health.lately(member).map_or(now, |it| it.preloaded);
+            old.members.contains(member)
+                && now - preloaded.max(self.first_read) >= TUNING.views.stuck_member_preload
+        };
+        let is_resize = planned.version() == old.version()
+            && (planned.adds_to(&old.members) || old.adds_to(&planned.members));
+        let (takers, late): (Vec<_>, Vec<_>) =
+            (0..).zip(&planned.members).partition(|(_, it)| self.is_prepared(it, health));
+        if !is_resize
+            || takers.is_empty()
+            || late.is_empty()
+            || !late.iter().all(|(_, it)| is_stuck(it) || self.is_stuck_newcomer(now, it, health))
+        {
+            return None;
+        }
+        let count = |(index, _): &(WorkerIndex, _)| planned.placement.owned_by(*index).count();
+        let mut counts = Vec::from_iter(takers.iter().map(|taker| (count(taker), taker.0)));
+        let mut view = planned.clone();
+        for (owner, before) in view.placement.owners.iter_mut().zip(&old.placement.owners) {
+            let (new, before) =
+                (&planned.members[usize::from(*owner)], &old.members[usize::from(*before)]);
+            if new != before && late.contains(&(*owner, new)) && is_stuck(new) {
+                *owner = planned.index_of(before).or_else(|| {
+                    let (count, taker) = counts.iter_mut().min()?;
+                    *count += 1;
+                    Some(*taker)
+                })?;
+            }
+        }
+        (view != *planned).then_some(Intent { view, ready: false })
+    }
+
+    /// Whether the preloads have had the time to fill their workers' memory.
+    fn is_overdue(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
+        let loading = self.intent.view.members.iter().filter(|it| !self.is_prepared(it, health));
         let memory =
             loading.filter_map(|it| Some(health.lately(it)?.heartbeat.condition.state_bytes));
+        // The first test spares most polls the second.
+        now - self.first_read >= TUNING.views.intent_timeout
+            && now - self.first_read >= TUNING.views.preload_timeout(memory.max().unwrap_or(0))
+    }
+
+    /// Whether it only adds workers, and need not wait for their preloads any longer.
+    fn is_overdue_growth(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
+        let view = &self.intent.view;
         view.adds_to(health.members)
             && health.members.iter().all(|member| view.members.contains(member))
-            && now - self.first_read >= TUNING.views.preload_timeout(memory.max().unwrap_or(0))
+            && self.is_overdue(now, health)
             && !view.members.iter().any(|member| self.is_stuck_newcomer(now, member, health))
     }
 

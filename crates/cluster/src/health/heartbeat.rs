@@ -75,6 +75,8 @@ pub struct SelfCheck {
     pub engine: EngineState,
     /// Its [`ProgressCounter`](crate::ProgressCounter).
     pub progress: u64,
+    /// The same for the preloads that it makes as a member.
+    pub preload_progress: u64,
     /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.
     pub starved: bool,
     /// Wall time divided by CPU time in its last CPU probe, a short loop that is the same on every

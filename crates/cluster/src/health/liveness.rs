@@ -23,15 +23,23 @@ use crate::{
 /// Rises whenever a recovery gets further, or more of a large frame arrives. Clones share it, so that
 /// it reaches the heartbeats from any thread, also in the middle of a long piece of work.
 #[derive(Clone, Debug, Default)]
-pub struct ProgressCounter(Arc<AtomicU64>);
+pub struct ProgressCounter {
+    count: Arc<AtomicU64>,
+    of_preloads: Arc<AtomicU64>,
+}
 
 impl ProgressCounter {
     pub fn advance(&self) {
-        self.0.fetch_add(1, Ordering::Relaxed);
+        self.count.fetch_add(1, Ordering::Relaxed);
     }
 
     pub fn read(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.count.load(Ordering::Relaxed)
+    }
+
+    /// A second counter, for preloads. In the first, they would hide a stall of a member's epochs.
+    pub fn of_preloads(&self) -> Self {
+        Self { count: Arc::clone(&self.of_preloads), ..self.clone() }
     }
 }
 
@@ -286,6 +294,7 @@ impl Liveness {
             lacks_gateway: self.lacks_gateway,
             engine: self.engine_state(now),
             progress: self.progress.read(),
+            preload_progress: self.progress.of_preloads().read(),
             starved: self.seems_starved(now),
             cpu_probe_slowdown: self.cpu_probe_slowdown,
             round_trip: self.coordinators.0.iter().min().copied(),

@@ -54,6 +54,9 @@ pub struct Views {
     pub(crate) stuck_preload: Duration,
     /// It then waits as after this many failures.
     pub(crate) stuck_preload_failures: usize,
+    /// A member whose preload has made none for this long leaves its gains to the others. That is
+    /// sooner, since a mistake costs only some balance.
+    pub(crate) stuck_member_preload: Duration,
     /// How often a command repeats its request for an upgrade or a drain, so that it does not
     /// expire.
     pub request_interval: Duration,
@@ -111,6 +114,7 @@ pub(super) const VIEWS: Views = Views {
     request_interval: Duration::from_millis(200),
     stuck_preload: Duration::from_secs(45),
     stuck_preload_failures: 6,
+    stuck_member_preload: Duration::from_secs(20),
     request_ttl: Duration::from_secs(2),
     lease_interval: Duration::from_secs(1),
     lease_ttl: Duration::from_secs(30),

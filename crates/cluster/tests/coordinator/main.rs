@@ -598,6 +598,51 @@ fn a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stu
 }
 
 #[test]
+fn a_small_newcomer_is_not_forced_in_and_does_not_hold_up_other_changes() {
+    let mut rig = Rig::running(2);
+    rig.start(2);
+    (rig.workers[2].preloads, rig.workers[2].state_bytes) = (false, 1 << 28);
+    let run = |rig: &mut Rig| {
+        for _ in 0..14 {
+            rig.run(10_000);
+            rig.advance_recovery(2);
+        }
+    };
+    run(&mut rig);
+    assert_eq!(rig.members(), [0, 1]);
+    rig.start(3);
+    run(&mut rig);
+    assert_eq!(rig.members(), [0, 1, 3]);
+}
+
+#[test]
+fn a_member_whose_preload_is_stuck_leaves_its_gains_to_the_others() {
+    let mut rig = Rig::running(3);
+    let before = rig.owned(rig.view(), 0);
+    (rig.workers[0].reads_hang, rig.workers[2].leaving) = (true, true);
+    for _ in 0..4 {
+        assert_eq!(rig.run(15_000), 0, "its preload still advances");
+        rig.advance_preload(0);
+    }
+    assert_eq!((rig.run(21_000), rig.members()), (1, vec![0, 1]));
+    assert_eq!(rig.owned(rig.view(), 0), before);
+}
+
+#[test]
+fn a_stuck_member_is_asked_again_if_the_others_have_no_room_for_its_gains() {
+    let mut rig = Rig::running(3);
+    (rig.workers[0].reads_hang, rig.workers[2].leaving) = (true, true);
+    rig.run(1000);
+    let planned = |rig: &Rig| rig.owned(&rig.intent.as_ref().unwrap().view, 1);
+    assert!((0..3000).any(|_| rig.run(10) == 0 && planned(&rig) > 512));
+    (rig.workers[1].preloads, rig.workers[1].lacks_memory) = (false, true);
+    assert_eq!((rig.run(2000), planned(&rig)), (0, 512));
+    (rig.workers[1].preloads, rig.workers[1].lacks_memory) = (true, false);
+    rig.workers[0].reads_hang = false;
+    assert_eq!((rig.run(1000), rig.members()), (1, vec![0, 1]));
+}
+
+#[test]
 fn a_newcomer_whose_preload_advances_is_waited_for() {
     let mut rig = Rig::running(2);
     rig.start(2);

@@ -1,6 +1,6 @@
 //! Two real coordinators, and workers of which only the `Liveness` is real, on one clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_cluster::coordinator::{Coordinator, Settings};
@@ -40,6 +40,8 @@ pub(crate) struct Worker {
     pub(crate) wait: Wait,
     pub(crate) leaving: bool,
     pub(crate) preloads: bool,
+    /// It is ready only for an intent in which it gains nothing.
+    pub(crate) reads_hang: bool,
     /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
     pub(crate) engine: EngineState,
     /// No intent that has it as a member fits in its memory.
@@ -158,6 +160,7 @@ impl Rig {
             wait: Wait::default(),
             leaving: false,
             preloads: true,
+            reads_hang: false,
             lacks_memory: false,
             misses_checkpoint: false,
             has_saved: None,
@@ -180,6 +183,15 @@ impl Rig {
 
     pub(crate) fn advance_recovery(&self, index: usize) {
         self.workers[index].liveness.progress().advance();
+    }
+
+    pub(crate) fn advance_preload(&self, index: usize) {
+        self.workers[index].liveness.progress().of_preloads().advance();
+    }
+
+    /// How many partitions this view gives that worker.
+    pub(crate) fn owned(&self, view: &View, index: usize) -> usize {
+        view.placement.owned_by(view.index_of(&self.workers[index].member).unwrap()).count()
     }
 
     pub(crate) fn separate(&mut self, these: &[Node], those: &[Node]) {
@@ -236,7 +248,14 @@ impl Rig {
             Some(_) => worker.stuck.unwrap_or(Activity::Running),
             None => Activity::Spare,
         };
-        let prepared = self.intent.as_ref().filter(|_| worker.preloads).map(Intent::fingerprint);
+        let owned = |view: &View| {
+            let me = view.index_of(&worker.member);
+            BTreeSet::from_iter(me.into_iter().flat_map(|me| view.placement.owned_by(me)))
+        };
+        let gains = |it: &Intent| !owned(&it.view).is_subset(&owned(self.log.view().unwrap()));
+        let prepared =
+            self.intent.as_ref().filter(|it| worker.preloads && !(worker.reads_hang && gains(it)));
+        let prepared = prepared.map(Intent::fingerprint);
         let (view, leaving) = (worker.view, worker.leaving);
         let (epoch, step) = if activity == Activity::Running { (self.epoch, 1) } else { (0, 0) };
         let condition =

@@ -349,8 +349,7 @@ impl Storage {
         schema: Option<&SchemaHistory>,
         is_spare: bool,
     ) {
-        // In a member, this progress would hide a stall of its epochs.
-        let counter = if is_spare { self.progress.clone() } else { ProgressCounter::default() };
+        let counter = if is_spare { self.progress.clone() } else { self.progress.of_preloads() };
         let [shared, direct] = [(); 2].map(|()| LoadProgress::new(&counter));
         let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
         let (rate, ramp) = (self.preload_rate, TUNING.store.preload_ramp);
@@ -384,6 +383,7 @@ impl Storage {
         schema: Option<&SchemaHistory>,
     ) {
         let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
+        self.progress.of_preloads().advance();
         // A view may have claimed the preload and be waiting for this, so report progress.
         let [progress, checking] = [(); 2].map(|()| LoadProgress::new(&self.progress));
         self.prepare(ticket, async move {
