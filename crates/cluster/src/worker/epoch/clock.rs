@@ -23,6 +23,7 @@
 //! worker's clock is right if both the store and a coordinator on another host agree with it. Failing that,
 //! a coordinator that has outlived the workers has carried the time. Otherwise the earliest of the
 //! worker's, the store's and the coordinators' clocks counts, since any of them may share a machine.
+//! If that was not the worker's, it goes on asking the others, and catches up once all of them agree with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -62,6 +63,12 @@ pub struct ReceivedClock {
     pub is_remote: bool,
 }
 
+impl ReceivedClock {
+    fn agrees(&self, now: Now) -> bool {
+        is_close(now.unix_micros, advance(self.clock.wall, self.at, now))
+    }
+}
+
 /// One process's knowledge of the cluster's time. It outlives views.
 #[derive(Debug, Default)]
 pub(crate) struct Clock {
@@ -75,6 +82,8 @@ pub(crate) struct Clock {
     /// Since when it has been unsure while machines are absent.
     unsure_since: Option<Duration>,
     is_in_doubt: bool,
+    /// It has taken the time from an earlier wall clock than its own, which may be the wrong one.
+    is_held_back: bool,
     store: StoreClock,
     coordinators: Vec<ReceivedClock>,
     /// Since when the clocks of a view that lacks machines have agreed with the cluster's time.
@@ -141,7 +150,7 @@ impl Clock {
     fn believe(&mut self, time: u64, now: Now) {
         let carried = self.anchor.map_or(0, |_| self.carried(now));
         self.anchor = Some((time.max(carried), now.elapsed));
-        (self.is_sure, self.is_in_doubt) = (true, false);
+        (self.is_sure, self.is_in_doubt, self.is_held_back) = (true, false, false);
     }
 
     /// This worker's vote. If the view lacks machines, `absence` is for how long it has. That
@@ -165,7 +174,17 @@ impl Clock {
                     "other machines are absent, so the coordinators' and the store's clocks help to set the time"
                 );
                 self.believe(time, now);
+                let was_carried = self.coordinators.iter().any(|it| it.clock.carried.is_some());
+                self.is_held_back = time < now.unix_micros && !was_carried;
             }
+        }
+        self.is_held_back &= absence.is_some();
+        if self.is_held_back
+            && self.store_agrees(now)
+            && self.coordinators.iter().all(|it| it.agrees(now))
+        {
+            tracing::warn!("the clock that was behind has been set, so the time catches up");
+            self.believe(now.unix_micros, now);
         }
         Reading { worker, wall: now.unix_micros, carried: self.carried(now), is_sure: self.is_sure }
     }
@@ -173,24 +192,25 @@ impl Clock {
     /// The last paragraph of this module's description has the rules. A clock that is behind the last
     /// cut is wrong, and does not count.
     fn time_after_outage(&self, now: Now) -> Option<u64> {
-        let advance = |time: u64, at| time.saturating_add(micros(now.elapsed.saturating_sub(at)));
         let (wall, carried) = (now.unix_micros, self.carried(now));
         let theirs = |clock: fn(&CoordinatorClock) -> Option<u64>| {
-            let times =
-                self.coordinators.iter().filter_map(|it| Some(advance(clock(&it.clock)?, it.at)));
+            let times = self
+                .coordinators
+                .iter()
+                .filter_map(|it| Some(advance(clock(&it.clock)?, it.at, now)));
             median(times.filter(|time| *time >= carried || is_close(*time, carried)).collect())
         };
         let unless_close = |time| if is_close(wall, time) { wall } else { time };
         let carried_by_them = theirs(|it| it.carried).map(unless_close);
-        let StoreClock::Known { time, between } = self.store else { return carried_by_them };
-        let [latest, earliest] = between.map(|at| advance(time, at));
-        let tolerance = micros(TUNING.worker.clock_tolerance);
-        let latest = latest + micros(TUNING.worker.store_clock_step) + tolerance;
-        let agrees =
-            |it: &ReceivedClock| it.is_remote && is_close(wall, advance(it.clock.wall, it.at));
-        let earliest_allowed = carried.max(earliest.saturating_sub(tolerance));
-        if (earliest_allowed..=latest).contains(&wall) && self.coordinators.iter().any(agrees) {
+        let Some([earliest, latest]) = self.store_time(now) else { return carried_by_them };
+        let agreeing = || self.coordinators.iter().filter(|it| it.agrees(now));
+        let is_confirmed = self.store_agrees(now) && agreeing().next().is_some();
+        if is_confirmed && agreeing().any(|it| it.is_remote) {
             return Some(wall);
+        }
+        // A coordinator on this host that differs from all its other processes is no second machine.
+        if is_confirmed && !self.coordinators.iter().any(|it| it.is_remote) {
+            return carried_by_them.or(Some(wall));
         }
         let clocks = [
             (wall >= carried).then_some(wall),
@@ -198,6 +218,21 @@ impl Clock {
             theirs(|it| Some(it.wall)).map(unless_close),
         ];
         carried_by_them.or(clocks.into_iter().flatten().min()).or(Some(wall))
+    }
+
+    /// What the store's clock shows now, at the least and at the most.
+    fn store_time(&self, now: Now) -> Option<[u64; 2]> {
+        let StoreClock::Known { time, between } = self.store else { return None };
+        let [latest, earliest] = between.map(|at| advance(time, at, now));
+        let margin = TUNING.worker.store_clock_step + TUNING.worker.clock_tolerance;
+        Some([earliest, latest + micros(margin)])
+    }
+
+    fn store_agrees(&self, now: Now) -> bool {
+        self.store_time(now).is_some_and(|[earliest, latest]| {
+            let earliest = earliest.saturating_sub(micros(TUNING.worker.clock_tolerance));
+            (self.carried(now).max(earliest)..=latest).contains(&now.unix_micros)
+        })
     }
 
     /// What a coordinator tells the workers.
@@ -212,7 +247,13 @@ impl Clock {
 
     /// Whether to ask for the store's clock now.
     pub(crate) fn asks_store(&mut self, now: Now) -> bool {
-        let asks = self.is_in_doubt && matches!(self.store, StoreClock::Unasked);
+        let asks = match self.store {
+            StoreClock::Unasked => self.needs_other_clocks(),
+            StoreClock::Asked(_) => false,
+            StoreClock::Known { between: [_, at], .. } => {
+                self.is_held_back && now.elapsed - at >= TUNING.worker.absent_clocks_timeout
+            }
+        };
         if asks {
             self.store = StoreClock::Asked(now.elapsed);
         }
@@ -225,6 +266,10 @@ impl Clock {
             let known = |time| StoreClock::Known { time, between: [at, now.elapsed] };
             self.store = time.map_or(StoreClock::Unasked, known);
         }
+    }
+
+    pub(crate) fn needs_other_clocks(&self) -> bool {
+        self.is_in_doubt || self.is_held_back
     }
 
     /// Whether input should wait for the clocks of absent machines, as of the last reading.
@@ -277,6 +322,11 @@ fn micros(time: Duration) -> u64 {
     time.as_micros() as u64
 }
 
+/// What a clock shows now that showed `time` at that reading of the monotonic clock.
+fn advance(time: u64, at: Duration, now: Now) -> u64 {
+    time.saturating_add(micros(now.elapsed.saturating_sub(at)))
+}
+
 fn is_close(one: u64, other: u64) -> bool {
     one.abs_diff(other) <= micros(TUNING.worker.clock_tolerance)
 }
@@ -319,15 +369,17 @@ mod tests {
         last_cut: (Epoch, u64),
         /// By how much the store's clock is wrong, or nothing if it does not answer.
         store: Option<i64>,
-        /// Each with the error of its clock. The first is on the first machine, and the others are not.
+        /// Each with the error of its clock.
         coordinators: Vec<(Clock, i64)>,
+        /// So many of them, from the first, are on the first machine.
+        near: usize,
     }
 
     impl Cluster {
         fn new() -> Self {
             let (clocks, coordinators) = (Default::default(), vec![(Clock::default(), 0)]);
             let mut cluster =
-                Self { clocks, second: 0, last_cut: (0, 0), store: Some(0), coordinators };
+                Self { clocks, second: 0, last_cut: (0, 0), store: Some(0), coordinators, near: 1 };
             cluster.run(3, |_| vec![0, 0, 0]);
             cluster
         }
@@ -358,7 +410,8 @@ mod tests {
                 let shown =
                     Vec::from_iter((0..).zip(&mut coordinators).map(|(n, (clock, error))| {
                         let now = self.now(*error);
-                        ReceivedClock { clock: clock.show(now), at: now.elapsed, is_remote: n > 0 }
+                        let is_remote = n >= self.near;
+                        ReceivedClock { clock: clock.show(now), at: now.elapsed, is_remote }
                     }));
                 for (clock, now) in self.clocks.iter_mut().zip(nows) {
                     clock.coordinators_answered(shown.clone());
@@ -495,6 +548,40 @@ mod tests {
             cluster.coordinators = vec![(Clock::default(), near), (Clock::default(), far)];
             assert_eq!(cluster.run(15, |_| vec![shared]), Some(0), "{shared} {near} {far}");
         }
+    }
+
+    #[test]
+    fn of_two_coordinators_on_the_workers_host_neither_holds_the_time_back() {
+        let mut cluster = Cluster { near: 2, ..Cluster::new() };
+        cluster.restart(12 * 3600, 0);
+        cluster.coordinators.push((Clock::default(), -3600));
+        assert_eq!(cluster.run(15, |_| vec![0]), Some(0));
+    }
+
+    #[test]
+    fn the_time_catches_up_once_the_clock_that_held_it_back_has_been_set() {
+        for (store, far) in [(-3600, 0), (0, -3600)] {
+            let mut cluster = Cluster { store: Some(store), ..Cluster::new() };
+            cluster.restart(12 * 3600, 0);
+            cluster.coordinators.push((Clock::default(), far));
+            assert_eq!(cluster.run(100, |_| vec![0]), Some(-3600));
+            (cluster.store, cluster.coordinators[1].1) = (Some(0), 0);
+            assert_eq!(cluster.run(12, |_| vec![0]), Some(0));
+            // From then on a jump of these clocks is not followed.
+            cluster.store = Some(YEAR);
+            cluster.coordinators.iter_mut().for_each(|it| it.1 = YEAR);
+            assert_eq!(cluster.run(100, |_| vec![YEAR]), Some(0));
+        }
+    }
+
+    #[test]
+    fn a_right_clock_keeps_the_time_although_a_coordinator_joins_the_wrong_side() {
+        let mut cluster = Cluster { store: Some(YEAR), ..Cluster::new() };
+        cluster.restart(12 * 3600, YEAR);
+        cluster.coordinators.push((Clock::default(), 0));
+        assert_eq!(cluster.run(15, |_| vec![YEAR]), Some(0));
+        cluster.coordinators.push((Clock::default(), YEAR));
+        assert_eq!(cluster.run(100, |_| vec![YEAR]), Some(0));
     }
 
     #[test]
