@@ -76,7 +76,7 @@ impl Waiting {
         !self.groups.is_empty()
     }
 
-    pub(super) fn take_all(&mut self) -> Batch {
+    pub(crate) fn take_all(&mut self) -> Batch {
         self.requests = 0;
         self.batch.clone()
     }

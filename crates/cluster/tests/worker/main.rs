@@ -158,6 +158,7 @@ scenarios! {
     slow_calls_are_spilled
     slow_calls_after_a_gap
     oversized_redo_entry
+    calls_behind_a_long_recovery
     trimming
     trimming_during_a_move
     divergence

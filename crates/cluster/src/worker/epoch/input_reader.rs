@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Batch, Epoch, Refusal, Refusals, WorkerIndex};
+use epochwright_engine::{Batch, Epoch, Refusals, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use super::shard::Shard;
@@ -105,11 +105,17 @@ impl InputReader {
         let (mut input, mut refusals) = (Input::new(), Refusals::new());
         for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty()) {
             let (batches, shed) = shard.take_share(cx, &mut self.usage);
-            let refusal = |(index, flow)| ((shard.number, index), Refusal::Overloaded(flow));
+            let refusal = |(index, refusal)| ((shard.number, index), refusal);
             refusals.append(&mut shed.into_iter().map(refusal).collect());
             input.push((shard.number, batches));
         }
         (input, refusals)
+    }
+
+    /// Call this when a recovery ends.
+    pub(crate) fn note_stale(&mut self, cx: &Context) {
+        let time = cx.now.elapsed.saturating_sub(cx.settings.overload.hopeless_wait);
+        self.shards.iter_mut().for_each(|shard| shard.note_stale(time));
     }
 
     /// Counts the waiting calls for an epoch that takes no input.

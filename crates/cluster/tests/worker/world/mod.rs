@@ -251,7 +251,7 @@ impl World {
         if !self.held.contains(name) {
             node.read_control(&self.control);
         }
-        node.read_shards(&self.shards);
+        node.read_shards(&self.shards, Duration::from_millis(self.millis));
         let now = Now { elapsed: Duration::from_millis(self.millis), unix_micros: self.millis };
         let reported_view = node.worker.condition().view;
         let heard = node.events.drain(..).map(|event| node.worker.handle(now, event)).count();
@@ -306,7 +306,7 @@ impl Node {
         }
     }
 
-    fn read_shards(&mut self, shards: &[Stream]) {
+    fn read_shards(&mut self, shards: &[Stream], read_at: Duration) {
         self.readers.retain(|&shard, &mut (view, ref mut next)| {
             let log = &shards[usize::from(shard)];
             if *next < log.first {
@@ -315,7 +315,6 @@ impl Node {
             }
             for bytes in &log.records[*next as usize..] {
                 let (offset, bytes) = (*next, bytes.clone());
-                let read_at = Duration::ZERO;
                 self.events.push_back(Event::Input { view, shard, offset, bytes, read_at });
                 *next += 1;
             }
