@@ -77,6 +77,7 @@ pub(crate) struct Clock {
     is_sure: bool,
     /// The epoch and the time of the last cut.
     last_cut: (Epoch, u64),
+    last_cut_read_at: Duration,
     /// That cut's view, and how many machines it has.
     view: (ViewNumber, u16),
     /// Since when it has been unsure while machines are absent.
@@ -116,6 +117,7 @@ impl Clock {
     }
 
     fn take_cut(&mut self, cut @ (_, time): (Epoch, u64), [present, usual]: [u16; 2], now: Now) {
+        self.last_cut_read_at = now.elapsed;
         // The time stands still if most clocks have gone back. It must not be carried on then.
         let stands_still = std::mem::replace(&mut self.last_cut, cut).1 == time && present >= usual;
         // A cut that is read late shows too early a time, so only drift can move the anchor back.
@@ -164,8 +166,11 @@ impl Clock {
         self.check(now);
         self.is_in_doubt = false;
         if let Some(absence) = absence.filter(|_| !self.is_sure && self.anchor.is_some()) {
-            let waited = now.elapsed - *self.unsure_since.get_or_insert(now.elapsed);
-            let has_waited = waited.max(absence) >= TUNING.worker.absent_clocks_timeout;
+            let timeout = TUNING.worker.absent_clocks_timeout;
+            // If the view itself came late, the other machines have had their time already.
+            let since = now.elapsed.min(self.last_cut_read_at + timeout);
+            let waited = now.elapsed - *self.unsure_since.get_or_insert(since);
+            let has_waited = waited.max(absence) >= timeout;
             self.is_in_doubt = true;
             if has_waited && let Some(time) = self.time_after_outage(now) {
                 let from_clock = (time as i64 - now.unix_micros as i64) / 1_000_000;
@@ -503,6 +508,14 @@ mod tests {
                 assert_eq!(cluster.run(1, |_| vec![error, 0, 0]), Some(0));
             }
         }
+    }
+
+    #[test]
+    fn a_worker_that_has_long_waited_for_a_view_does_not_wait_again_for_absent_machines() {
+        let mut cluster = Cluster::new();
+        cluster.restart(60, 0);
+        cluster.second += 24;
+        assert_eq!(cluster.run(2, |_| vec![0]), Some(0));
     }
 
     #[test]
