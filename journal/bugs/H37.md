@@ -5,15 +5,25 @@ one worker then stopped commits for 39 to 88 s.
 
 **Cause.** An epoch counted for at most 1 s of unsaved time, on the assumption that a longer one had been waiting.
 
-**Fix.** An epoch counts for its workers' busy time as well as for up to 1 s of waiting. The limit of H38 applies too.
+That was not all. The first fix stopped only new input, and two epochs late, since it used the busy time of the second before. Slow calls that their time
+budgets had deferred went on running. After the replay, the calls that had queued in the log ran before any new one, although their clients had given up.
+The first reproduction then still took 24 to 35 s, of which 16 to 18 s were the replay.
 
-**Test.** The scenario `long_epochs`.
+**Fix.** An epoch counts for its workers' busy time as well as for up to 1 s of waiting. The limits of [H38](H38.md) apply too, which count slow calls
+exactly, and also stop the deferred ones. When a recovery ends, the calls that have waited at a reader for over 3.5 s are not run. Their gateways are
+asked to append them again, and do so if a client still waits. That happens once in each view. As a general rule it would starve calls while epochs are
+long, or while each checkpoint lets in only one epoch.
 
-**Cost.** Slow calls are refused sooner while the store is down.
+**Test.** The scenarios `long_epochs`, `slow_calls_after_a_gap` and `calls_behind_a_long_recovery`. The first reproduction now takes 9 s, of which 8 s are the replay.
 
-**Still open.** The limit bounds the replay, and not the calls that have queued behind it. The first reproduction took 24 to 35 s in nine runs at de1c71ba, on a busy machine, and 22 and 31 s at 40d9e87. In those that we looked at, the replay took 16 to 18 s.
-The rest seems to go to slow calls that were already in the log, and that run before any new one. No fix has been tried. `testing/known-bugs/slow-calls-queue-behind-a-replay.py` shows it in some runs.
-In one of those runs, a lookup just after the recovery differed from the first reply. The script did not keep it, and would count a `retry` as a difference. Seven runs that would have printed it had none.
+**Cost.** Slow calls are refused sooner while the store is down. After a long recovery, a waiting call may need one more append.
+
+**Limits.** A short recovery runs the whole backlog, as the cluster would have without the failure. New calls pass it, but each waits for an epoch with slow calls.
+
+**The lookup that differed.** One early run reported a changed reply, and did not keep it. Its script compared the whole body of each lookup with the first
+reply, so a `retry` counted as a change. A lookup goes through an epoch, and with that backlog an epoch takes up to 3.6 s, of the 5 s that a gateway waits.
+With the old build and every differing lookup printed, one got `retry` after 5 s although the recovery had ended, and all final replies were the same.
+A final reply cannot change there: a lookup is answered from the stored reply, and a replay that differs from its cut's digest stops the worker.
 
 **Attacked.** An independent check read the change and ran its scenario. It also tried long epochs on sixteen workers, with the result
 that [H38](H38.md) gives.

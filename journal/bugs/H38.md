@@ -10,16 +10,27 @@ Nothing noticed that they had a gap.
 have taken 3.3 s, and 6.7 s of all workers' busy time together. That covers an entry that is too large, a redo log that is full,
 and spills that lag.
 
-**Test.** The scenario `gap_in_a_redo_log`.
+That limit missed slow functions on many workers, for which 3.3 s are far too much, and it did not stop deferred calls. So:
+
+- An entry that is too large for a record is spilled in pieces, and leaves no gap.
+- An epoch's last step adds up the time of slow functions on all workers. That is their time beyond 1 ms for each run and 40 ns for each byte, so it is
+  zero where spills could not keep up.
+- Once 3.3 s of that time are uncovered, the redo logs are spilled at once, beside the epoch's cut, also while the store is healthy.
+- At 6.7 s the next epoch waits up to a second for the spill, or for the worker's snapshot. If neither comes, it sheds all calls, the deferred ones too, and input stops.
+
+We did not pause deferred calls instead. A paused call loses the copies that it has gathered, and a replay would make a dry run of it in every such epoch.
+
+**Test.** The scenarios `gap_in_a_redo_log`, `oversized_redo_entry`, `slow_calls_are_spilled` and `slow_calls_after_a_gap`. With sixteen workers, calls of
+1.5 s and a write of 9 MB during the outage, the one worker that returned took a new call after 11 s, where it had needed over 31.
 
 **Cost.** While the store is down, calls are refused after a few seconds of heavy load if a redo log has a gap or its spills lag,
-where they used to go on for 20 s.
+where they used to go on for 20 s. Many workers with slow functions also write to the log while the store is healthy, and a long epoch then waits for an append.
+The frames between workers have two more fields, in protocol 4. Spilled pieces are a new kind of record, which earlier builds skip.
 
-**Still open.** A cluster may always run for 3.3 s without cover, or large ones would stall between ordinary checkpoints. If more
-than about seven fully busy workers are replaced by one, that replay can still take over 30 s.
-A lower limit would stop a large, healthy cluster between its checkpoints. `testing/known-bugs/one-worker-replays-for-many.py` shows it.
-No limit on input can end it. In that script one call on each worker is already 24 s of work, and an epoch's cost is known only once it has run.
-Each cut would have to wait until its epoch's writes are in the log, which puts a second append before every reply. We have not tried that.
+**Still open.** A redo log that is full has a gap, and an epoch's cost is known only once it has run. So one epoch can pass the limit by a call on each
+worker, which is over 30 s of work for twenty workers with calls of 1.8 s. `testing/known-bugs/one-worker-replays-for-many.py` shows it.
+Quick functions may always run for 3.3 s without cover, or a large, healthy cluster would stall between its checkpoints. If more than about eight such
+workers are replaced by one, and their redo logs are full or their spills lag, that replay can also take over 30 s.
 
 **Attacked.** An independent check tried sixteen workers with calls of 1.5 s, a store that was down and a gap in a redo log. The one
 worker that returned had not resumed commits after 32 s. Without the outage and the gap it resumed after 17 s.

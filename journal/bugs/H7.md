@@ -16,9 +16,11 @@ Calls were then still refused in half of the trials. A load had briefly taken a 
 
 **Limits.** A worker learns that a move does not fit only by loading it. So `scale` may ask for such a move, and reports an error after five minutes. Without `up`, or with `--no-restart`, whoever stops the workers must start one again if the rest cannot hold the state.
 
-**Still open.** A member whose preload is stuck holds up its move until that worker is stopped, while commits go on. A worker that was told to stop then stays, and one that returns meanwhile waits with it.
-Commit 3d6868b forced such a move after two minutes. Evicting a member whose preload shows no progress has not been tried. `testing/known-bugs/stuck-member-holds-up-a-move.py` shows it.
-A newcomer with much less memory than the members is let in unchecked, if its preload runs at under 32 MB/s for two minutes. No test shows that.
+A member whose preload was stuck used to hold up its move for ever. Members now report the progress of their preloads. After 20 s without any, and once the other preloads are ready, the move is planned again and gives that member nothing new. If the others have no room for that, it is asked again.
+We do not evict it, since it still commits, and nothing shows that the rest could hold its partitions. If it is the only one that stays, the leaving worker stays too.
+A move that only adds workers is no longer forced if a newcomer would have less memory for each partition than any member has. Such a newcomer joins only once its preload is ready, and makes way for other changes as a stuck one does.
+The tests are `a_member_whose_preload_is_stuck_leaves_its_gains_to_the_others`, `a_stuck_member_is_asked_again_if_the_others_have_no_room_for_its_gains` and `a_small_newcomer_is_not_forced_in_and_does_not_hold_up_other_changes`.
+With real processes, and one member's reads hanging, the leaving worker left. It costs a field in the heartbeat, in protocol 4, and an uneven placement until that member's reads work again.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
 Commits then resumed after 12.5 s. A move is also no longer forced before its preload could have filled the worker's memory. That keeps old objects in the store for longer, and `up` no longer shrinks a cluster whose move takes over 290 s.
@@ -26,4 +28,4 @@ The test is `a_shrink_that_does_not_finish_is_taken_back_and_not_repeated_for_an
 A second check found that a newcomer whose preload was stuck now kept every other worker from joining or leaving, for ever. A spare's preload now reports progress. After 45 s without any, it drops out for 32 s, if other changes wait only for it: `a_newcomer_whose_preload_is_stuck_does_not_hold_up_other_changes`.
 With real processes, it killed the leaving worker during `scale`, once and over and over, also with `--no-restart`, and paused the log for 14 s. Each `scale` ended within 23 s, with the right processes.
 A third check only read that mend, and found nothing.
-A recorded check on a starved machine then saw two returning workers preload for 145 s without getting ready, since no move was forced any more. So one that only adds workers is forced again after two minutes, unless a newcomer's preload is stuck: `a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck`. An independent check read that mend. As at commit 40d9e87, such a move can pause commits until a stuck member is evicted, and can stop them if a newcomer is too small and loads at under 32 MB/s.
+A recorded check on a starved machine then saw two returning workers preload for 145 s without getting ready, since no move was forced any more. So one that only adds workers is forced again after two minutes, unless a newcomer's preload is stuck: `a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck`. An independent check read that mend. It found that such a move could stop commits if a newcomer was too small and loaded at under 32 MB/s, which is mended above.

@@ -22,6 +22,10 @@ because its own last step was. It stayed behind by the whole pause, and held the
 Readings now count as fresh only if the step before them is recent. And a worker that is behind, as after a suspension, follows a
 minority's cuts to within a second.
 
+A time that an earlier clock had held back used to stay behind after that clock was set, as it soon is on a machine that has just booted. The worker
+now goes on asking the store and the coordinators, and catches up once all of them agree with it. And if all coordinators are on the worker's host, one
+that agrees with the worker and the store outvotes the others. A process that differs from the rest of its host is no second machine.
+
 **Test.** The tests in `crates/cluster/src/worker/epoch/clock.rs`, and `a_checkpoint_keeps_the_number_of_machines`. The simulator
 checks that a minority of clocks never moves the time ahead, also while it is alone in the view, and has a planted bug for that.
 `an_epoch_has_a_time_at_which_it_may_have_begun` runs that seed. `wrong_clock.rs`, in `testing/apps/rogue`, has real processes
@@ -40,8 +44,12 @@ clock, since a long stop is the common case, and a process cannot tell whether t
 `one_machine_cannot_move_the_time_although_the_store_shares_its_clock` and `testing/known-bugs/store-shares-the-one-wrong-clock.py`
 show it, and are expected to fail.
 Two clocks that differ are no better: either may be the wrong one. The store does not settle that, since it may share either.
-`the_only_remote_coordinator_cannot_hold_the_time_back_after_a_full_stop` is expected to fail. We take the earlier, since a time that is behind catches up when
-more machines return. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
+`the_only_remote_coordinator_cannot_hold_the_time_back_after_a_full_stop` is expected to fail. In that test the worker and the store show T, and
+the coordinator an hour less. Either the coordinator is behind, or the store is on the worker's machine and that is an hour ahead. Each case has one wrong clock,
+and every process sees the same in both, so any rule that commits is wrong in one of them. An address cannot tell them apart, since a folder has none, and a
+proxy hides the store's. Refusing calls until another machine returns would be right in both. But a lone worker with a wrong clock would then never
+commit, although enough of the cluster is left. We take the earlier clock, since a time that is behind catches up when
+that clock is set or more machines return, and one that is ahead has expired IDs for good. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
 original fault. It is not followed until more machines return, or the workers and coordinators restart.
 Hosts are told apart by their addresses. So containers on one machine count as several, and their clock can outvote a coordinator that has carried the time.
 

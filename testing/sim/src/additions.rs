@@ -56,6 +56,7 @@ pub(crate) async fn nudge_clocks(world: &World) {
         let clock = TRUE_CLOCK + world.below(6_000_000) as u64 - 3_000_000;
         let workers = (0..world.size.get()).filter(|index| index % world.config.hosts == host);
         for worker in workers.filter_map(|index| world.live_worker(index)) {
+            world.trace(format_args!("host {host}: its clock is set wrong"));
             worker.clock.set(clock);
             world.clocks.borrow_mut().wrong.insert(worker.member.machine().into());
         }
