@@ -10,7 +10,7 @@ call whose workers keep being killed is held instead: it gets `retry` and leaves
 begins at 2.5 s and doubles up to 160 s, so that other calls commit between its tries.
 
 A call that ends the process itself now leaves evidence. Before its first isolated retry, the engine's thread gets a seccomp filter that turns its own `_exit`, and a SIGKILL to its own process, into a signal that the worker handles as a crash.
-The other signals that end a process get a handler too, which checks that the process sent them itself. Nothing outside can set either off, and a worker that has had no isolated retry has neither.
+The other signals that end a process get a handler too, which checks that the process sent them itself. The filter also traps those if they are sent to the whole process, since another thread would get them. Nothing outside can set either off, and a worker that has had no isolated retry has neither.
 
 A crash on another thread is evidence too, but only if it is the call's doing. Threads inherit a mark from the thread that starts them, in their timer slack, and each isolated retry has a mark of its own.
 A thread that the retry started counts as the call. Any other thread of the application, such as one of a library's pool, is suspended when it crashes, and the call goes on. If the call waits for it, the call hangs and is reported.
@@ -18,7 +18,7 @@ If the call finishes, the process ends before it can commit, and that counts as 
 
 **Test.** `kills_never_set_a_call_aside_but_hold_it_for_longer_however_often_each_is_reported`, and two tests with real kills in
 `testing/apps/rogue/tests/containment/bad_calls.rs`. The simulator kills workers four times during some calls, and those must get
-their right answers. `calls_that_end_their_process_without_a_trace_are_set_aside` has SIGKILL, `_exit` and SIGALRM.
+their right answers. `calls_that_end_their_process_without_a_trace_are_set_aside` has SIGKILL, `_exit`, SIGALRM, and a SIGABRT to the whole process.
 The three tests after it crash other threads, and so does `test_a_function_whose_native_thread_crashes_is_set_aside` in Python.
 
 **Cost.** A call that ends its process in one of those ways stops three workers before it is set aside. A correct call that meets eight kills or more waits for over 30 s.

@@ -14,8 +14,9 @@ use std::time::Duration;
 use chatty::Chatty;
 use epochwright::{Result, application, entity, functions, value};
 use helper::Helper;
-use nix::sys::signal::{Signal, raise};
+use nix::sys::signal::{Signal, kill, raise};
 use nix::time::ClockId;
+use nix::unistd::Pid;
 
 #[entity]
 pub struct Rogue {
@@ -110,6 +111,10 @@ fn indulge(vice: &str) {
         // SAFETY: it has no preconditions.
         "vanish" => unsafe { nix::libc::_exit(3) },
         "signal" => raise(Signal::SIGALRM).unwrap(),
+        "signal the process" => {
+            kill(Pid::this(), Signal::SIGABRT).unwrap();
+            indulge("spin");
+        }
         "be killed" => {
             let mut killer = std::process::Command::new("sh");
             _ = killer.args(["-c", "kill -9 $PPID"]).status();

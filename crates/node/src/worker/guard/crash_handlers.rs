@@ -74,8 +74,10 @@ pub(super) fn set(guard: Arc<CallGuard>) -> nix::Result<()> {
     }
 }
 
-/// For an isolated retry, by when the program has set its own handlers.
-pub(super) fn catch_other_signals() -> nix::Result<()> {
+/// For an isolated retry, by when the program has set its own handlers. Returns all the signals
+/// that count as a crash.
+pub(super) fn catch_other_signals() -> nix::Result<Vec<Signal>> {
+    let mut caught = Vec::from(FATAL);
     let action = SigAction::new(
         SigHandler::SigAction(on_other_signal),
         SaFlags::SA_ONSTACK,
@@ -88,10 +90,11 @@ pub(super) fn catch_other_signals() -> nix::Result<()> {
             Errno::result(libc::sigaction(signal as c_int, std::ptr::null(), &raw mut old))?;
             if old.sa_sigaction == libc::SIG_DFL {
                 sigaction(signal, &action)?;
+                caught.push(signal);
             }
         }
     }
-    Ok(())
+    Ok(caught)
 }
 
 /// The kernel sends these for causes outside the call, such as a terminal that has closed.

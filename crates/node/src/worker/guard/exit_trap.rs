@@ -3,6 +3,7 @@
 //! After SIGKILL or `_exit`, the next start cannot tell the call's doing from a kill from outside. So
 //! before its first isolated retry the engine thread gets a seccomp filter, which turns its own system
 //! calls for those into SIGSYS. That is evidence against the call, which no other process can forge.
+//! The same goes for any fatal signal to the whole process, which the kernel gives to another thread.
 //!
 //! A filter cannot be removed, and outlasts `exec`. So it matches only system calls made from this
 //! process's copy of the C library, which another program has at another address.
@@ -21,7 +22,7 @@ use super::crash_handlers;
 
 /// The filter lets a system call through that has this as its sixth argument, which none of them uses.
 const PASS: u32 = 0x4550_5752;
-/// What the handler is told of a SIGKILL. Of an exit it is told the status, which is less.
+/// What the handler is told of a signal is this plus its number. Of an exit it is told the status, which is less.
 const KILL: u32 = 256;
 
 /// Offsets into the kernel's `seccomp_data`, of the low halves on a little-endian machine.
@@ -33,8 +34,8 @@ const fn argument(index: u32) -> u32 {
 
 /// Must be called on the engine thread.
 pub(super) fn set() -> anyhow::Result<()> {
-    crash_handlers::catch_other_signals()?;
-    let mut filter = filter(c_library().context("cannot find the C library")?);
+    let fatal = crash_handlers::catch_other_signals()?;
+    let mut filter = filter(c_library().context("cannot find the C library")?, &fatal);
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     let action =
         SigAction::new(SigHandler::SigAction(on_trap), SaFlags::SA_ONSTACK, SigSet::empty());
@@ -59,7 +60,7 @@ fn c_library() -> Option<Range<u64>> {
     maps.lines().filter_map(range).find(|range| range.contains(&inside))
 }
 
-fn filter(code: Range<u64>) -> Vec<sock_filter> {
+fn filter(code: Range<u64>, fatal: &[Signal]) -> Vec<sock_filter> {
     use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_OR};
     use libc::{BPF_RET, BPF_SUB, SECCOMP_RET_ALLOW, SECCOMP_RET_TRAP};
 
@@ -70,10 +71,12 @@ fn filter(code: Range<u64>) -> Vec<sock_filter> {
         [vec![load(offset), skip(BPF_JEQ, value, 0, then.len() as u8)], then].concat()
     };
     let allow = plain(BPF_RET, SECCOMP_RET_ALLOW);
-    let kill = |call: c_long, target: u32, signal_at| {
-        let trap = vec![plain(BPF_RET, SECCOMP_RET_TRAP | KILL)];
-        let trap = only_if(argument(signal_at), libc::SIGKILL as u32, trap);
-        only_if(NUMBER, call as u32, only_if(argument(0), target, trap))
+    let kill = |call: c_long, target: u32, signal_at, others: &[Signal]| {
+        let traps = [Signal::SIGKILL].iter().chain(others).flat_map(|signal| {
+            let trap = vec![plain(BPF_RET, SECCOMP_RET_TRAP | KILL | *signal as u32)];
+            only_if(argument(signal_at), *signal as u32, trap)
+        });
+        only_if(NUMBER, call as u32, only_if(argument(0), target, traps.collect()))
     };
     let exit = vec![
         load(argument(0)),
@@ -91,9 +94,9 @@ fn filter(code: Range<u64>) -> Vec<sock_filter> {
         ],
         only_if(argument(5), PASS, vec![allow]),
         only_if(NUMBER, libc::SYS_exit_group as u32, exit),
-        kill(libc::SYS_kill, process, 1),
-        kill(libc::SYS_tkill, thread, 1),
-        kill(libc::SYS_tgkill, process, 2),
+        kill(libc::SYS_kill, process, 1, fatal),
+        kill(libc::SYS_tkill, thread, 1, &[]),
+        kill(libc::SYS_tgkill, process, 2, &[]),
     ];
     [only_if(ADDRESS + 4, (code.start >> 32) as u32, traps.concat()), vec![allow]].concat()
 }
@@ -112,6 +115,7 @@ extern "C" fn on_trap(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
         if is_trap && status < KILL.into() {
             libc::syscall(libc::SYS_exit_group, status, 0, 0, 0, 0, pass);
         }
-        libc::syscall(libc::SYS_kill, libc::getpid(), libc::SIGKILL, 0, 0, 0, pass);
+        let signal = if is_trap { status - c_long::from(KILL) } else { libc::SIGKILL.into() };
+        libc::syscall(libc::SYS_kill, libc::getpid(), signal, 0, 0, 0, pass);
     }
 }
