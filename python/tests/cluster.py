@@ -46,8 +46,21 @@ class Cluster:
     def signal(self, name: str, number: signal.Signals) -> None:
         os.kill(self.node(name)["pid"], number)
 
+    def await_death(self, name: str) -> None:
+        """A process that was killed holds its ports until its last thread has ended."""
+        threads = f"/proc/{self.node(name)['pid']}/task"
+
+        def is_dead() -> bool:
+            try:
+                return len(os.listdir(threads)) <= 1
+            except OSError:
+                return True
+
+        wait_until(is_dead)
+
     def revive(self, name: str) -> None:
         """As an operator may: from another folder, and with no environment."""
+        self.await_death(name)
         node = subprocess.Popen(self.node(name)["command"], cwd="/", env={})
         self.revived.append(node)
         wait_until(lambda: self.node(name)["pid"] == node.pid)

@@ -121,10 +121,15 @@ def test_a_call_joins_its_callers_trace(tmp_path: Path, monkeypatch: pytest.Monk
 
 
 def test_giving_up_names_the_request() -> None:
-    with Client(NOBODY, timeout=0.5) as client:
-        with pytest.raises(OutcomeUnknown, match="refused") as unknown:
+    def reason() -> str:
+        with pytest.raises(OutcomeUnknown) as unknown:
             client.entity(Wallet, "ada", id="lost").deposit(1)
         assert unknown.value.id == "lost"
+        return str(unknown.value)
+
+    with Client(NOBODY, timeout=0.5) as client:
+        # On a busy machine, the time may be up before the first attempt has failed.
+        wait_until(lambda: "refused" in reason())
         with pytest.raises(Unavailable):
             client.status()
 
@@ -153,8 +158,7 @@ def test_tls_and_tokens(tmp_path: Path) -> None:
             assert client.entity(Wallet, "ada").deposit(5) == Balance(5)
             with pytest.raises(Rejected, match="forbidden"):
                 client.status()
-        with (
-            Client(cluster.gateways, token=token, timeout=3) as distrustful,
-            pytest.raises(Unavailable, match="certificate"),
-        ):
-            distrustful.status()
+        with Client(cluster.gateways, token=token, timeout=3) as distrustful:
+            wait_until(
+                lambda: "certificate" in str(pytest.raises(Unavailable, distrustful.status).value)
+            )

@@ -159,7 +159,7 @@ def test_workers_share_a_hash_order_and_log_tracebacks(
 
         with pytest.raises(Aborted, match="exception: ZeroDivisionError"):
             client.entity("probe", "a").divide(by=0)
-        assert 'small.py", line 14, in divide' in cluster.logs()
+        wait_until(lambda: 'small.py", line 14, in divide' in cluster.logs())
 
         worker = cluster.node("worker-0")
         command_line = Path(f"/proc/{worker['pid']}/cmdline").read_text().split("\0")[:-1]
