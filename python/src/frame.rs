@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PyString, PyTuple};
 
 use crate::application::Functions;
+use crate::cache::OwnNesting;
 use crate::callers::Caller;
 use crate::field::Fields;
 use crate::interpreter::{NewContext, in_new_context, without_exception};
@@ -62,6 +63,7 @@ impl Drop for Restore {
 /// not see the exception that its caller is handling.
 pub(crate) fn isolated<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     let _outer = Restore(RUNNING.replace(Running::Frameless));
+    let _nesting = OwnNesting::begin();
     with_full_limit(py, || in_new_context(py, || without_exception(py, run)))
 }
 

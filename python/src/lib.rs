@@ -20,6 +20,7 @@
 //! engine thread.
 
 mod application;
+mod cache;
 mod callers;
 mod client;
 mod collisions;
@@ -87,6 +88,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         application::{Application, check_kept},
+        cache::Cache,
         client::Connection,
         collisions::{collides, json_entries},
         compare::Comparer,

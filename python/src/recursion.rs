@@ -60,7 +60,30 @@ pub(crate) fn watch_recursion(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
 #[pyfunction]
 #[pyo3(signature = (*_arguments))]
 fn note_limit(_arguments: &Bound<'_, PyTuple>) {
+    reach_limit();
+}
+
+/// Counts as the interpreter's reaching the limit, and returns the error that it would raise.
+pub(crate) fn reach_limit() -> PyErr {
     LIMIT.set(Limit { is_reached: true, ..LIMIT.get() });
+    PyRecursionError::new_err("maximum recursion depth exceeded")
+}
+
+/// Whether the application has raised the limit that applies outside functions.
+pub(crate) fn is_limit_raised(_: Python<'_>) -> bool {
+    // SAFETY: the thread is attached.
+    unsafe { ffi::Py_GetRecursionLimit() > MAX_FRAMES }
+}
+
+/// Runs `run` without the share of the limit that the interpreter took for calling native code.
+pub(crate) fn uncounted<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
+    // SAFETY: the reference ends with this function.
+    let state = unsafe { thread_state(py) };
+    let [_, c_calls] = *COUNTERS.get().expect("the module is imported");
+    state[c_calls].update(|left| left + 1);
+    let returned = run();
+    state[c_calls].update(|left| left - 1);
+    returned
 }
 
 /// Fails if the running function has reached its limit. What it does after that must not count.

@@ -8,7 +8,9 @@ import gc
 import math
 import pickle
 import re
+import subprocess
 import sys
+import sysconfig
 import traceback
 from collections.abc import Iterator
 from datetime import datetime
@@ -212,7 +214,12 @@ def test_a_call_at_the_limit_ends_alike_whether_or_not_a_cache_is_full(code: str
     assert deepest() == deepest()
 
 
-@pytest.mark.parametrize("function", ["remembered", "is_even"])
+#: As in an installed package.
+library: dict[str, Any] = {"__file__": f"{sysconfig.get_path('purelib')}/library.py"}
+library["up"] = of_a_library = functools.cache(eval("lambda n: n and up(n - 1) + 1", library))
+
+
+@pytest.mark.parametrize("function", ["remembered", "is_even", "of_a_library"])
 def test_earlier_calls_do_not_help_a_function_that_remembers_its_results(function: str) -> None:
     def outcomes() -> list[Any]:
         found = []
@@ -224,7 +231,7 @@ def test_earlier_calls_do_not_help_a_function_that_remembers_its_results(functio
         return found
 
     entity = fan()
-    expected = ["too_deep", *[True] * 3, *["too_deep"] * 6, function == "remembered"]
+    expected = ["too_deep", *[True] * 3, *["too_deep"] * 6, function != "is_even"]
     assert outcomes() == outcomes() == [*expected, "too_deep", "too_deep"]
 
 
@@ -267,6 +274,43 @@ def test_a_cache_takes_no_more_of_a_raised_limit_outside_functions() -> None:
         assert deep(800) == 800
     finally:
         sys.setrecursionlimit(limit)
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 12), reason="these limit recursion through C")
+def test_nor_does_it_run_out_of_stack_where_plain_python_does_not() -> None:
+    program = """
+import functools, sys, epochwright.testing
+sys.setrecursionlimit(100_000)
+deep = functools.cache(lambda n: n and deep(n - 1) + 1)
+assert deep(15_000) == 15_000
+"""
+    subprocess.run([sys.executable, "-P", "-c", program], check=True)
+
+
+def test_a_cache_runs_no_python_code_of_its_own() -> None:
+    cached, events = functools.lru_cache(lambda _: None), []
+    sys.setprofile(lambda _, event, __: events.append(event))
+    try:
+        cached(1), cached(1)
+    finally:
+        sys.setprofile(None)
+    assert events.count("call") == 1
+
+
+@pytest.mark.parametrize("typed", [False, True])
+@pytest.mark.parametrize("size", [None, 3])
+def test_a_cache_tells_the_same_calls_apart_as_the_usual_one(size: int | None, typed: bool) -> None:
+    calls = (
+        "1; 1.0; True; 1; (1,); 1, 2; 1.0, 2; 1, b=2; 1, b=2.0; 1, 'b', 2; a=1, b=2; b=2, a=1; 1; "
+    )
+
+    def history(decorator: Any) -> list[Any]:
+        cached = decorator(size, typed)(lambda *args, **kwargs: repr((args, kwargs)))
+        with pytest.raises(TypeError, match="unhashable"):
+            cached([])
+        return [(eval(f"f({it})", {"f": cached}), cached.cache_info()) for it in calls.split(";")]
+
+    assert history(functools.lru_cache) == history(vars(functools.lru_cache)["__wrapped__"])
 
 
 def test_each_call_gets_its_own_default_argument() -> None:
