@@ -10,9 +10,12 @@
 
 **Cost.** Each argument between functions, and each result, is decoded once more and compared. That has not been measured. A Rust result with a NaN used to commit with `null`.
 
-**Limits.** A client and a topic get a value's JSON, which has `null` for `Some(None)`, and in Python an offset in whole minutes. A Python `dict` that is passed for a record is read as a client's would be, without the keys that the record lacks. An earlier release's log cannot be replayed if it has a call that now aborts.
+**Limits.** A client and a topic get a value's JSON, which has `null` for `Some(None)`, and in Python an offset in whole minutes. A Python `dict` that is passed for a record is read as a client's would be, without the keys that the record lacks. A Python `datetime` arrives with a fixed offset in place of its `ZoneInfo`, a subclass without members of its own as the declared class, and a record without the attributes that are not its members. An earlier release's log cannot be replayed if it has a call that now aborts.
 
 **Attacked.** An independent check passed about 40 kinds of value between functions, and restarted a killed cluster of commit 40d9e87 on this code. It found these, all fixed:
 
 - The space reached replies, so the replay of the earlier release's log differed and the recovery stopped (`a_result_that_is_only_for_clients_is_answered_as_plain_json`).
 - In Python, a call aborted if it passed a list for a set of records with different union members, or tuples nested 600 deep. So did a client's call whose result its class's `__post_init__` refused. And a set that was passed for a list could still lose a subclass's members. The cases are in `python/tests/test_json_boundary.py`.
+
+A later check passed about 70 kinds of value in Python. Five arrived changed, and now abort: a record whose `__post_init__` changes it again, a private member of `attrs`, a subclass inside a member that `==` ignores, a `time` with a `ZoneInfo`, and an `OrderedDict` that was reordered.
+`==` no longer decides that two values are the same, and values of one type must be equal. The cases are in the same file.

@@ -4,6 +4,7 @@ This happens when the class is first needed, so that its hints may name what is 
 """
 
 import copy
+import enum
 import functools
 import inspect
 import typing
@@ -209,6 +210,9 @@ def _function(instance: Entity, name: str) -> Function:
         except TypeError as error:
             raise TypeError(f"{where}: {error}") from None
 
+    for cls in (class_of(it) for it in all_parts(arguments) if isinstance(it, kinds.EnumType)):
+        if issubclass(cls, enum.Flag) and issubclass(cls, int):
+            cls._value2member_map_ = _KnownFlags(cls)
     decode_arguments = careful_decoder(arguments)
 
     def pass_arguments(*args: Any, **kwargs: Any) -> bytes:
@@ -263,6 +267,20 @@ def _function(instance: Entity, name: str) -> Function:
         native,
         read_only,
     )
+
+
+class _KnownFlags(dict[int, Any]):
+    """An `IntFlag` keeps each value that it has met for ever, and a client may send any."""
+
+    def __init__(self, flags: Any) -> None:
+        super().__init__(flags._value2member_map_)
+        self._known_bits: int = flags._flag_mask_
+
+    def setdefault(self, value: int, member: Any = None) -> Any:
+        return member if value & ~self._known_bits else super().setdefault(value, member)
+
+    def __setitem__(self, value: int, member: Any) -> None:
+        self.setdefault(value, member)
 
 
 def _own_copy(default: Any) -> Any:

@@ -168,3 +168,4 @@ def _is_same_number(written: Any, read: Any) -> bool:
 
 
 _comparer = _native.Comparer(_Splitters(), _is_same_number)
+is_identical = _comparer.is_identical

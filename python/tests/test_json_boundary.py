@@ -1,8 +1,11 @@
 """JSON on its way into a function and out of it."""
 
-from dataclasses import dataclass
-from datetime import datetime, timedelta, timezone
-from typing import Any
+import enum
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, time, timedelta, timezone
+from typing import Any, TypedDict
+from zoneinfo import ZoneInfo
 
 import msgspec
 import pytest
@@ -61,6 +64,28 @@ class Stock:
         assert self.left > 0
 
 
+@dataclass
+class Price:
+    cents: int
+    taxes: list[str] = field(default_factory=list)
+    seat: Seat = field(default=Seat(1), compare=False)
+
+    def __post_init__(self) -> None:
+        self.cents *= 100
+        self.taxes += self.taxes
+
+
+class Size(TypedDict):
+    width: int
+    height: int
+
+
+def reordered() -> dict[str, int]:
+    counts = OrderedDict(a=1, b=2)
+    counts.move_to_end("a")
+    return counts
+
+
 def nested(depth: int) -> tuple[Any, ...]:
     tree: tuple[Any, ...] = ()
     for _ in range(depth):
@@ -75,6 +100,11 @@ PASSED: dict[str, list[Any]] = {
     "chosen": [[Seat(2), Seat(1)], {Box(1, 2)}],
     "orders": [[Order(Card(1)), Order(Cash(2))]],
     "tree": [nested(600)],
+    "price": [Price(0), Price(1), Price(0, ["vat"]), Price(0, seat=Box(1, 2))],
+    "counts": [OrderedDict(b=2, a=1), reordered()],
+    "size": [{"height": 2, "width": 1}],
+    "opens": [time(9, tzinfo=UTC), time(9, tzinfo=ZoneInfo("Europe/Paris"))],
+    "ends": [datetime(2027, 10, 31, 2, 30, fold=1, tzinfo=ZoneInfo("Europe/Paris"))],
     "anything": [{1: 2}, {1: 2, "1": 3}],
     "time": [datetime(2030, 1, 1, tzinfo=timezone(timedelta(seconds=it))) for it in (60, 30)],
 }
@@ -86,6 +116,11 @@ class Relay(Entity):
         number: float = 0,
         seats: tuple[Seat, ...] = (),
         chosen: frozenset[Seat] = frozenset(),
+        price: Price | None = None,
+        counts: dict[str, int] | None = None,
+        size: Size | None = None,
+        opens: time | None = None,
+        ends: datetime | None = None,
         time: datetime | None = None,
         anything: Any = None,
         orders: frozenset[Order] = frozenset(),
@@ -145,3 +180,18 @@ def test_a_value_that_its_class_refuses_reaches_a_client_and_no_function() -> No
     assert relay.sell_out() == {"left": 0}
     with pytest.raises(Aborted, match="unreadable_arguments"):
         relay.order_nothing()
+
+
+class Rights(enum.IntFlag):
+    READ = 1
+    WRITE = 2
+
+
+class Lock(Entity):
+    def grant(self, rights: list[Rights]) -> list[bool]:
+        return [it is Rights.READ | Rights.WRITE or it == Rights(it.value) for it in rights]
+
+
+def test_a_client_cannot_fill_the_memory_with_unknown_flags() -> None:
+    assert all(Kit(Lock).entity("lock", "a").grant(rights=[*range(-500, 500)]))
+    assert len(Rights._value2member_map_) == 4
