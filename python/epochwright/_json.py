@@ -19,6 +19,25 @@ def to_json(value: Any) -> bytes:
     return json
 
 
+def for_export(value: Any) -> bytes:
+    """What JSON lacks becomes text: an infinity, a NaN, or a key such as a tuple."""
+    try:
+        return to_json(value)
+    except (TypeError, ValueError):
+        return _encode(_with_text(msgspec.to_builtins(value)))
+
+
+def _with_text(value: Any) -> Any:
+    if isinstance(value, float) and not math.isfinite(value):
+        return str(value).replace("inf", "Infinity").replace("nan", "NaN")
+    if isinstance(value, dict):
+        keys = (
+            it if isinstance(it, str) else _encode(it).decode() for it in map(_with_text, value)
+        )
+        return dict(zip(keys, map(_with_text, value.values()), strict=True))
+    return [*map(_with_text, value)] if isinstance(value, list | tuple) else value
+
+
 def _may_not_be_finite(value: Any) -> bool:
     try:
         return bool(_NOT_FINITE.search(msgspec.msgpack.encode(value)))

@@ -158,11 +158,13 @@ class Client:
         It waits for new events until the client is closed. Without `follow` it ends after those of
         the calls that were answered before it began. It raises `Rejected` with `cursor_expired` if
         events were dropped unread, and `Unavailable` if no gateway answers within the timeout.
+        Without `follow` it raises `ValueError` if the client is closed before the end.
         """
         connection = self._connection
         reader = connection.native.events(topic, after, follow)
         while batch := connection.ask(_read_events, connection.native.next_events, reader).result():
             yield from batch
+        connection.check_end(follow)
 
     def backlog(self, topic: str, *, after: str | None = None) -> Backlog:
         """What a topic holds after a cursor, or in all."""
@@ -223,6 +225,7 @@ class AsyncClient:
         while batch := await self._ask(lambda: ask(_read_events, native.next_events, reader)):
             for event in batch:
                 yield event
+        self._connection.check_end(follow)
 
     async def backlog(self, topic: str, *, after: str | None = None) -> Backlog:
         ask, native = self._connection.ask, self._connection.native

@@ -18,8 +18,9 @@ pub(crate) struct EventWithId {
 /// Each value is given as its JSON text, so that one which Python cannot decode spoils no other.
 pub(crate) fn with_ids(events: Vec<Event>) -> Vec<EventWithId> {
     let with_id = |mut event: Event| {
+        let id = event.id();
         event.value = to_raw_value(event.value.get()).expect("any text can be a JSON string");
-        EventWithId { id: event.id(), event }
+        EventWithId { id, event }
     };
     events.into_iter().map(with_id).collect()
 }

@@ -12,12 +12,14 @@ pub(crate) fn write_json(
 ) -> Result<(), String> {
     let explain = |error: PyErr| error.value(py).to_string();
     let value = value.map_err(explain)?;
-    let encode = |format: &str| -> PyResult<Bound<'_, PyBytes>> {
-        Ok(py.import("msgspec")?.getattr(format)?.call_method1("encode", (&value,))?.cast_into()?)
+    let encode = |module: &str, function: &str| -> PyResult<Bound<'_, PyBytes>> {
+        Ok(py.import(module)?.call_method1(function, (&value,))?.cast_into()?)
     };
-    match encode("json") {
+    match encode("epochwright._json", "for_export") {
         Ok(json) => out.extend_from_slice(json.as_bytes()),
-        Err(_) => write_stored(encode("msgpack").map_err(explain)?.as_bytes(), out)?,
+        Err(_) => {
+            write_stored(encode("msgspec.msgpack", "encode").map_err(explain)?.as_bytes(), out)?
+        }
     }
     Ok(())
 }

@@ -2,10 +2,12 @@
 
 import json
 import os
+import socket
 import subprocess
 import sys
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -126,3 +128,13 @@ def test_whatever_decoding_a_result_raises_fails_only_that_call(gateway: str, ke
             lambda _: threading.current_thread() is threading.main_thread() or sys.exit()
         )
     assert client.queue("a", "after").f().result(20)["key"] == "after"
+
+
+def test_events_that_are_cut_short_by_closing_do_not_pass_for_all() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent, ThreadPoolExecutor() as threads:
+        client = Client(f"http://127.0.0.1:{silent.getsockname()[1]}", timeout=120)
+        read = threads.submit(lambda: list(client.events("charges", follow=False)))
+        with silent.accept()[0]:
+            client.close()
+        with pytest.raises(ValueError, match="closed"):
+            read.result()

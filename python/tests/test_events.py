@@ -116,3 +116,10 @@ def test_the_guides_payment_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatc
         # Closing the client has ended its reader.
         charger.result(timeout=60)
     assert sorted(charged.values()) == list(range(6))
+
+
+def test_an_event_has_the_id_that_other_clients_give_it() -> None:
+    kit = Kit(Account)
+    kit.entity(Account, "ada").shout("news", 1)
+    # The XXH3 of `account/ada/"x"`.
+    assert kit.events("news")[0].id.rpartition(":")[2] == "819d5cec6f531d16"

@@ -21,12 +21,15 @@ class Shelf(Entity):
     place: Place = Place()
     since: datetime | None = None
     grid: dict[tuple[int, int], str] = dict()
+    limits: dict[tuple[int, datetime], float] = dict()
+    best: float = float("-inf")
     books: SortedMap[tuple[str, int], bytes]
 
     def fill(self) -> None:
         self.price = 3
         self.since = datetime(2030, 1, 2, tzinfo=UTC)
         self.grid[1, 2] = "long" * 100
+        self.limits[1, self.since] = float("nan")
         self.books["b", 1] = b"one"
         self.books["a", 2] = b"two"
 """
@@ -50,6 +53,8 @@ def test_it_has_every_field_as_the_version_that_runs_it_reads_them(tmp_path: Pat
         "place": {"row": 7},
         "since": "2030-01-02T00:00:00Z",
         "grid": {"[1,2]": "long" * 100},
+        "limits": {'[1,"2030-01-02T00:00:00Z"]': "NaN"},
+        "best": "-Infinity",
         "books": [[["a", 2], "dHdv"], [["b", 1], "b25l"]],
     }
     for output, price in zip(outputs, [3, 300], strict=False):
