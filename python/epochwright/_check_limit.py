@@ -40,10 +40,18 @@ class _TimeIsUp(BaseException):
 
 def runs_own_code(function: Function) -> bool:
     return any(
-        getattr(kind, "pattern", None)
-        or (hasattr(kind, "cls") and hasattr(class_of(kind), "__post_init__"))
+        getattr(kind, "pattern", None) or (hasattr(kind, "cls") and _has_hook(class_of(kind)))
         for kind in all_parts(function.arguments_type)
     )
+
+
+def _has_hook(cls: type) -> bool:
+    """Whether decoding calls one of its methods."""
+    if hasattr(cls, "__post_init__") or hasattr(cls, "__attrs_post_init__"):
+        return True
+    if any(it.validator for it in getattr(cls, "__attrs_attrs__", ())):
+        return True
+    return getattr(getattr(cls, "_missing_", None), "__module__", "enum") != "enum"
 
 
 def run_beside(gateway: Callable[[], NoReturn], functions: Iterable[Function]) -> NoReturn:

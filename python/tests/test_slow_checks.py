@@ -13,7 +13,7 @@ from cluster import up
 from epochwright import Client, Rejected, _check_limit
 
 APP = """
-import re
+import enum, re
 from typing import Annotated
 import msgspec
 from epochwright import Entity, Value
@@ -30,7 +30,17 @@ class Code(Value):
         if not re.fullmatch("(a+)+", self.text):
             raise ValueError("not a code")
 
+class Plan(enum.Enum):
+    A = "a"
+
+    @classmethod
+    def _missing_(cls, text):
+        return re.fullmatch("(a+)+", text) and cls.A
+
 class Door(Entity):
+    def choose(self, plan: Plan) -> None:
+        pass
+
     def enter(self, code: Code) -> str:
         return code.text
 
@@ -43,6 +53,7 @@ SLOW = [
     {"function": "enter", "args": {"code": {"text": ENDLESS}}},
     {"function": "enter", "args": {"code": {"text": "loop"}}},
     {"function": "knock", "args": {"text": ENDLESS}},
+    {"function": "choose", "args": {"plan": ENDLESS}},
 ]
 
 
@@ -65,7 +76,7 @@ def test_a_slow_check_gets_retry_and_other_calls_go_on(tmp_path: Path) -> None:
         slow = pool.submit(send)
         while not slow.done():
             assert door.enter(code={"text": "aa"}) == "aa"
-        assert [reply["outcome"] for reply in slow.result()] == ["retry"] * 60
+        assert [reply["outcome"] for reply in slow.result()] == ["retry"] * 80
         with pytest.raises(Rejected, match="not a code"):
             door.enter(code={"text": "b"})
 
