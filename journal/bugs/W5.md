@@ -13,14 +13,22 @@ A worker keeps the bytes in a memory file that outlasts its own restart. `up` an
 
 **A second fix.** An edited data file changed the behaviour under the old version, and the next recovery stopped. Now the version and the copy have the files that the application reads while it loads (`_data_files.py`),
 and the environment variables that its own modules read then (`_environment.py`). The version also has the releases of the libraries that it imports. A function's own code can no longer read the environment.
-After a crash and an edit, `up` refuses before it replays anything, as for edited source, and `up --sources=FILE` recovers from the copy. The tests are at the end of `test_sources.py`, and in `test_io.py`.
+The tests are at the end of `test_sources.py`, and in `test_io.py`.
 An application with any of those gets a new version once, and again whenever one changes. All its nodes need the same libraries and variables. The copy may hold secrets, so only its owner can read it.
 
+**A third fix.** After a crash and an edit, `up` only refused, and its test had accepted that where the bug's script asked for a recovery. Now `up` records which copy ran last. If a worker refuses to replay, it recovers with that copy, takes a checkpoint, and starts again with the edited code.
+`test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file` asks what the script did, and also that a lost copy gives the refusal. It costs two more starts.
+
+A variable now also counts if the source has a prefix or a suffix of it, or if a library reads it for a settings class of the application (`_environment.py`). `getattr` and `__dict__` no longer bring every setting into the version, unless a module is passed around as an object.
+The copy has the working directory, `PYTHONPATH`, a `.env` file and the listings of folders, which are sorted. Data files of one name no longer pass for each other. The tests are at the end of `test_sources.py`.
+A loop over an open file aborts. So do `os.getpid` and the like in the application's own code, except inside a statement that prints or logs (`_log_lines.py`). A function that first puts the number in a variable now aborts, although it only logs it.
+
 **Still open.** A Rust application's version does not cover its dependencies. Hashing `Cargo.lock` would change every version with each release of Epochwright, so that no release could replay another's log.
-In Python it leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads, and the bytes of a library's compiled modules. It also misses a variable or a file that reaches a function only through a setting of Python's own library, such as the locale.
-Of a copy or a listing of the whole environment, only the variables that the source names count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
-`os.getpid` and the like are not refused, since functions log them (`test_what_is_meant_for_a_log_cannot_become_a_result`).
-Nothing stops IO in Rust or in a C extension, or a loop over a file that is already open. `testing/known-bugs/loop-over-an-open-file-is-not-refused.py` shows the last.
+In Python it leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a file that is opened for writing too, and a member of a library's settings that is only used as part of the whole.
+It takes in too much where one statement reads several settings, as a class `Config` does. Then all of them count, and must be the same on every node.
+Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
+A log record's time and a thread's name are not refused (`test_what_is_meant_for_a_log_cannot_become_a_result`). Nothing stops IO in Rust or in a C extension.
+Whether a file exists is neither in the version nor in the copy, unless the file is then read.
 
 **Attacked.** An independent check tried files that are loaded by path, which were not in the copy. They are now, and a node that starts from the copy reads them from there (`test_a_cluster_keeps_a_file_that_was_loaded_by_its_path`).
 A second check ran applications that read `HOSTNAME`, a log level or a password, or open a database for another part of the program. Each got a different version on each node or at each start, so its cluster would not form or recover.
@@ -28,3 +36,5 @@ Now only what can reach a function counts (`_influence.py`), and never the machi
 An application that filled a cache had another version at its second start. A process that may have done so now loads it again, which doubles that start (`test_the_start_that_fills_a_cache_has_the_version_of_the_next`).
 A third check ran 27 small applications, and found values that reached a function but not the version. They went through a variable that was later replaced or deleted, a `match`, a quoted annotation, a library that was imported twice, or a copy of the environment.
 Loading also crashed on a module that replaces itself with an object without a `__dict__`. These are mended, and are cases of `test_what_reaches_a_function_indirectly_is_in_the_version`.
+A fourth ran a shop with pydantic-settings, python-dotenv, numpy, Jinja, YAML and plugins through kills, edits, an upgrade and a crash, against plain Python. After the third fix, all 250 replies were the same.
+Of 48 small applications, some hid a variable in a template or in a setting of `decimal`, `csv` or `calendar`. Others differed between nodes for `from os import environ`, or for the level of `loguru` or `structlog`. These are mended.

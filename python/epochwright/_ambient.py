@@ -16,6 +16,7 @@ import inspect
 import io
 import itertools
 import os
+import platform
 import random
 import resource
 import socket
@@ -34,6 +35,7 @@ import msgspec
 
 from . import _caches, _environment, _native
 from ._connection import Connection
+from ._log_lines import is_logging
 from ._native import is_running
 from ._reference import is_call_between_entities
 from ._sharing import is_sealed
@@ -56,9 +58,12 @@ _IO_EVENTS = frozenset(
     _thread.start_new_thread _thread.start_joinable_thread
     """.split()
 )
-_IO_FUNCTIONS = "stat lstat access readlink read write pread pwrite readv writev sendfile pipe"
+_IO_FUNCTIONS = """
+    stat lstat fstat statvfs fstatvfs access readlink mkfifo mknod
+    read write pread pwrite readv writev preadv pwritev sendfile pipe lseek
+"""
 _IO_METHODS: dict[type, str] = {
-    socket.socket: "send sendall recv recv_into recvfrom recvfrom_into recvmsg recvmsg_into",
+    socket.socket: "accept send sendall recv recv_into recvfrom recvfrom_into recvmsg recvmsg_into",
     ssl.SSLSocket: "send read write",
     threading.Thread: "start",
     concurrent.futures.ThreadPoolExecutor: "submit",
@@ -67,7 +72,16 @@ _IO_METHODS: dict[type, str] = {
     Connection: "ask",
 }
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
-_FILE_METHODS = "read read1 readall readinto readline readlines write writelines truncate"
+_FILE_METHODS = """
+    read read1 readall readinto readinto1 readline readlines peek __next__
+    write writelines truncate seek
+"""
+
+_PROCESS = "differs between workers; use it only in the arguments of `print` or of a logger"
+_PROCESS_FUNCTIONS = {
+    os: "getpid getppid getcwd getcwdb getlogin getuid geteuid getloadavg cpu_count uname",
+    platform: "node",
+}
 
 #: Code that may do all of this. Some of it does so only until a cache is full, so refusing it would
 #: make a call's outcome depend on what the worker ran before.
@@ -115,6 +129,21 @@ class _Guard:
 
     def __hash__(self) -> int:
         return hash(self._original)
+
+
+class _OnlyForLogs(_Guard):
+    """For a fact about the process or the machine. Libraries use those for their own ends."""
+
+    # Finalizers still call these after the modules are cleared.
+    _is_running = staticmethod(is_running)
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        if self._is_running():
+            caller = sys._getframe(1)
+            is_own = caller.f_globals.get("__name__") in own_modules
+            if is_own and not is_logging(caller, own_modules):
+                _refuse(self._problem)
+        return self._original(*args, **kwargs)
 
 
 class _IgnoredInFunctions(_Guard):
@@ -175,6 +204,9 @@ def _install() -> None:
     _guard_randomness()
     _guard_io()
     _guard_environment()
+    for module, names in _PROCESS_FUNCTIONS.items():
+        for name in names.split():
+            _guard_function(module, name, _PROCESS, kind=_OnlyForLogs)
     sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "", 0)
     os._exit = _CrashInFunctions(os._exit, "", 0)
     msgspec.structs.force_setattr = _NotOnStoredValues(msgspec.structs.force_setattr, _SEALED, 0)
@@ -247,7 +279,7 @@ def _guard_randomness() -> None:
 
 def _guard_io() -> None:
     sys.addaudithook(_hook.hear)
-    for name in _IO_FUNCTIONS.split():
+    for name in vars(os).keys() & _IO_FUNCTIONS.split():
         _guard_function(os, name, _IO)
     for owner, names in _IO_METHODS.items():
         for name in names.split():
@@ -304,9 +336,11 @@ def _descriptor(file: Any) -> int | None:
         return None
 
 
-def _guard_function(module: Any, name: str, advice: str, safe_from: int = 99) -> None:
+def _guard_function(
+    module: Any, name: str, advice: str, safe_from: int = 99, kind: type[_Guard] = _Guard
+) -> None:
     problem = f"{module.__name__}.{name}() {advice}"
-    setattr(module, name, _Guard(getattr(module, name), problem, safe_from))
+    setattr(module, name, kind(getattr(module, name), problem, safe_from))
 
 
 def _guard_method(

@@ -16,10 +16,11 @@ from typing import NoReturn
 
 import msgspec
 
-from . import _ambient, _check_limit, _environment, _native, _output
+from . import _ambient, _check_limit, _native, _output
 from ._application import application, is_entity_type, log
 from ._declaration import declare
 from ._entity import Entity
+from ._environment import Environment
 from ._fingerprint import fingerprints
 from ._influence import Influence
 from ._sources import Sources
@@ -59,7 +60,8 @@ def main() -> NoReturn:
         sources = _find_sources(again[-1], given[0] if given else "")
         is_first_load = not os.environ.pop(_RELOADED_VARIABLE, "") and not sources.is_complete
         environment, folder = dict(os.environ), os.open(".", os.O_PATH)
-        app, version, may_have_filled_a_cache = _load(sources)
+        with sources.where_it_first_loaded():
+            app, version, may_have_filled_a_cache = _load(sources)
         if is_first_load and may_have_filled_a_cache:
             os.chdir(folder)
             os.execve(sys.executable, sys.orig_argv, environment | {_RELOADED_VARIABLE: "1"})
@@ -145,7 +147,8 @@ def _load(sources: Sources) -> tuple[_native.Application, str, bool]:
     sources.install()
     _ambient.guard()
     before = set(sys.modules)
-    with sources.keeping_files() as data, _environment.watching(sources.environment) as keep:
+    environment = Environment(sources.environment, sources.modules)
+    with sources.keeping_files() as data, environment.watching():
         module = importlib.import_module(file.stem)
         if getattr(module, "__file__", None) != sources.main:
             sys.exit(f"error: Python already has a module named `{file.stem}`; rename {file.name}")
@@ -157,9 +160,9 @@ def _load(sources: Sources) -> tuple[_native.Application, str, bool]:
     influence = Influence(sources, entities)
     matters = influence.reaches_functions
     _ambient.own_modules.update(sources.modules)
-    read = data.finish(sources.packages, matters)
-    read += keep(sources.modules, matters, influence.strings())
-    imported = [module for name, module in sys.modules.items() if name not in before]
+    variables, setters = environment.finish(matters, *influence.words())
+    read = [*variables, *data.finish(sources.packages, matters, setters)]
+    imported = [module for name, module in sys.modules.copy().items() if name not in before]
     release = getattr(module, "__version__", "0")
     version, early_version = (
         f"{release}+{sys.implementation.cache_tag}.{code}"

@@ -12,7 +12,7 @@ import io
 import os
 import sys
 import urllib.parse
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +26,16 @@ _CODE = (".py", ".pyc", ".so")
 
 
 class DataFiles:
-    def __init__(self, main: str, copies: dict[str, bytes], is_library: Callable[[Path], bool]):
+    def __init__(
+        self,
+        main: str,
+        copies: dict[str, bytes],
+        listings: dict[str, list[str]],
+        is_library: Callable[[Path], bool],
+    ):
+        self._listings = listings
+        #: By absolute path, with where they were made.
+        self._new_listings: list[tuple[str, list[str], Place]] = []
         self._main, self._copies, self._is_library = Path(main), copies, is_library
         #: By path, as it was given: a node may run in another folder.
         self._hashes: dict[str, str] = {}
@@ -48,6 +57,24 @@ class DataFiles:
             self._hashes[path] = hashlib.blake2b(self._copies[path]).hexdigest()
         return self._copies.get(path)
 
+    def keeps_listing(self, folder: Any) -> bool:
+        path = _path(folder)
+        if not self.is_loading or not path or self._is_reading:
+            return False
+        # Telling a library's folder takes a listing too.
+        self._is_reading = True
+        try:
+            return self._is_own(os.path.join(path, "any"))
+        finally:
+            self._is_reading = False
+
+    def listing(self, folder: Any, names: Collection[str]) -> list[str]:
+        """Those that were there at first. They are sorted, as file systems differ in the order."""
+        path = os.path.abspath(_path(folder))
+        found = sorted({*names}.intersection(self._listings.get(path, names)))
+        self._new_listings.append((path, found, place()))
+        return found
+
     def hear(self, event: str, args: tuple[Any, ...]) -> None:
         if event not in ("open", "sqlite3.connect") or self._is_reading:
             return
@@ -62,9 +89,15 @@ class DataFiles:
         elif path and not path.endswith(_CODE):
             self._others.add(path)
 
-    def finish(self, packages: list[str], matters: Callable[[Place], bool]) -> list[str]:
-        """Returns their part of the version. The files in `packages` count even if installed."""
+    def finish(
+        self, packages: list[str], matters: Callable[[Place], bool], setters: set[Place]
+    ) -> list[str]:
+        """Returns their part of the version. The files in `packages` count even if installed.
+
+        `setters` have set variables that are in the version, perhaps from a file such as `.env`.
+        """
         self.is_loading = False
+        self._listings |= {path: names for path, names, at in self._new_listings if matters(at)}
         modules = (sys.modules[name] for name in packages if name in sys.modules)
         folders = [folder for it in modules for folder in getattr(it, "__path__", ())]
         for path in self._others - self._hashes.keys():
@@ -77,9 +110,14 @@ class DataFiles:
             if is_output or not self._matters(path, matters):
                 del self._hashes[path]
                 # A node that runs in another folder finds a relative path only in the copy.
-                if is_output or os.path.isabs(path):
+                is_needed = not os.path.isabs(path) or self._matters(path, setters.__contains__)
+                if is_output or not is_needed:
                     self._copies.pop(path, None)
-        return [*{f"{Path(path).name} {digest}" for path, digest in self._hashes.items()}]
+        # Their folders may differ between nodes, so files of one name are told apart by order.
+        by_name: dict[str, dict[str, None]] = {}
+        for path in sorted(self._hashes, key=os.path.abspath):
+            by_name.setdefault(Path(path).name, {})[self._hashes[path]] = None
+        return [" ".join([name, *digests]) for name, digests in by_name.items()]
 
     def may_have_filled_a_cache(self, matters: Callable[[Place], bool]) -> bool:
         """The next process would read that file, and so have it in its version."""

@@ -8,6 +8,7 @@ goes by names alone, so it takes in too much rather than too little.
 """
 
 import ast
+import os
 import re
 import sys
 from collections.abc import Iterable, Iterator
@@ -16,14 +17,29 @@ from pathlib import PurePath
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
+from ._environment import Words
 from ._sources import FINDS_FUNCTIONS, NOT_THE_APPLICATIONS, Sources, in_functions, reachable
 from ._where import Place
 
 _DEFINITIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef)
 #: With these, a statement may set any name.
 _SETS_ANY_NAME = frozenset("exec globals locals vars setattr __dict__".split())
+_GIVES_MODULES = frozenset(
+    """
+    globals locals eval exec __globals__ f_globals
+    modules import_module __import__ getmodule load_module module_from_spec resolve_name
+    """.split()
+)
+#: These change a setting of Python's own library, which any function may depend on.
+_SETS_A_SETTING = frozenset(
+    """
+    DefaultContext setfirstweekday register_dialect field_size_limit add_type setlocale
+    set_int_max_str_digits reset_tzpath
+    """.split()
+)
+_LOGGING_LIBRARIES = ("loguru", "structlog")
 #: Using one of these in one statement changes nothing for another.
-_INERT = (str, bytes, int, float, type(None), PurePath, Logger)
+_INERT = (str, bytes, int, float, type(None), PurePath, type(os.environ))
 
 
 class Influence:
@@ -35,7 +51,7 @@ class Influence:
             it for name in loaded for it in getattr(sys.modules[name], "__dict__", {}).items()
         ]
         changeable = {name for name, value in values if _is_changeable(value, sources)}
-        logs = {"print", "logging", *(name for name, it in values if issubclass(type(it), Logger))}
+        logs = {"print", "logging", *(name for name, it in values if _is_logger(it))}
         logs -= changeable
         # Only a name's last value is known, and an earlier one may have been changeable.
         changeable |= {name for it in live for name in _replaced(it)} - logs
@@ -48,17 +64,20 @@ class Influence:
         types = {base for it in entities for base in it.__mro__ if base.__module__ in loaded}
         needed = {it.__name__ for it in types}
         is_known = bool(needed) and all(any(it in b for b, _ in names.values()) for it in needed)
+        has_modules = _hands_out_a_module(live, sources.modules)
+        setters = _SETS_A_SETTING.union(_SETS_ANY_NAME if has_modules else ())
         self._slice: set[ast.stmt] = set()
         while found := [
             statement
             for statement, (bound, mentioned) in names.items()
-            if bound & needed or mentioned & needed & changeable or mentioned & _SETS_ANY_NAME
+            if bound & needed or mentioned & needed & changeable or mentioned & setters
         ]:
             self._slice.update(found)
             for statement in found:
                 bound, mentioned = names.pop(statement)
                 needed |= mentioned | bound & changeable
-        self._is_known = is_known and not sources.files and needed.isdisjoint(FINDS_FUNCTIONS)
+        may_find_any = has_modules and not needed.isdisjoint(FINDS_FUNCTIONS)
+        self._is_known = is_known and not sources.files and not may_find_any
 
     def reaches_functions(self, place: Place) -> bool:
         for module, line in place if self._is_known else ():
@@ -68,10 +87,48 @@ class Influence:
                 return not there or not self._slice.isdisjoint(there)
         return True
 
-    def strings(self) -> set[str]:
-        """The string literals that can reach a function."""
-        nodes = (node for it in self._slice for node in in_functions(it, True))
-        return {it.value for it in nodes if isinstance(it, ast.Constant) and type(it.value) is str}
+    def words(self) -> tuple[Words, Words]:
+        """Those of all its code, and those that can reach a function."""
+        everything = _words(it for body in self._bodies.values() for it in body)
+        return everything, _words(self._slice) if self._is_known else everything
+
+
+def _words(statements: Iterable[ast.stmt]) -> Words:
+    nodes = [node for it in statements for node in in_functions(it, True)]
+    strings = {it.value for it in nodes if isinstance(it, ast.Constant) and type(it.value) is str}
+    return Words(
+        strings | {name for it in strings for name in re.findall(r"{(\w+)", it)},
+        {it.attr for it in nodes if isinstance(it, ast.Attribute)},
+    )
+
+
+def _hands_out_a_module(statements: Iterable[ast.stmt], modules: Iterable[str]) -> bool:
+    """Whether code may get hold of one of `modules`, or of its variables, as an object.
+
+    If none does, then `getattr`, `setattr` and the like cannot touch a variable unnamed.
+    """
+    members = {part for name in modules for part in name.split(".")}
+    nodes = [node for it in statements for node in in_functions(it, True)]
+    aliases = (it for it in nodes if isinstance(it, ast.alias))
+    own = (it for it in aliases if it.name.rpartition(".")[2] in members)
+    variables = {it.asname or it.name.partition(".")[0] for it in own}
+    before_a_member = {
+        it.value for it in nodes if isinstance(it, ast.Attribute) and it.attr[:2] != "__"
+    }
+    for node in nodes:
+        match node:
+            case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name) if (
+                name in _GIVES_MODULES
+            ):
+                return True
+            case ast.Call(func=ast.Name(id="vars"), args=[]):
+                return True
+            case ast.Name(id=name) if name in variables and node not in before_a_member:
+                return True
+            case ast.Attribute(value=ast.Name(id=owner) | ast.Attribute(attr=owner), attr=name):
+                if name in members and owner in variables | members and node not in before_a_member:
+                    return True
+    return False
 
 
 def _replaced(statement: ast.stmt) -> Iterator[str]:
@@ -153,7 +210,12 @@ def _is_changeable(value: Any, sources: Sources) -> bool:
         return name not in sources.modules and not _is_runtime(name)
     if issubclass(kind, type | FunctionType | BuiltinFunctionType):
         return not _is_runtime(str(getattr(value, "__module__", None)))
-    return not issubclass(kind, _INERT)
+    return not issubclass(kind, _INERT) and not _is_logger(value)
+
+
+def _is_logger(value: Any) -> bool:
+    library = str(getattr(type(value), "__module__", None)).partition(".")[0]
+    return issubclass(type(value), Logger) or library in _LOGGING_LIBRARIES
 
 
 def _is_runtime(module: str) -> bool:

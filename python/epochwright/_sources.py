@@ -13,13 +13,14 @@ import ast
 import builtins
 import contextlib
 import functools
+import glob
 import importlib.util
 import io
 import linecache
 import os
 import sys
 import sysconfig
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -57,9 +58,32 @@ class Sources(msgspec.Struct):
     files: dict[str, bytes] = {}
     #: By path: the data files that were read while loading.
     data: dict[str, bytes] = {}
-    #: The variables that its modules read while loading.
+    #: The variables that it asked for while loading.
     environment: dict[str, str | None] = {}
+    #: By path: what was in the folders that it listed while loading.
+    listings: dict[str, list[str]] = {}
+    #: The working directory, and the folders of `PYTHONPATH`.
+    folder: str = ""
+    python_path: list[str] = []
     is_complete: bool = False
+
+    @contextlib.contextmanager
+    def where_it_first_loaded(self) -> Iterator[None]:
+        """A node may be started from any folder, and without its cluster's `PYTHONPATH`."""
+        own = os.open(".", os.O_PATH)
+        with contextlib.suppress(OSError):
+            if self.is_complete:
+                sys.path[:0] = [it for it in self.python_path if it not in sys.path]
+                os.chdir(self.folder)
+            else:
+                given = filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))
+                self.python_path, self.folder = [*map(os.path.abspath, given)], os.getcwd()
+        yield
+        with contextlib.suppress(OSError):
+            # The application may have moved to a folder of its choice.
+            if os.getcwd() == self.folder:
+                os.chdir(own)
+        os.close(own)
 
     def install(self) -> None:
         sys.meta_path.insert(0, self)
@@ -67,7 +91,7 @@ class Sources(msgspec.Struct):
     @contextlib.contextmanager
     def keeping_files(self) -> Iterator[DataFiles]:
         """Meanwhile, a file that is read by its path, as for `exec`, comes from the copy."""
-        data = DataFiles(self.main, self.data, _holds_libraries)
+        data = DataFiles(self.main, self.data, self.listings, _holds_libraries)
         get_code, open_file, open_code = SourceFileLoader.get_code, io.open, io.open_code
 
         def get_kept_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
@@ -91,8 +115,15 @@ class Sources(msgspec.Struct):
             (builtins, "open"),
             (io, "open"),
             (io, "open_code"),
+            (os, "listdir"),
+            (os, "scandir"),
         ]
-        stand_ins = [get_kept_code, open_kept, open_kept, open_kept_code]
+        stand_ins: list[Any] = [get_kept_code, open_kept, open_kept, open_kept_code]
+        stand_ins += [_Listing(data, os.listdir), _Listing(data, os.scandir)]
+        # From Python 3.13, `Path.glob` has a reference of its own.
+        if getattr(globber := getattr(glob, "_StringGlobber", glob), "scandir", 0) == os.scandir:
+            places.append((globber, "scandir"))
+            stand_ins.append(stand_ins[-1])
         with contextlib.ExitStack() as undo:
             for (owner, name), stand_in in zip(places, stand_ins, strict=True):
                 undo.callback(setattr, owner, name, getattr(owner, name))
@@ -277,6 +308,42 @@ class _Loader(SourceFileLoader):
         # An entry without a time is never read again, so tracebacks show the code that ran.
         linecache.cache[self.path] = (len(self._code), None, lines, self.path)
         return code
+
+
+class _Listing:
+    """Stands in for `listdir` or `scandir`. As a function it would bind `self` in a class."""
+
+    def __init__(self, data: DataFiles, original: Callable[..., Any]) -> None:
+        functools.update_wrapper(self, original)
+        self._data, self._original = data, original
+
+    def __call__(self, path: Any = None) -> Any:
+        found = self._original(path)
+        if not self._data.keeps_listing(folder := "." if path is None else path):
+            return found
+        entries = {os.fsdecode(getattr(it, "name", it)): it for it in found}
+        kept = [entries[name] for name in self._data.listing(folder, entries)]
+        return kept if isinstance(found, list) else _Entries(kept)
+
+    # For `os.scandir in os.supports_fd`.
+    def __eq__(self, other: object) -> bool:
+        return other is self or other is self._original
+
+    def __hash__(self) -> int:
+        return hash(self._original)
+
+
+class _Entries(contextlib.AbstractContextManager[Any], Iterator[Any]):
+    def __init__(self, entries: list[Any]) -> None:
+        self._entries = iter(entries)
+
+    def __next__(self) -> Any:
+        return next(self._entries)
+
+    def close(self, *_: object) -> None:
+        self._entries = iter(())
+
+    __exit__ = close
 
 
 def _read(path: str) -> bytes:

@@ -1,6 +1,6 @@
 //! Operations on the interpreter for which pyo3 has no safe API.
 
-use std::ffi::c_int;
+use std::ffi::{c_int, c_ulong};
 use std::sync::OnceLock;
 use std::{ptr, thread};
 
@@ -179,7 +179,8 @@ pub(crate) fn without_exception<T>(_: Python<'_>, run: impl FnOnce() -> T) -> T 
     run()
 }
 
-/// Sets an attribute of a built-in class, which `setattr` refuses to do.
+/// Sets an attribute of a built-in class, which `setattr` refuses to do. So the class is mutable for
+/// a moment: only `setattr` also updates the slot behind a method such as `__next__`.
 #[pyfunction]
 #[allow(unsafe_code)]
 pub(crate) fn set_class_attribute(
@@ -187,11 +188,21 @@ pub(crate) fn set_class_attribute(
     name: &str,
     value: &Bound<'_, PyAny>,
 ) -> PyResult<()> {
-    let read_only = owner.getattr("__dict__")?;
-    let behind = owner.py().import("gc")?.call_method1("get_referents", (read_only,))?;
-    behind.get_item(0)?.set_item(name, value)?;
-    // SAFETY: `owner` is a live type, and this thread is attached. This drops the lookups that the
-    // interpreter has cached, which may point at the value that was just replaced.
-    unsafe { ffi::PyType_Modified(owner.as_type_ptr()) };
-    Ok(())
+    /// Where every version's type object, seen as words, has its flags.
+    const FLAGS: usize = 21;
+
+    let class = owner.as_type_ptr();
+    // SAFETY: `owner` is a live type, which is larger than that, and this thread is attached. The
+    // word is written only if it is the flags.
+    unsafe {
+        let flags = class.cast::<c_ulong>().add(FLAGS);
+        if *flags != ffi::PyType_GetFlags(class) {
+            return Err(PyImportError::new_err("epochwright does not support this Python version"));
+        }
+        let immutable = *flags & ffi::Py_TPFLAGS_IMMUTABLETYPE;
+        *flags &= !immutable;
+        let result = owner.setattr(name, value);
+        *flags |= immutable;
+        result
+    }
 }

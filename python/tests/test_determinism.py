@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import logging
 import os
+import platform
 import random
 import resource
 import secrets
@@ -36,8 +37,12 @@ AMBIENT = {
     "secrets.token_hex()": "self.random.randbytes()",
     "uuid.uuid4()": "self.random.getrandbits(128)",
 }
-USED_BY_EVAL = (os, random, resource, secrets, time, uuid, UTC, date, datetime)
+USED_BY_EVAL = (os, platform, random, resource, secrets, time, uuid, UTC, date, datetime)
 counter = itertools.count()
+
+
+def where() -> str:
+    return os.getcwd()
 
 
 class Picky(Value):
@@ -57,6 +62,12 @@ class Oracle(Entity):
 
     def harmless(self) -> tuple[int, int, datetime]:
         logging.getLogger(__name__).warning("a log record has a time")
+        logging.getLogger(__name__).warning(
+            "process %d is in %s",
+            os.getpid(),
+            where(),
+        )
+        print(f"on {platform.node()}")
         return time.gmtime(0).tm_year, random.Random(7).randrange(1), self.now()
 
     def refuse(self) -> None:
@@ -78,15 +89,25 @@ def test_an_ambient_source_aborts_inside_a_function_only(expression: str) -> Non
     eval(expression)
 
 
-@pytest.mark.xfail(strict=True, reason="W5: these are allowed for the sake of log lines")
-@pytest.mark.parametrize("expression", ["os.getpid()", "logging.makeLogRecord({}).created"])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.getpid()",
+        "len(os.getcwd())",
+        "len(platform.node())",
+        pytest.param(
+            "logging.makeLogRecord({}).created",
+            marks=pytest.mark.xfail(strict=True, reason="W5: `logging` may read the clock"),
+        ),
+    ],
+)
 def test_what_is_meant_for_a_log_cannot_become_a_result(expression: str) -> None:
     class Teller(Entity):
         def tell(self) -> float:
             return float(eval(expression))
 
     with pytest.raises(Aborted, match="not_deterministic"):
-        Kit(Teller).entity(Teller, "a").tell()
+        Kit(Teller, compare_processes=False).entity(Teller, "a").tell()
 
 
 def test_deterministic_uses_are_allowed() -> None:

@@ -53,7 +53,12 @@ def world(tmp_path: Path) -> Iterator[SimpleNamespace]:
         url = f"http://127.0.0.1:{server.getsockname()[1]}"
         pool = enter(ThreadPoolExecutor(1))
         pool.submit(int).result()
+        lines, binary_lines = enter(open(__file__)), enter(open(__file__, "rb"))
+        # This fills their buffers.
+        next(lines), next(binary_lines)
         yield SimpleNamespace(
+            lines=lines,
+            binary_lines=binary_lines,
             url=url,
             new=tmp_path / "new",
             socket=near,
@@ -85,6 +90,9 @@ IO: dict[str, Callable[[Any], object]] = {
     "open binary file": lambda w: w.binary.write(b"x"),
     "open raw file": lambda w: w.raw.write(b"x"),
     "read of an open file": lambda w: w.text.read(),
+    "loop over an open text file": lambda w: any(line for line in w.lines),
+    "loop over an open binary file": lambda w: any(w.binary_lines),
+    "seek": lambda w: w.binary_lines.seek(0),
     "descriptor": lambda w: os.write(w.raw.fileno(), b"x"),
     "running pool": lambda w: w.pool.submit(w.new.touch),
     "client": lambda w: w.client.entity("wallet", "a").get(),

@@ -1,7 +1,7 @@
 """A set has the same order in every process, or its type is refused, or the kit notices."""
 
 import enum
-import os
+import multiprocessing
 import sys
 from dataclasses import dataclass
 from datetime import date, datetime, timedelta
@@ -74,7 +74,7 @@ class Cart(Entity):
         return id(Cart)
 
     def process(self) -> int:
-        return os.getpid()
+        return multiprocessing.current_process().pid or 0
 
 
 def test_sets_of_everything_that_is_allowed_agree_between_processes() -> None:

@@ -102,6 +102,7 @@ def test_a_worker_restarts_itself_with_the_code_that_it_had(tmp_path: Path) -> N
         for name in ("worker-0", "worker-1", "worker-2"):
             cluster.signal(name, signal.SIGKILL)
         line = [it for it in cluster.node("worker-0")["command"] if "--sources" not in it]
+        cluster.await_death("worker-0")
         cluster.revived.append(worker := subprocess.Popen(line))
         wait_until(lambda: cluster.node("worker-0")["pid"] == worker.pid)
         till = client.entity("till", "a")
@@ -371,8 +372,9 @@ def test_a_variable_that_it_reads_while_loading_is_in_the_version_and_in_the_cop
         assert client.entity("till", "a").f() == "1"
 
 
-def test_a_crashed_cluster_refuses_an_edited_data_file_and_recovers_from_its_copy(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("is_copy_lost", [False, True])
+def test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_copy_lost: bool
 ) -> None:
     till = "import epochwright\nclass Till(epochwright.Entity):\n total: int = 0\n"
     till += " def charge(self): self.total += int(FEES[0]); return self.total"
@@ -382,18 +384,22 @@ def test_a_crashed_cluster_refuses_an_edited_data_file_and_recovers_from_its_cop
     with up(code / "app.py", data := tmp_path / "data") as cluster:
         with Client(cluster.gateways, timeout=60) as client:
             assert [client.entity("till", "a").charge() for _ in range(20)][-1] == 20
-        for name in ("worker-0", "worker-1", "worker-2"):
-            cluster.signal(name, signal.SIGKILL)
+        # They are frozen first, so that none outlives the others and takes a checkpoint.
+        for fault in (signal.SIGSTOP, signal.SIGKILL):
+            for name in ("worker-0", "worker-1", "worker-2"):
+                cluster.signal(name, fault)
     write(code, {"bank/fee.txt": "2"})
-    (copy,) = (data / "sources").iterdir()
-    refused = run("up", code / "app.py", "--dir", data, "--workers", 1, "--port", free_port())
-    assert "Start the previous version" in refused.stderr
-    (data / "cluster.json").unlink(missing_ok=True)
+    options = []
+    if is_copy_lost:
+        (copy,) = (data / "sources").iterdir()
+        options = [f"--sources={copy.rename(tmp_path / 'elsewhere')}"]
+        refused = run("up", code / "app.py", "--dir", data, "--workers", 1, "--port", free_port())
+        assert refused.returncode != 0 and "Start the previous version" in refused.stderr
     with (
-        up(code / "app.py", data, f"--sources={copy}") as cluster,
+        up(code / "app.py", data, *options) as cluster,
         Client(cluster.gateways, timeout=60) as client,
     ):
-        assert client.entity("till", "a").charge() == 21
+        assert client.entity("till", "a").charge() == (21 if is_copy_lost else 22)
 
 
 @pytest.mark.parametrize("place", [".hidden/lib.zip", "site-packages", "site-packages/released"])
@@ -416,6 +422,19 @@ def test_a_module_in_an_archive_or_among_libraries_is_in_the_version(
     assert len(versions) == 2
 
 
+#: A library that reads variables for the application.
+RATES = """
+import os
+FEES = []
+fee = FEES.copy
+def setting(name): return os.environ.get(name)
+def load(path): os.environ.setdefault(*open(path).read().split("="))
+class Settings:
+    def __init__(self, prefix=""):
+        found = {name.lower(): value for name, value in os.environ.items()}
+        for name in self.__annotations__:
+            setattr(self, name, found[prefix.lower() + name])
+"""
 SETTINGS = """
 import logging, os, pathlib, sqlite3
 HERE = pathlib.Path(__file__).parent
@@ -464,6 +483,20 @@ def test_what_no_function_depends_on_is_not_in_the_version(
         ("NAMES = sorted(os.environ)\nFEE = read()", "FEE"),
         ("import settings", "1\n def g(self, it: 'settings.Order | None') -> None: ..."),
         ("import odd\nNameless = eval('type(\"\", (), {})', {})\nFEE = read()", "FEE"),
+        ("FEES = {k: v for k, v in os.environ.items() if k.startswith('RATE_')}", "FEES"),
+        ("FEES = [os.environ[k] for k in os.environ if k.lower().startswith('rate_')]", "FEES"),
+        ("FEES = [v for k, v in os.environ.items() if k.endswith('_FEE')]", "FEES"),
+        ("FEE = os.path.expandvars('$' + chr(88))", "FEE"),
+        ("FEE = '{X}'.format(**os.environ)", "FEE"),
+        ("import decimal\ndecimal.DefaultContext.prec = int(read())", "decimal.Decimal(1) / 3"),
+        ("import rates\nFEE = rates.setting('X')", "FEE"),
+        ("import rates\nclass All(rates.Settings): x: str\nALL = All()", "ALL.x"),
+        ("import rates\nclass All(rates.Settings): fee: str\nALL = All('RATE_')", "ALL.fee"),
+        (
+            "import settings\ndef put(to): setattr(to, 'CO' + 'ST', read())\nput(settings)",
+            "settings.COST",
+        ),
+        ("def get(): import settings as it; return it", "vars(get())['FE' + 'E']"),
         pytest.param(
             "FEES = [it for it in os.environ.items() if it[0].isupper()]",
             "FEES",
@@ -480,12 +513,14 @@ def test_what_reaches_a_function_indirectly_is_in_the_version(
     settings += " def __post_init__(self): assert FEE"
     odd = "import sys\nsys.modules[__name__] = object()"
     write(tmp_path, {"app.py": source, "settings.py": settings, "odd.py": odd})
-    write(site := tmp_path / "site-packages", {"rates.py": "FEES = []\nfee = FEES.copy"})
+    write(site := tmp_path / "site-packages", {"rates.py": RATES})
     monkeypatch.setenv("PYTHONPATH", str(site))
-    monkeypatch.setenv("X", "1")
-    before = version(tmp_path / "app.py")
-    monkeypatch.setenv("X", "2")
-    assert version(tmp_path / "app.py") != before
+    versions = set()
+    for value in "12":
+        monkeypatch.setenv("X", value)
+        monkeypatch.setenv("RATE_FEE", value)
+        versions.add(version(tmp_path / "app.py"))
+    assert len(versions) == 2
 
 
 def test_the_start_that_fills_a_cache_has_the_version_of_the_next(tmp_path: Path) -> None:
@@ -493,3 +528,79 @@ def test_the_start_that_fills_a_cache_has_the_version_of_the_next(tmp_path: Path
     source = READING.format("") + cache + ENTITY.format("return FEES")
     write(tmp_path, {"app.py": source, "bank/__init__.py": ""})
     assert version(tmp_path / "app.py") == version(tmp_path / "app.py")
+
+
+def test_reflection_on_objects_brings_no_setting_into_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = """
+import logging, os, rates
+class Json(logging.Formatter):
+    def format(self, record): return str(record.__dict__)
+def set_up(level):
+    (handler := logging.StreamHandler()).setFormatter(Json())
+    logging.basicConfig(level=level, handlers=[handler])
+set_up(os.environ["LOG_LEVEL"])
+class All(rates.Settings):
+    fee: str
+    node: str
+ALL = All("APP_")
+from os import environ
+NODE = environ["APP_NODE"]
+FEE = environ["APP_FEE"]
+"""
+    source += ENTITY.format("return getattr(self, self.key), ALL.fee, FEE")
+    write(tmp_path, {"app.py": source, "site-packages/rates.py": RATES})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    monkeypatch.setenv("APP_FEE", "1")
+    versions = set()
+    for text in ("INFO", "DEBUG"):
+        for name in ("LOG_LEVEL", "APP_NODE", "APP_OTHER"):
+            monkeypatch.setenv(name, text)
+        versions.add(version(tmp_path / "app.py"))
+    assert len(versions) == 1
+
+
+def test_swapping_two_data_files_of_one_name_changes_the_version(tmp_path: Path) -> None:
+    source = READING.format("(PATH.parent / it / 'fee.txt').read_text() for it in 'ab'")
+    write(tmp_path, {"app.py": source + ENTITY.format("return FEES"), "bank/__init__.py": ""})
+    versions = set()
+    for a, b in ("12", "21"):
+        write(tmp_path, {"bank/a/fee.txt": a, "bank/b/fee.txt": b})
+        versions.add(version(tmp_path / "app.py"))
+    assert len(versions) == 2
+
+
+def test_a_copy_loads_alike_from_any_folder_and_without_the_environment(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = """
+import logging, os, pathlib, rates
+HERE = pathlib.Path(__file__).parent
+logging.basicConfig(filename="own-logs/app.log")
+rates.load(HERE / ".env")
+class All(rates.Settings):
+    fee: str
+    password: str
+FEES = [All("APP_").fee, os.environ["COST"], open("fee").read() if os.path.exists("fee") else 0]
+FEES += [it.read_text() for it in HERE.glob("rules/*")]
+FEES += [it for it in os.environ if it.startswith("RATE_")]
+"""
+    files = {".env": "COST=old", "fee": "old", "own-logs/app.log": ""}
+    files |= {f"rules/{it}": it for it in "cadb"}
+    write(tmp_path, {"app.py": source + ENTITY.format("return FEES"), **files})
+    write(tmp_path, {"site-packages/rates.py": RATES})
+    monkeypatch.setenv("PYTHONPATH", "site-packages")
+    for name in ("APP_FEE", "APP_PASSWORD", "RATE_B", "RATE_A"):
+        monkeypatch.setenv(name, "old")
+    monkeypatch.chdir(tmp_path)
+    with (
+        up(tmp_path / "app.py", tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        write(tmp_path, {".env": "COST=new", "fee": "new", "rules/e": "new"})
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.revive(name)
+        assert client.entity("till", "a").f() == [*["old"] * 3, *"abcd", "RATE_A", "RATE_B"]

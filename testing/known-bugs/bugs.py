@@ -19,6 +19,7 @@ BUGS = [
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
     Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
+    Bug("V10", "huge-decimal-stops-a-gateway.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("H23", "repeat-runs-after-restart.py"),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
@@ -26,6 +27,5 @@ BUGS = [
     Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
     Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
-    Bug("W5", "loop-over-an-open-file-is-not-refused.py"),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
 ]

@@ -8,13 +8,20 @@ use std::sync::OnceLock;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+use crate::folder::{read_json, write_json};
+
+/// In a cluster's folder: the program that ran last, if that is a copy.
+const LAST_FILE: &str = "last-program.json";
+const SOURCES_OPTION: &str = "--sources=";
 
 static OWN: OnceLock<Program> = OnceLock::new();
 /// The name and the bytes of a copy of the code that the interpreter has loaded.
 static SOURCES: OnceLock<(String, Vec<u8>)> = OnceLock::new();
 
 /// The path of a binary, or of an interpreter with the arguments that name the application.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Program {
     pub path: String,
     pub arguments: Vec<String>,
@@ -41,9 +48,22 @@ impl Program {
             let path = write().with_context(|| {
                 format!("cannot copy the application's code to {}", dir.display())
             })?;
-            program.arguments.push(format!("--sources={}", path.display()));
+            program.arguments.push(format!("{SOURCES_OPTION}{}", path.display()));
         }
         Ok(program)
+    }
+
+    /// Records that the cluster in `dir` now runs this. Only a copy is sure to stay as it is.
+    pub(crate) fn note_in(&self, dir: &Path) {
+        if self.arguments.iter().any(|it| it.starts_with(SOURCES_OPTION))
+            && let Err(error) = write_json(&dir.join(LAST_FILE), self)
+        {
+            warn!("{error:#}");
+        }
+    }
+
+    pub(crate) fn last_in(dir: &Path) -> Option<Self> {
+        read_json(&dir.join(LAST_FILE)).ok()?
     }
 
     /// Sets the program of a process whose executable is an interpreter, with a name for a copy of

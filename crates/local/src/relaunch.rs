@@ -64,7 +64,7 @@ impl Relaunch<'_, '_> {
                 bail!("the cluster has gone back to the previous program, because {error:#}");
             }
         }
-        let previous = std::mem::replace(self.worker_factory.program(), next.clone());
+        let previous = self.worker_factory.change_program(next.clone());
         self.supervisor.change_program(&previous, &next);
         self.supervisor.promote_successors();
 

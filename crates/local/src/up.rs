@@ -10,6 +10,7 @@ use clap::value_parser;
 use epochwright_link::{SecurityArgs, TokenArgs};
 use tracing::{info, warn};
 
+use crate::Program;
 use crate::autoscaler::{Autoscaler, WorkerRange};
 use crate::folder::{self, Folder};
 use crate::interrupt::Interrupt;
@@ -18,7 +19,7 @@ use crate::manifest::{Manifest, Process};
 use crate::readiness::Check;
 use crate::requests::Requests;
 use crate::restore::{self, FinishRestore};
-use crate::supervisor::Supervisor;
+use crate::supervisor::{ReplayRefused, Supervisor};
 use crate::topology::{Host, Topology};
 use crate::tuning::TUNING;
 use crate::worker_manager::WorkerManager;
@@ -85,27 +86,63 @@ pub struct UpArgs {
 
 /// Runs a cluster until SIGTERM or SIGINT. It then calls `drain` with a live worker, so that the
 /// cluster can stop at a checkpoint.
+///
+/// Only the version that crashed can recover. If the folder has a copy of that one's code, it is
+/// run first, up to such a checkpoint.
 pub fn run(
     args: &UpArgs,
     build: Build,
     finish_restore: FinishRestore,
-    drain: impl FnOnce(&Process),
+    drain: fn(&Process),
 ) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
+    let (own, interrupt) = (Program::own_in(folder.path())?, Interrupt::catch()?);
+    let run = |program: &Program| {
+        let launch = Launch { program: program.clone(), is_only_to_recover: *program != own };
+        run_once(args, build, finish_restore, drain, &folder, &interrupt, launch)
+    };
+    let Err(error) = run(&own) else { return Ok(()) };
+    let is_refused = error.is::<ReplayRefused>();
+    let Some(last) = Program::last_in(folder.path()).filter(|it| is_refused && *it != own) else {
+        return Err(error);
+    };
+    info!("the cluster crashed under another version; recovering with the copy of its code first");
+    if let Err(other) = run(&last) {
+        warn!("the copy could not recover it: {other:#}");
+        return Err(error);
+    }
+    if interrupt.comes_within(Duration::ZERO) { Ok(()) } else { run(&own) }
+}
+
+struct Launch {
+    program: Program,
+    /// Whether to stop as soon as calls can commit.
+    is_only_to_recover: bool,
+}
+
+fn run_once(
+    args: &UpArgs,
+    build: Build,
+    finish_restore: FinishRestore,
+    drain: fn(&Process),
+    folder: &Folder,
+    interrupt: &Interrupt,
+    Launch { program, is_only_to_recover }: Launch,
+) -> anyhow::Result<()> {
     let dir = folder.path();
     Manifest::withdraw(dir)?;
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
     let restored = restore::waiting_partitions(dir, args.partitions)?;
     let known = folder.read_layout(args.partitions, args.replicated)?;
-    let mut topology = Topology::new(args, build, dir, known, restored.or(args.partitions))?;
+    let partitions = restored.or(args.partitions);
+    let mut topology = Topology::new(args, build, dir, program.clone(), known, partitions)?;
     folder.write_layout(&topology.layout)?;
 
     let requests = Requests::open(dir)?;
-    let interrupt = Interrupt::catch()?;
     let (count, started) = (topology.processes.len(), Instant::now());
     info!("starting {count} processes; their logs are in {}", folder::logs(dir).display());
     if restored.is_some()
-        && !restore::finish(dir, &mut topology, &mut supervisor, &interrupt, finish_restore)?
+        && !restore::finish(dir, &mut topology, &mut supervisor, interrupt, finish_restore)?
     {
         return Ok(());
     }
@@ -113,32 +150,40 @@ pub fn run(
         supervisor.start(process)?;
     }
     // There is no deadline for commits, because a recovery may have much to replay.
-    if await_ready(&mut supervisor, topology.checks, Duration::MAX, &interrupt)?
+    if await_ready(&mut supervisor, topology.checks, Duration::MAX, interrupt)?
         && await_ready(
             &mut supervisor,
             topology.replica_checks,
             TUNING.startup.replica_timeout,
-            &interrupt,
+            interrupt,
         )?
     {
-        let manifest = Manifest {
-            gateways: topology.gateways,
-            ca: topology.ca,
-            processes: supervisor.processes(),
-        };
-        manifest.publish(dir)?;
-        // Ignore a closed stdout, which is no reason to stop a cluster.
-        let _ = writeln!(
-            std::io::stdout(),
-            "Ready after {:.1?}. Send calls to {}. Ctrl-C stops the cluster.",
-            started.elapsed(),
-            manifest.gateways.join(" or ")
-        );
-        let (restart, gateways) = (!args.no_restart, manifest.gateways.clone());
-        let autoscaler = Autoscaler::within(args.workers);
-        let worker_manager =
-            WorkerManager::new(topology.worker_factory, requests, autoscaler, gateways, restart);
-        keep_running(&mut supervisor, worker_manager, manifest, dir, restart, &interrupt);
+        if !is_only_to_recover {
+            program.note_in(dir);
+            let manifest = Manifest {
+                gateways: topology.gateways,
+                ca: topology.ca,
+                processes: supervisor.processes(),
+            };
+            manifest.publish(dir)?;
+            // Ignore a closed stdout, which is no reason to stop a cluster.
+            let _ = writeln!(
+                std::io::stdout(),
+                "Ready after {:.1?}. Send calls to {}. Ctrl-C stops the cluster.",
+                started.elapsed(),
+                manifest.gateways.join(" or ")
+            );
+            let (restart, gateways) = (!args.no_restart, manifest.gateways.clone());
+            let autoscaler = Autoscaler::within(args.workers);
+            let worker_manager = WorkerManager::new(
+                topology.worker_factory,
+                requests,
+                autoscaler,
+                gateways,
+                restart,
+            );
+            keep_running(&mut supervisor, worker_manager, manifest, dir, restart, interrupt);
+        }
         let live = supervisor.workers(false);
         if let Some(worker) = supervisor.processes().iter().find(|node| live.contains(&node.name)) {
             drain(worker);
@@ -168,6 +213,9 @@ pub(crate) fn await_ready(
         // Restart even with `--no-restart`: no pid has been published yet, so no death is
         // deliberate.
         supervisor.poll(true);
+        if let Some(refused) = supervisor.replay_refused() {
+            bail!(refused);
+        }
         if let Some(report) = supervisor.failing() {
             bail!(report);
         }

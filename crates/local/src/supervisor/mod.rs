@@ -12,6 +12,15 @@ use crate::manifest::{Process, Role};
 use crate::tuning::TUNING;
 use crate::{Program, folder, processes};
 
+/// Part of the last words of a worker that cannot recover what another version ran.
+const REPLAY_REFUSAL: &str = "has to be replayed, but it ran with another version";
+
+#[derive(Debug, thiserror::Error)]
+#[error("a worker cannot recover the cluster; {log}")]
+pub(crate) struct ReplayRefused {
+    log: String,
+}
+
 /// Runs nodes, and stops them all when dropped.
 pub(crate) struct Supervisor {
     logs: PathBuf,
@@ -54,6 +63,15 @@ impl Supervisor {
             .iter()
             .find(|node| node.early_deaths >= TUNING.supervisor.max_early_deaths)?;
         Some(format!("{} keeps dying; {}", node.process.name, folder::tail(&node.process.log_file)))
+    }
+
+    /// Whether a worker has stopped for that reason, which no restart changes.
+    pub(crate) fn replay_refused(&self) -> Option<ReplayRefused> {
+        let stopped =
+            |node: &&Node| node.is_serving_worker() && node.is_dead() && node.has_failed();
+        let logs = self.nodes.iter().filter(stopped).map(|it| folder::tail(&it.process.log_file));
+        logs.map(|log| ReplayRefused { log })
+            .find(|it| it.log.lines().last().is_some_and(|line| line.contains(REPLAY_REFUSAL)))
     }
 
     pub(crate) fn processes(&self) -> Vec<Process> {

@@ -65,13 +65,14 @@ impl<'a> Topology<'a> {
         args: &'a UpArgs,
         build: Build,
         dir: &'a Path,
+        program: Program,
         known: Option<DataLayout>,
         partitions: Option<u32>,
     ) -> anyhow::Result<Self> {
         let mut builder = TopologyBuilder {
             args,
             dir,
-            program: Program::own_in(dir)?,
+            program,
             security: Security::resolve(&args.security, &args.tokens, dir)?,
             ports: Ports::from(args.port),
             processes: Vec::new(),

@@ -19,8 +19,10 @@ pub(crate) struct WorkerFactory<'a> {
 }
 
 impl WorkerFactory<'_> {
-    pub(crate) fn program(&mut self) -> &mut Program {
-        &mut self.builder.program
+    /// Returns the program until now.
+    pub(crate) fn change_program(&mut self, next: Program) -> Program {
+        next.note_in(self.builder.dir);
+        std::mem::replace(&mut self.builder.program, next)
     }
 
     pub(crate) fn status_client(&self) -> &StatusClient {
