@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._native import Cache, is_running
+from ._stored import is_identical
 
 _functools: Any = functools
 _lru_cache = functools.lru_cache
@@ -22,7 +23,7 @@ def lru_cache(maxsize: Any = 128, typed: bool = False) -> Any:
     def decorate(function: Callable[..., Any]) -> Any:
         if _is_of_one_run(function) or (maxsize is not None and maxsize <= 0):
             return usual(function)
-        cache = Cache(function, maxsize, bool(typed))
+        cache = Cache(function, is_identical, maxsize, bool(typed))
         # A cache of no size, so that the type is the usual one.
         wrapper: Any = functools.update_wrapper(_lru_cache(0)(cache), function)
         wrapper.cache_info = lambda: _functools._CacheInfo(*cache.info())

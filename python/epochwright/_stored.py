@@ -130,7 +130,8 @@ class _Splitters(dict[type, Callable[[Any], Any] | None]):
 def _clock_and_zone(value: datetime | time) -> tuple[object, ...]:
     if (zone := value.tzinfo) is None:
         return value.isoformat(), value.fold
-    return value.isoformat(), zone.utcoffset(None), zone.tzname(None)
+    # A zone whose offset varies has no name without a time.
+    return value.isoformat(), zone.utcoffset(None), zone.tzname(None) or repr(zone)
 
 
 def _attributes(names: list[str], value: Any) -> dict[str, Any]:

@@ -6,6 +6,9 @@
 //! it counts as computing it would. Counting the whole height would break the usual loop that fills a
 //! cache from the bottom up. So a tall result counts for less, and lasts only until its function ends.
 //!
+//! Equal arguments may differ, as one instant does in two time zones. Which came first depends on the
+//! worker, so what a function has computed is used again only for identical arguments.
+//!
 //! Outside functions, as while the application loads, this is an ordinary cache.
 
 use std::cell::{Cell, RefCell};
@@ -25,8 +28,8 @@ const TALL: u32 = 400;
 const MAIN_STACK_BYTES: i64 = 64 << 20;
 
 type Arguments<'a, 'py> = (&'a Bound<'py, PyTuple>, Option<&'a Bound<'py, PyDict>>);
-/// A result and its height.
-type Entry<'py> = (Bound<'py, PyAny>, u32);
+/// A result, its height, and its own key if an equal one will not do.
+type Entry<'py> = (Bound<'py, PyAny>, u32, Option<Bound<'py, PyTuple>>);
 
 thread_local! {
     /// How many cached calls the running function is inside.
@@ -58,6 +61,8 @@ impl Drop for OwnNesting {
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Cache {
     function: Py<PyAny>,
+    /// Compares two keys.
+    is_identical: Py<PyAny>,
     max_size: Option<usize>,
     is_typed: bool,
     /// What was computed outside functions.
@@ -71,11 +76,17 @@ pub(crate) struct Cache {
 #[pymethods]
 impl Cache {
     #[new]
-    fn new(function: Bound<'_, PyAny>, max_size: Option<usize>, is_typed: bool) -> PyResult<Self> {
+    fn new(
+        function: Bound<'_, PyAny>,
+        is_identical: Py<PyAny>,
+        max_size: Option<usize>,
+        is_typed: bool,
+    ) -> PyResult<Self> {
         Ok(Self {
             loaded: new_table(function.py(), max_size)?.unbind(),
             shared: new_table(function.py(), max_size)?.unbind(),
             function: function.unbind(),
+            is_identical,
             max_size,
             is_typed,
             hits: AtomicU64::new(0),
@@ -95,12 +106,12 @@ impl Cache {
         if is_running() {
             return Self::use_in_function(this, &key, found, (args, kwargs));
         }
-        if let Some((result, _)) = found {
+        if let Some((result, ..)) = found {
             return Ok(result);
         }
         make_room_on_the_stack(py);
         let result = uncounted(py, || cache.compute(py, (args, kwargs)))?;
-        cache.keep(cache.loaded.bind(py), &key, (result.clone(), 0))?;
+        cache.keep(cache.loaded.bind(py), &key, (result.clone(), 0, None))?;
         Ok(result)
     }
 
@@ -122,6 +133,7 @@ impl Cache {
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
         visit.call(&self.function)?;
+        visit.call(&self.is_identical)?;
         visit.call(&self.loaded)?;
         visit.call(&self.shared)
     }
@@ -177,16 +189,25 @@ impl Cache {
         let cache = this.get();
         for table in Self::tables(this)?.iter().flatten() {
             if let Some(entry) = table.get_item(key)? {
+                let entry: Entry<'py> = entry.extract()?;
+                if entry.2.as_ref().is_some_and(|own| !cache.are_identical(own, key)) {
+                    continue;
+                }
                 if cache.max_size.is_some() {
                     // It fails if another thread has just dropped the entry.
                     let _ = table.call_method1(intern!(this.py(), "move_to_end"), (key,));
                 }
                 cache.hits.fetch_add(1, Relaxed);
-                return entry.extract().map(Some);
+                return Ok(Some(entry));
             }
         }
         cache.misses.fetch_add(1, Relaxed);
         Ok(None)
+    }
+
+    fn are_identical(&self, one: &Bound<'_, PyTuple>, other: &Bound<'_, PyAny>) -> bool {
+        let compare = || self.is_identical.bind(one.py()).call1((one, other))?.is_truthy();
+        with_full_limit(one.py(), compare).unwrap_or(false)
     }
 
     fn compute<'py>(
@@ -206,10 +227,10 @@ impl Cache {
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, cache, depth, outer) = (this.py(), this.get(), DEPTH.get(), HEIGHT.get());
         let count = |height: u32| HEIGHT.set(outer.max(TALL.min(height + 1)));
-        if depth + found.as_ref().map_or(0, |(_, height)| *height) >= MAX_NESTING {
+        if depth + found.as_ref().map_or(0, |(_, height, _)| *height) >= MAX_NESTING {
             return Err(reach_limit());
         }
-        if let Some((result, height)) = found {
+        if let Some((result, height, _)) = found {
             count(height);
             return Ok(result);
         }
@@ -223,7 +244,7 @@ impl Cache {
         let result = result?;
         let table =
             if height < TALL { cache.shared.bind(py).clone() } else { Self::tall_table(this)? };
-        cache.keep(&table, key, (result.clone(), height))?;
+        cache.keep(&table, key, (result.clone(), height, key.cast().ok().cloned()))?;
         Ok(result)
     }
 

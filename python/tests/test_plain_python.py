@@ -62,6 +62,11 @@ for _frames in range(0, 3001, 300):
     loaded(_frames)
 
 
+@functools.cache
+def shown(value: object) -> str:
+    return repr(value)
+
+
 def frames_in_a_local_cache() -> int:
     @functools.cache
     def frames() -> int:
@@ -248,6 +253,22 @@ def test_an_ordinary_recursion_is_remembered_between_calls() -> None:
     fan().evaluate("remembered(350)")
     misses = remembered.cache_info().misses
     assert fan().evaluate("remembered(350)") == 350 and remembered.cache_info().misses == misses
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        "1.0, True, decimal.Decimal('1.0'), decimal.Decimal('1.00')",
+        "(0.0, 'a'), (-0.0, 'a')",
+        "map(datetime.fromisoformat, ['2030-01-01T23:00Z', '2030-01-02T08:00+09:00'])",
+    ],
+)
+def test_a_cache_does_not_answer_for_an_argument_that_is_only_equal(values: str) -> None:
+    for at, value in enumerate(eval(values)):
+        assert fan().evaluate(f"shown([*({values})][{at}])") == repr(value)
+        misses = shown.cache_info().misses
+        fan().evaluate(f"shown([*({values})][{at}])")
+        assert shown.cache_info().misses == misses
 
 
 def test_a_cache_that_a_function_makes_for_itself_is_the_usual_one() -> None:
