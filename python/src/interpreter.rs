@@ -179,11 +179,30 @@ pub(crate) fn without_exception<T>(_: Python<'_>, run: impl FnOnce() -> T) -> T 
     run()
 }
 
-/// Sets an attribute of a built-in class, which `setattr` refuses to do. So the class is mutable for
-/// a moment: only `setattr` also updates the slot behind a method such as `__next__`.
+/// Sets an attribute of a built-in class, which `setattr` refuses to do.
 #[pyfunction]
 #[allow(unsafe_code)]
 pub(crate) fn set_class_attribute(
+    owner: &Bound<'_, PyType>,
+    name: &str,
+    value: &Bound<'_, PyAny>,
+) -> PyResult<()> {
+    if name.starts_with("__") {
+        return set_special_method(owner, name, value);
+    }
+    let read_only = owner.getattr("__dict__")?;
+    let behind = owner.py().import("gc")?.call_method1("get_referents", (read_only,))?;
+    behind.get_item(0)?.set_item(name, value)?;
+    // SAFETY: `owner` is a live type, and this thread is attached. This drops the lookups that the
+    // interpreter has cached, which may point at the value that was just replaced.
+    unsafe { ffi::PyType_Modified(owner.as_type_ptr()) };
+    Ok(())
+}
+
+/// Only `setattr` also updates the slot behind such a method, so the class is mutable for a moment.
+/// That does not work for a class such as `datetime` in 3.13, which keeps its attributes elsewhere.
+#[allow(unsafe_code)]
+fn set_special_method(
     owner: &Bound<'_, PyType>,
     name: &str,
     value: &Bound<'_, PyAny>,

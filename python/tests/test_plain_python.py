@@ -287,6 +287,7 @@ def test_a_result_stays_in_its_cache_while_it_is_being_used() -> None:
     assert set(seen) == {first}
 
 
+@pytest.mark.skipif(sys.version_info[:2] == (3, 12), reason="its own cache stops at 500")
 def test_a_cache_takes_no_more_of_a_raised_limit_outside_functions() -> None:
     deep: Any = functools.cache(lambda n: n and deep(n - 1) + 1)
     limit = sys.getrecursionlimit()
