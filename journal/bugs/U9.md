@@ -14,6 +14,10 @@ The fence for a slow Kafka controller is part of the launcher, which the simulat
 
 Four tests counted a cluster's workers at one moment. At a load average of 186, one of them failed because a worker had just been evicted as slow. They now wait for the missing worker, but only if a coordinator has evicted a live one. Another test looked every 50 ms for the absence of a worker that `up` may restart at once. It now waits for the end of that process.
 
+The test of log lines once waited in vain for exactly three lines that name a call. An evicted worker may lose its last lines, and a warning that the call was slow makes a fourth. It now counts only the function's own lines, and starts a new cluster if lines are missing after a live worker's eviction. The test of slow functions does the same.
+
+`a_read_that_spins` and `other_calls_commit_while_hundreds_hang` missed their 30 s at a load average of 196 and the lowest priority. A call counts as hung after 2 s of CPU time, and the workers needed 16 to 25 s to get that much. Both tests are unchanged.
+
 The runner of the known bugs took a script that could not be compiled for a broken promise. And it waited for ever for a script that was out of time and ignored SIGINT, as every script does in a shell's background job. It now wants the verdict in the output, and kills such a script.
 
 **Test.** `commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down`, in `testing/chaos/src/injection.rs`, and `values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill`. The tests of the fence are in `testing/infra/src/kafka/watchdog.rs`.

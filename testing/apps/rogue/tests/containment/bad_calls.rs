@@ -53,7 +53,7 @@ fn reports(rig: &Rig, crash_kind: &str) -> Vec<(u64, String, bool)> {
 }
 
 /// The views that evicted this worker while it was alive, as a busy machine can cause at any time.
-fn evictions(rig: &Rig, name: &str) -> BTreeSet<u64> {
+pub(crate) fn evictions(rig: &Rig, name: &str) -> BTreeSet<u64> {
     let logs = ["coordinator-0", "coordinator-1"].map(|it| rig.log(it)).concat();
     let proposals =
         logs.lines().filter_map(|it| it.split_once("proposing view ")?.1.split_once(':'));
