@@ -7,7 +7,7 @@
 **Fix.** A worker refuses to start if its limit is below 256 MiB, or below what the process already uses with its application loaded. That holds for a cgroup's limit too. `up` stops with the worker's message.
 
 **Test.** `a_limit_that_a_worker_cannot_keep_is_refused`, in `examples/larkspur/tests/cluster/memory.rs`.
-`a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store` used a limit of 1 MiB to start a worker that is short of memory. It now uses 256 MiB and a library that fills the process, and asserts the same.
+`a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store` used a limit of 1 MiB to start a worker that is short of memory. It now uses 256 MiB and a library that makes the process report 200 MiB, and asserts the same.
 
 **Cost.** A worker with very little state no longer runs in a container of under 256 MiB.
 

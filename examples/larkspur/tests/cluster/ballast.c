@@ -1,19 +1,17 @@
-// Leaves a worker with a limit of 256 MiB short of memory, from when it begins to listen.
-#include <stdio.h>
+// Tells a worker that it uses 200 MiB. With a limit of 256 MiB, it is then short of memory, but still loads.
+#define _GNU_SOURCE
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-// Such a worker is short from 177 MiB on.
-#define FILLED (180L << 20)
+#define AT_FDCWD -100
 
-int listen(int socket, int backlog) {
-    long pages = 0;
-    FILE *usage = fopen("/proc/self/statm", "r");
-    fscanf(usage, "%*d %ld", &pages);
-    fclose(usage);
-    long missing = FILLED - pages * getpagesize();
-    if (missing > 0)
-        mmap(NULL, missing, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-    return syscall(SYS_listen, socket, backlog);
+int open64(const char *path, int flags, int mode) {
+    static const char status[] = "VmRSS: 204800 kB\n";
+    if (strcmp(path, "/proc/self/status") != 0)
+        return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+    int file = memfd_create("status", MFD_CLOEXEC);
+    pwrite(file, status, sizeof status - 1, 0);
+    return file;
 }
