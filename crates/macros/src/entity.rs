@@ -213,7 +213,7 @@ impl Field {
             [_, value] if is_map => outline(value),
             _ => outline(ty),
         };
-        let outlines = earlier_probes.map(|it| outline_whole(&it)).chain([current]).collect();
+        let outlines = earlier_probes.map(|it| outline_whole(&it, true)).chain([current]).collect();
         let is_same = is_same(&value_type);
         let layout = quote! {
             const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {

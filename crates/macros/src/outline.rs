@@ -1,6 +1,6 @@
 //! The expression that outlines a type for upgrades. See `stored/outline.rs` in the main crate.
 
-use proc_macro2::TokenStream;
+use proc_macro2::{TokenStream, TokenTree};
 use quote::quote;
 use syn::{GenericArgument, PathArguments, Type};
 
@@ -31,18 +31,33 @@ pub(crate) fn outline(ty: &Type) -> TokenStream {
         ("Vec" | "VecDeque", [item]) => quote!(#glue::list(#item)),
         ("BTreeSet", [item]) => quote!(#glue::set(#item)),
         ("BTreeMap", [key, value]) => quote!(#glue::map(#key, #value)),
-        _ => outline_whole(&quote!(::epochwright::glue::Probe::<#ty>::NEW)),
+        _ => outline_whole(&quote!(::epochwright::glue::Probe::<#ty>::NEW), !borrows(quote!(#ty))),
     }
 }
 
-/// The same for a type that is known only by a `Probe` of it.
-pub(crate) fn outline_whole(probe: &TokenStream) -> TokenStream {
+/// The same for a type that is known only by a `Probe` of it. Only an owned one can be observed.
+pub(crate) fn outline_whole(probe: &TokenStream, is_owned: bool) -> TokenStream {
+    let mut schema = quote!(__probe.schema(__generator));
+    if is_owned {
+        schema = quote!(__probe.observed(#schema, |__value| __probe.printed(__value)));
+    }
     quote!(({
         #[allow(unused_imports)]
-        use ::epochwright::glue::{Described as _, Undescribed as _, outline::{WithOutline as _, WithoutOutline as _}};
+        use ::epochwright::glue::{
+            Described as _, Undescribed as _, WithDebug as _, WithoutDebug as _,
+            outline::{WithObservation as _, WithOutline as _, WithoutObservation as _, WithoutOutline as _},
+        };
         let __probe = &#probe;
-        __probe.outline(__generator, |__generator| __probe.schema(__generator))
+        __probe.outline(__generator, |__generator| #schema)
     }))
+}
+
+fn borrows(ty: TokenStream) -> bool {
+    ty.into_iter().any(|token| match token {
+        TokenTree::Group(group) => borrows(group.stream()),
+        TokenTree::Punct(it) => matches!(it.as_char(), '&' | '\''),
+        _ => false,
+    })
 }
 
 pub(crate) fn parameters(ty: &Type) -> Vec<&Type> {

@@ -63,6 +63,10 @@ struct Node {
     keys: Option<usize>,
     values: Option<usize>,
     records: Vec<Record>,
+    /// For a Rust type without `#[value]`: a second description, made by decoding values with it.
+    observed: Shape,
+    /// That did not show what its values mean, apart from those among the names.
+    is_opaque: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -209,6 +213,9 @@ impl Shape {
     /// That of a type whose stored bytes say all that there is.
     pub const PLAIN: &str = "[]";
 
+    /// Why a value in an opaque part is refused.
+    pub(crate) const OPAQUE: &str = "a type lacks `#[value]`, and does not show what its values mean";
+
     /// The empty text says nothing about its type.
     pub fn parse(text: &str) -> Result<Self, String> {
         if text.is_empty() {
@@ -217,14 +224,26 @@ impl Shape {
         serde_json::from_str(text).map_err(|error| format!("it cannot be compared: {error}"))
     }
 
+    /// Whether a type of the same shape may still take a value for something else.
+    pub(crate) fn has_opaque_parts(&self) -> bool {
+        self.0.iter().any(|node| node.is_opaque || node.observed.has_opaque_parts())
+    }
+
     /// Fails if a type of the shape `new` would take a value of this shape for something else. It
-    /// `is_return` if its version has run before.
-    pub(crate) fn check(&self, new: &Self, stored: Encoded, is_return: bool) -> Result<(), String> {
+    /// `is_return` if its version has run before. Opaque parts pass only if they are `trusted`.
+    pub(crate) fn check(
+        &self,
+        new: &Self,
+        stored: Encoded,
+        is_return: bool,
+        trusted: bool,
+    ) -> Result<(), String> {
         let is_arguments = matches!(stored, Encoded::Arguments(_));
         if self.0.is_empty() && !is_arguments {
             return Ok(());
         }
-        Shapes { old: self, new, is_return, is_arguments }.check(&stored.parse()?, Some(0), Some(0))
+        let shapes = Shapes { old: self, new, is_return, trusted, is_arguments };
+        shapes.check(&stored.parse()?, Some(0), Some(0))
     }
 
     /// Fails if another type could have meant something else by `stored`, and this one would not notice.
@@ -237,6 +256,7 @@ impl Shape {
         if let Some(ambiguity) = self.ambiguity(node, stored) {
             return Err(ambiguity);
         }
+        node.observed.check_unambiguous_at(stored, Some(0))?;
         let record = node.record(stored);
         match stored {
             Value::Array(items) => (0..)
@@ -269,6 +289,8 @@ impl Shape {
             format!("a key's `{part}` is stored as a number")
         } else if is_flags || members.next().is_some() && !is_named {
             "a member of an enum is not stored by its name".into()
+        } else if node.hides(stored) {
+            Self::OPAQUE.into()
         } else if !node.untagged.is_empty() && !stored.is_nil() {
             "an enum is stored without a tag".into()
         } else if node.is_signed.is_some() && has_top_bit(stored) {
@@ -401,6 +423,16 @@ impl Form {
 }
 
 impl Node {
+    fn hides(&self, stored: &Value) -> bool {
+        self.is_opaque
+            && !stored.is_nil()
+            && !self.names.iter().any(|(_, value)| is_described(stored, value))
+    }
+
+    fn has_names(&self) -> bool {
+        !(self.names.is_empty() && self.tags.is_empty() && self.records.is_empty())
+    }
+
     fn record(&self, value: &Value) -> Option<&Record> {
         self.records.iter().find(|record| match (value, &record.tag) {
             (Value::Array(items), tag) if record.is_positional => {
@@ -647,20 +679,26 @@ impl Member {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Shapes<'a> {
     old: &'a Shape,
     new: &'a Shape,
     is_return: bool,
+    trusted: bool,
     /// Nothing else checks that the new type uses all of those.
     is_arguments: bool,
 }
 
 impl Shapes<'_> {
     fn check(&self, stored: &Value, old: Option<usize>, new: Option<usize>) -> Result<(), String> {
+        self.check_observed(stored, old, new)?;
         let unknown = Node::default();
         let old = self.old.node(old).or(self.is_arguments.then_some(&unknown));
         let Some(old) = old else { return Ok(()) };
         let new = self.new.node(new).unwrap_or(&unknown);
+        if !self.trusted && (old.hides(stored) || old.has_names() && new.hides(stored)) {
+            return Err(Shape::OPAQUE.into());
+        }
         old.check_reading(new, stored)?;
         if self.is_arguments {
             old.check_argument_kept(new, stored)?;
@@ -717,6 +755,23 @@ impl Shapes<'_> {
             }),
             _ => old.check_member(new, stored),
         }
+    }
+
+    /// Compares what was observed of the two types. If that is only one of them, the other's own
+    /// description stands in. Earlier builds observed nothing, so two schemas are left to themselves.
+    fn check_observed(
+        &self,
+        stored: &Value,
+        old: Option<usize>,
+        new: Option<usize>,
+    ) -> Result<(), String> {
+        let [was, is] = [self.old.node(old), self.new.node(new)]
+            .map(|node| node.map(|it| &it.observed).filter(|it| !it.0.is_empty()));
+        if was.is_none() && (is.is_none() || self.new.node(new).is_some_and(Node::has_names)) {
+            return Ok(());
+        }
+        let shapes = Shapes { old: was.unwrap_or(self.old), new: is.unwrap_or(self.new), ..*self };
+        shapes.check(stored, was.map_or(old, |_| Some(0)), is.map_or(new, |_| Some(0)))
     }
 
     /// A variant of an untagged enum that takes more values, or fewer, may change another's.

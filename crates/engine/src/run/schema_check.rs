@@ -65,6 +65,8 @@ enum Meaning {
         old: Shape,
         new: Shape,
         is_return: bool,
+        /// The hash of the version that took the checkpoint, unless the new one has the same types.
+        other_version: Option<u64>,
     },
     /// The checkpoint, which the version with this hash took, has no shape for it.
     Unrecorded {
@@ -266,12 +268,16 @@ impl Meaning {
         history: &SchemaHistory,
     ) -> Result<Self, String> {
         Ok(match was.filter(|was| !was.is_empty()) {
-            Some(was) if was == is => Self::Same,
-            Some(was) => Self::Compared {
-                old: Shape::parse(was)?,
-                new: Shape::parse(is)?,
-                is_return: history.has_run(application),
-            },
+            Some(was) => {
+                let (old, new) = (Shape::parse(was)?, Shape::parse(is)?);
+                if was == is && !old.has_opaque_parts() {
+                    return Ok(Self::Same);
+                }
+                let is_return = history.has_run(application);
+                let is_other = !is_return && !history.has_same_types(application);
+                let other_version = history.last_version().filter(|_| is_other);
+                Self::Compared { old, new, is_return, other_version }
+            }
             None if ["", Shape::PLAIN].contains(&is) => Self::Same,
             None if history.has_same_types(application) => Self::Same,
             None => {
@@ -284,9 +290,18 @@ impl Meaning {
     fn check(&self, what: fmt::Arguments, value: Encoded, remedy: &str) -> Result<(), String> {
         match self {
             Self::Same => Ok(()),
-            Self::Compared { old, new, is_return } => old
-                .check(new, value, *is_return)
-                .map_err(|problem| format!("{what} would be misread ({problem}). {remedy}")),
+            Self::Compared { old, new, is_return, other_version } => {
+                let checked = old.check(new, value, *is_return, other_version.is_none());
+                checked.map_err(|problem| match other_version {
+                    Some(version) if problem == Shape::OPAQUE => format!(
+                        "{what} cannot be compared ({problem}). If that type still reads every \
+                         stored value as it did, declare that with \
+                         `.same_types_as(\"{version:016x}\")`. Mark it `#[value]` to spare later \
+                         upgrades that"
+                    ),
+                    _ => format!("{what} would be misread ({problem}). {remedy}"),
+                })
+            }
             Self::Unrecorded { version, new } => new.check_unambiguous(value).map_err(|problem| {
                 format!(
                     "{what} could be misread ({problem}), since the build that stored it did not \

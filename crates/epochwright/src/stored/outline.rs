@@ -13,6 +13,7 @@ use std::sync::Arc;
 use schemars::transform::Transform;
 use schemars::{Schema, SchemaGenerator};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::schema::Probe;
@@ -191,6 +192,28 @@ pub trait WithoutOutline<T: ?Sized> {
 }
 
 impl<T: ?Sized> WithoutOutline<T> for &Probe<T> {}
+
+pub trait WithObservation<T> {
+    fn observed(&self, schema: Value, print: impl Fn(&T) -> String) -> Value;
+}
+
+impl<T: Serialize + DeserializeOwned> WithObservation<T> for Probe<T> {
+    /// Adds what can be [observed](super::observe) to the schema of a type without `#[value]`.
+    fn observed(&self, schema: Value, print: impl Fn(&T) -> String) -> Value {
+        let Some(nodes) = super::observe::observe(&print, schema != json!({})) else { return schema };
+        let mut schema = if schema.is_object() { schema } else { json!({}) };
+        schema["x-observed"] = nodes;
+        schema
+    }
+}
+
+pub trait WithoutObservation<T: ?Sized> {
+    fn observed(&self, schema: Value, _: impl Fn(&T) -> String) -> Value {
+        schema
+    }
+}
+
+impl<T: ?Sized> WithoutObservation<T> for &Probe<T> {}
 
 pub trait WithEncoding<T> {
     fn encode_default(&self, default: impl FnOnce() -> T) -> Option<Vec<u8>>;

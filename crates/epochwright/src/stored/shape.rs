@@ -188,6 +188,7 @@ impl<'a> Nodes<'a> {
         let is_signed = ["uint128", "int128"].iter().position(|it| schema["format"] == *it);
         let found = [
             ("names", schema.get("x-variants").cloned()),
+            ("observed", schema.get("x-observed").cloned()),
             ("untagged", Some(titles.collect()).filter(|it| !list(it).is_empty())),
             ("variants", Some(variants).filter(|it| !list(it).is_empty())),
             ("is_signed", is_signed.map(|it| (it == 1).into())),
