@@ -10,6 +10,27 @@
 
 **Cost.** That of [L21](L21.md).
 
-**Still open.** What is *inside* a type without `#[value]` is known only as far as its `JsonSchema` shows it. The same holds for an alias of a container with such a type in it. Its values are still compared with the stored bytes, but a renumbered enum in it goes unnoticed. `an_enum_inside_a_type_without_a_schema_keeps_its_numbers` is expected to fail. Refusing every upgrade that stores such a type would refuse most harmless ones. A deserializer that traces the type has not been built. It could learn stored names, but not this case: an enum with `serde(from = "u8")` asks it only for a `u8`.
+**A second fix.** What was *inside* a type without `#[value]` was still known only from its `JsonSchema`, so an enum in it could be renumbered, or a default changed. Now such a type is observed when the application loads
+(`crates/epochwright/src/stored/observe.rs`). It decodes made-up values: serde's errors name its variants and required members, what it writes again shows its defaults, and its `Debug` text names the variant behind a number.
+The result is a second shape, which is compared like the first. A part that shows nothing is marked opaque, and a value that is stored there refuses the upgrade, unless that declares `same_types_as` or returns to an earlier version.
+A `#[value]` enum with `into` is observed too if a variant has content, since the macro can number only the others.
 
-**Attacked.** See [L21](L21.md).
+A tracing deserializer was the other option. It sees nothing behind a tag or `flatten`, and an enum with `serde(from = "u8")` asks it only for a `u8`. Hashing the type's source would have refused every new member, and missed `cfg`.
+
+The tests are the last ones in `upgrades.rs`, from `an_enum_inside_a_plain_type_keeps_its_numbers` on. The cost is a few dozen decodes for each member at load, and about 1,200 for a numbered enum, with panics silenced.
+Such types now have shapes, so their cuts grow as in [L21](L21.md). An opaque part needs a declaration in every upgrade until its type is marked `#[value]`. [The guide](../../docs/guide/rust.md#what-the-check-compares) lists those.
+
+**Limits.** Earlier builds observed nothing, so their types are compared from the second upgrade on. A `Debug` text that renames a numbered variant counts as renaming it.
+
+**Still open.** Observation does not show these, in a type without `#[value]`:
+
+- the names of the types in a tuple, so `(Row, Seat)` can become `(Seat, Row)`;
+- the default of a member with `serde(skip)`, or of a renamed one with `skip_serializing_if` in a struct that has a flattened member;
+- without `Debug`, two swapped stored names, or a numbered enum that keeps every number, as with an `Other(u8)`;
+- anything in the old type of a conversion that lacks `Serialize`;
+- anything beyond its schema in an untagged enum that has one, or in a type that a `#[value]` has as a parameter, flattens, holds directly under a tag, or stores through `serde(with)`.
+
+`a_plain_type_keeps_the_default_of_a_skipped_member` is expected to fail.
+
+**Attacked.** See [L21](L21.md). For the second fix, 160 pairs of types were generated: nine changes inside up to three of 18 containers, with and without `#[value]` and `JsonSchema`.
+That found the variants with content and a default under `flatten`, which are mended, and the untagged enum above. It refused harmless changes only inside untagged enums without a schema.

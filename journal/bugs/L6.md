@@ -16,6 +16,10 @@ Unchanged code is exempt. Python recognizes it by also working out its hash as t
 The tests are `test_a_checkpoint_without_shapes_is_not_misread` and `a_checkpoint_without_shapes_is_taken_over_only_where_it_needs_none`.
 It costs about 20 bytes for each plain field in a cut that announces a checkpoint, and that declaration for some harmless upgrades from the old commit.
 
+**A third fix.** Binaries of commits 3d6868b and 40d9e87 stored 16 kinds of Rust value in fields, sorted maps and timers, and this build took over their folders and backups. Nothing was lost or misread.
+But unchanged code from 3d6868b was refused if it had a member with `skip_serializing_if` or an enum with `into`, since those had changed its version ([L5](L5.md)). Rust now also works out the hash as that commit did.
+The test is `unchanged_code_is_recognized_by_the_version_that_it_had_before`. Such an application still needs a clean stop, as the changelog says.
+
 **Limits.** A declaration is believed. Without the old shape, nothing shows that a member which was never stored, because it had its default, has been removed from its record.
 
 **Attacked.** An independent check renumbered the tags of a Python union, and a stored `Paid` was read as `Cancelled`. That is now refused, as [L5](L5.md) describes.

@@ -23,8 +23,14 @@ A variable now also counts if the source has a prefix or a suffix of it, or if a
 The copy has the working directory, `PYTHONPATH`, a `.env` file and the listings of folders, which are sorted. Data files of one name no longer pass for each other. The tests are at the end of `test_sources.py`.
 A loop over an open file aborts. So do `os.getpid` and the like in the application's own code, except inside a statement that prints or logs (`_log_lines.py`). A function that first puts the number in a variable now aborts, although it only logs it.
 
-**Still open.** A Rust application's version does not cover its dependencies. Hashing `Cargo.lock` would change every version with each release of Epochwright, so that no release could replay another's log.
-In Python it leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a file that is opened for writing too, and a member of a library's settings that is only used as part of the whole.
+**A fourth fix.** A Rust application's version did not cover its dependencies, so a changed one was noticed only when a replay differed, and a changed type in one might not be checked at all.
+Now `application!` walks `Cargo.lock` from the calling crate (`crates/macros/src/dependencies.rs`). A crate from a path counts by its source, and any other by its name, version, source and checksum, so no machine's path is in the hash.
+The walk does not enter Epochwright, or each release would change every version. It also leaves out what only tests use, and for a library what only its binaries name. Larkspur therefore keeps its version.
+The test is `covers_just_the_crates_that_functions_may_use`, in that file. An application with other dependencies gets a new version once, and again with each `cargo update` that touches them.
+Its unchanged code is still recognized in a checkpoint without shapes ([L6](L6.md)). The application's crate is built again whenever `Cargo.lock` changes.
+
+**Still open.** A Rust application's version does not cover Cargo features, the compiler, or files that are included from outside `src` or are not Rust. The compiler must stay out, or two machines would disagree. The others have not been tried. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
+In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a file that is opened for writing too, and a member of a library's settings that is only used as part of the whole.
 It takes in too much where one statement reads several settings, as a class `Config` does. Then all of them count, and must be the same on every node.
 Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
 A log record's time and a thread's name are not refused (`test_what_is_meant_for_a_log_cannot_become_a_result`). Nothing stops IO in Rust or in a C extension.

@@ -39,12 +39,15 @@ type EntryCheck = fn(FieldId, &[u8], &[u8]) -> Result<(), String>;
 /// The entity types that one cluster runs. Made by [`application!`](crate::application!).
 pub struct Application {
     release: String,
-    fingerprint: u64,
+    /// Of the code, and the same as commit 3d6868b had it.
+    fingerprints: [u64; 2],
+    dependencies: u64,
     version: String,
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
     schema: Vec<TypeSchema>,
     shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
+    /// The first two are the versions that earlier builds gave this code.
     same_types_as: Vec<String>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     exports: Vec<(&'static str, Export)>,
@@ -59,12 +62,13 @@ impl Application {
     pub fn new(release: &str) -> Self {
         Self {
             release: release.into(),
-            fingerprint: 0,
+            fingerprints: [0; 2],
+            dependencies: 0,
             version: release.into(),
             types: Vec::new(),
             schema: Vec::new(),
             shapes: BTreeMap::new(),
-            same_types_as: Vec::new(),
+            same_types_as: vec![release.into(); 2],
             field_checks: Vec::new(),
             exports: Vec::new(),
             functions: Vec::new(),
@@ -99,7 +103,7 @@ impl Application {
 
         self.with_code(E::NAME, E::FIELDS_FINGERPRINT)
             .with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
-            .with_code(E::NAME, crate::schema::fingerprint::<E>())
+            .with_fingerprints(E::NAME, crate::schema::fingerprints::<E>())
     }
 
     /// Gives up the data of entity types that earlier versions stored under these names.
@@ -111,8 +115,8 @@ impl Application {
         })
     }
 
-    /// Declares that every stored type is as it was in an earlier version, whose build did not record
-    /// its types. The upgrade that is refused without this names the `version`.
+    /// Declares that every stored type is as it was in an earlier version, where an upgrade cannot
+    /// compare them. The upgrade that is refused without this names the `version`.
     #[must_use]
     pub fn same_types_as(mut self, version: &str) -> Self {
         self.same_types_as.push(version.into());
@@ -133,8 +137,22 @@ impl Application {
 
     #[doc(hidden)]
     #[must_use]
-    pub fn with_code(mut self, name: &str, fingerprint: u64) -> Self {
-        self.fingerprint = xxh3_64_with_seed(name.as_bytes(), self.fingerprint ^ fingerprint);
+    pub fn with_code(self, name: &str, fingerprint: u64) -> Self {
+        self.with_fingerprints(name, [fingerprint; 2])
+    }
+
+    fn with_fingerprints(mut self, name: &str, fingerprints: [u64; 2]) -> Self {
+        for (all, one) in self.fingerprints.iter_mut().zip(fingerprints) {
+            *all = xxh3_64_with_seed(name.as_bytes(), *all ^ one);
+        }
+        let release = std::mem::take(&mut self.release);
+        self.with_version(release)
+    }
+
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_dependencies(mut self, fingerprint: u64) -> Self {
+        self.dependencies = fingerprint;
         let release = std::mem::take(&mut self.release);
         self.with_version(release)
     }
@@ -142,12 +160,14 @@ impl Application {
     /// Replaces the first part of the version, for instance with a commit hash.
     ///
     /// The hash that follows it stays, so stored data is checked even if this is not changed. That
-    /// hash covers the calling crate's `src` folder, the entity types' own blocks and the structure
-    /// of their fields, but not the behaviour of other dependencies.
+    /// hash covers the calling crate's `src` folder, its dependencies, the entity types' own blocks
+    /// and the structure of their fields.
     #[must_use]
     pub fn with_version(mut self, version: impl Into<String>) -> Self {
         self.release = version.into();
-        self.version = format!("{}+{:016x}", self.release, self.fingerprint);
+        let version = |hash: u64| format!("{}+{hash:016x}", self.release);
+        self.version = version(self.fingerprints[0] ^ self.dependencies);
+        self.same_types_as.splice(..2, self.fingerprints.map(version));
         self
     }
 

@@ -59,12 +59,29 @@ pub fn signature(doc: &[&str], parameters: &[(&str, Value, bool)], result: Value
     Signature { doc: doc.join("\n"), arguments, result, read_only: false }
 }
 
-/// A hash of the structure of `E`'s fields, wherever their types are defined.
-pub(crate) fn fingerprint<E: Entity>() -> u64 {
+/// A hash of the structure of `E`'s fields, wherever their types are defined. The second is as
+/// commit 3d6868b had it.
+pub(crate) fn fingerprints<E: Entity>() -> [u64; 2] {
     let mut generator = SchemaGenerator::default();
     let mut all = json!([E::field_types(&mut generator), generator.take_definitions(false)]);
     remove_prose(&mut all);
-    xxh3_64(all.to_string().as_bytes())
+    let present = all.to_string();
+    remove_later_parts(&mut all);
+    [present, all.to_string()].map(|it| xxh3_64(it.as_bytes()))
+}
+
+/// Removes what `#[value]` adds to a schema.
+fn remove_later_parts(schema: &mut Value) {
+    match schema {
+        Value::Array(items) => items.iter_mut().for_each(remove_later_parts),
+        Value::Object(parts) => {
+            let is_omitted = parts.contains_key("x-omitted");
+            let is_later = |key: &str| key == "x-variants" || key == "x-omitted";
+            parts.retain(|key, _| !(is_later(key) || is_omitted && key == "default"));
+            parts.values_mut().for_each(remove_later_parts);
+        }
+        _ => {}
+    }
 }
 
 fn remove_prose(schema: &mut Value) {

@@ -1,7 +1,7 @@
 //! A hash of source code that ignores its layout and its comments.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use proc_macro2::{TokenStream, TokenTree};
 use xxhash_rust::xxh3::Xxh3;
@@ -14,16 +14,24 @@ pub(crate) fn fingerprint(code: TokenStream) -> u64 {
 
 /// The same for all the Rust files under `folder`, wherever that lies.
 pub(crate) fn of_folder(folder: &Path) -> u64 {
+    files(folder).into_iter().map(|(_, code)| fingerprint(code)).fold(0, u64::wrapping_add)
+}
+
+pub(crate) fn files(folder: &Path) -> Vec<(PathBuf, TokenStream)> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let hashes = entries.filter_map(|entry| {
+    let files = entries.filter_map(|entry| {
         let path = entry.path();
         if entry.file_type().ok()?.is_dir() {
-            return Some(of_folder(&path));
+            return Some(files(&path));
         }
         path.extension().filter(|extension| *extension == "rs")?;
-        Some(fingerprint(fs::read_to_string(path).ok()?.parse().ok()?))
+        Some(vec![(path.clone(), tokens(&path)?)])
     });
-    hashes.fold(0, u64::wrapping_add)
+    files.flatten().collect()
+}
+
+pub(crate) fn tokens(file: &Path) -> Option<TokenStream> {
+    fs::read_to_string(file).ok()?.parse().ok()
 }
 
 fn absorb(code: TokenStream, hasher: &mut Xxh3) {

@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod body;
+mod dependencies;
 mod entity;
 mod fingerprint;
 mod functions;
@@ -15,6 +16,9 @@ mod ordering;
 mod outline;
 mod signature;
 mod value;
+
+use std::path::PathBuf;
+use std::sync::Mutex;
 
 use proc_macro::TokenStream;
 
@@ -41,9 +45,31 @@ pub fn value(options: TokenStream, item: TokenStream) -> TokenStream {
 /// A hash of the calling crate's `src` folder. A change to any of its modules expands this again.
 #[proc_macro]
 pub fn sources_fingerprint(_: TokenStream) -> TokenStream {
-    let package = std::env::var_os("CARGO_MANIFEST_DIR").map(std::path::PathBuf::from);
+    let package = std::env::var_os("CARGO_MANIFEST_DIR").map(PathBuf::from);
     let hash = package.map_or(0, |package| fingerprint::of_folder(&package.join("src")));
     quote::quote!(#hash).into()
+}
+
+/// A hash of the calling crate's dependencies. Cargo builds that crate again when one of them changes,
+/// and the lock file is included for those that only another platform would build.
+#[proc_macro]
+pub fn dependencies_fingerprint(_: TokenStream) -> TokenStream {
+    type Found = Option<(PathBuf, u64)>;
+    // A crate of tests may make hundreds of applications.
+    static LAST: Mutex<Option<((PathBuf, bool), Found)>> = Mutex::new(None);
+    let folder = PathBuf::from(std::env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default());
+    let package = (folder, std::env::var_os("CARGO_BIN_NAME").is_some());
+    let mut last = LAST.lock().expect("no expansion has panicked");
+    last.take_if(|(known, _)| *known != package);
+    let (_, found) = last
+        .get_or_insert_with(|| (package.clone(), dependencies::of_package(&package.0, package.1)));
+    let Some((lock, hash)) = found else { return quote::quote!(0).into() };
+    let (lock, hash) = (lock.to_str().into_iter(), *hash);
+    quote::quote!({
+        #(const _: &[u8] = ::core::include_bytes!(#lock);)*
+        #hash
+    })
+    .into()
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use serde_derive_internals::{Ctxt, Derive, ast};
 use syn::ext::IdentExt;
 use syn::{Attribute, Data, DeriveInput, Fields, parse_quote};
 
-use crate::outline::outline;
+use crate::outline::{outline, outline_of_type};
 use crate::value::has_option;
 
 /// Adds the notes to `item`, and returns its implementation of `Outlined`.
@@ -21,7 +21,13 @@ pub(crate) fn add(item: &mut DeriveInput) -> TokenStream {
     // Serde's own macro reports the errors.
     let serde = errors.check().ok().and(serde);
     let inner = serde.and_then(|serde| add_to_parts(item, &serde));
-    let schema = inner.unwrap_or_else(|| quote!(__generator.subschema_for::<Self>().to_value()));
+    let mut schema =
+        inner.unwrap_or_else(|| quote!(__generator.subschema_for::<Self>().to_value()));
+    if hides_variants(item) {
+        let print = quote!(|__value| ::std::format!("{__value:?}"));
+        let probe = quote!(::epochwright::glue::Probe::<Self>::NEW);
+        schema = quote!(::epochwright::glue::outline::WithObservation::observed(&#probe, #schema, #print));
+    }
 
     let (ident, mut generics) = (&item.ident, item.generics.clone());
     let bound = parse_quote!(Self: ::epochwright::glue::schemars::JsonSchema);
@@ -36,6 +42,14 @@ pub(crate) fn add(item: &mut DeriveInput) -> TokenStream {
             }
         }
     }
+}
+
+/// An enum that is stored as another type shows only the variants that have no content.
+fn hides_variants(item: &DeriveInput) -> bool {
+    let Data::Enum(data) = &item.data else { return false };
+    item.generics.params.is_empty()
+        && item.attrs.iter().any(|it| has_option(it, "serde", "into"))
+        && data.variants.iter().any(|it| !matches!(it.fields, Fields::Unit))
 }
 
 /// Returns the outline of the type's one member, if the type has no schema of its own to put notes on.
@@ -117,6 +131,9 @@ fn add_to_members(fields: &mut Fields, serde: &[ast::Field], whole: Option<&Defa
         if !is_custom(field, serde) {
             let (outline, default) = (outline(&field.ty), defaults[place].iter());
             parts.extend(quote!("outline": #outline, #("default": #default,)*));
+        } else if !has_own_encoding(serde) {
+            let outline = outline_of_type(&field.ty);
+            parts.extend(quote!("observed": (#outline.get("x-observed").cloned()),));
         }
         field.attrs.push(note(&parts));
     }
@@ -142,8 +159,11 @@ fn default_of(field: &syn::Field, serde: &ast::Field, whole: &Default) -> Option
 
 /// Whether it is stored in another way than its type says.
 fn is_custom(field: &syn::Field, serde: &ast::Field) -> bool {
+    has_own_encoding(serde) || has_other_schema(&field.attrs)
+}
+
+fn has_own_encoding(serde: &ast::Field) -> bool {
     serde.attrs.serialize_with().or(serde.attrs.deserialize_with()).is_some()
-        || has_other_schema(&field.attrs)
 }
 
 fn has_other_schema(attributes: &[Attribute]) -> bool {

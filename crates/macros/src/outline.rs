@@ -31,8 +31,13 @@ pub(crate) fn outline(ty: &Type) -> TokenStream {
         ("Vec" | "VecDeque", [item]) => quote!(#glue::list(#item)),
         ("BTreeSet", [item]) => quote!(#glue::set(#item)),
         ("BTreeMap", [key, value]) => quote!(#glue::map(#key, #value)),
-        _ => outline_whole(&quote!(::epochwright::glue::Probe::<#ty>::NEW), !borrows(quote!(#ty))),
+        _ => outline_of_type(ty),
     }
+}
+
+/// The same without taking it apart.
+pub(crate) fn outline_of_type(ty: &Type) -> TokenStream {
+    outline_whole(&quote!(::epochwright::glue::Probe::<#ty>::NEW), !borrows(quote!(#ty)))
 }
 
 /// The same for a type that is known only by a `Probe` of it. Only an owned one can be observed.

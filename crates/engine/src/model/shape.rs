@@ -214,7 +214,8 @@ impl Shape {
     pub const PLAIN: &str = "[]";
 
     /// Why a value in an opaque part is refused.
-    pub(crate) const OPAQUE: &str = "a type lacks `#[value]`, and does not show what its values mean";
+    pub(crate) const OPAQUE: &str =
+        "a type lacks `#[value]`, and does not show what its values mean";
 
     /// The empty text says nothing about its type.
     pub fn parse(text: &str) -> Result<Self, String> {

@@ -298,7 +298,8 @@ impl Place<'_> {
     /// The result's `written` is only this part, and nil if that is left out.
     fn read(&self, value: Value) -> Result<Reading, String> {
         let mut reading = (self.decode)(&self.holding(value))?;
-        reading.written = find(&mut reading.written, &self.path).map_or(Value::Nil, |it| it.clone());
+        reading.written =
+            find(&mut reading.written, &self.path).map_or(Value::Nil, |it| it.clone());
         Ok(reading)
     }
 
@@ -457,7 +458,7 @@ impl Observer {
         let members = self.members(place, &required, &reading, tag.map(|it| it.0))?;
         self.entries(place, &required, members.is_empty(), node);
         if !members.is_empty() || tag.is_some() {
-            let reads_lists = tag.is_none() && reading.skipped.is_empty();
+            let reads_lists = tag.is_none() && reading.skipped.is_empty() && reads_lists(place);
             let record = json!({"tag": tag, "reads_lists": reads_lists, "members": members});
             let earlier = node["records"].as_array().into_iter().flatten().cloned();
             node["records"] = earlier.chain([record]).collect();
@@ -479,8 +480,12 @@ impl Observer {
         };
         let written = reading.written.as_map().into_iter().flatten();
         let names = written.chain(required).filter_map(|(key, _)| key.as_str());
+        // Serde reports no skipped member of a flattened struct, but the text may name it.
+        let labels = reading.printed.split(' ').filter_map(|word| word.strip_suffix(':'));
+        let is_flattened = !reads_lists(place);
+        let unwritten = reading.skipped.iter().copied().chain(labels.filter(|_| is_flattened));
         let mut members = Vec::<Json>::new();
-        for name in names.chain(reading.skipped.iter().copied()).filter(|it| Some(*it) != tag) {
+        for name in names.chain(unwritten).filter(|it| Some(*it) != tag) {
             if members.iter().any(|it| it["name"] == name) {
                 continue;
             }
@@ -492,8 +497,7 @@ impl Observer {
                 if in_record(&again, name).as_ref() == Some(&default) {
                     member["default"] = encode(&default).into();
                 }
-            } else if part.test()(Value::Ext(127, vec![0])).is_ok() {
-                // It belongs to another record.
+            } else if !has_member(place, required, name) {
                 continue;
             } else {
                 let empty = [Value::Nil, Value::Array(Vec::new()), Value::Map(Vec::new())];
@@ -518,7 +522,13 @@ impl Observer {
     }
 
     /// Describes the keys and the values of a map, which may be flattened among these members.
-    fn entries(&mut self, place: &Place, members: &[(Value, Value)], is_map: bool, node: &mut Json) {
+    fn entries(
+        &mut self,
+        place: &Place,
+        members: &[(Value, Value)],
+        is_map: bool,
+        node: &mut Json,
+    ) {
         let test = place.test();
         let key_test = |key| match test(Value::Map(with(members, key, MISFIT.into()))) {
             Err(error) if error.contains(&MISFIT.to_string()) || error.contains(UNTAGGED) => Ok(()),
@@ -545,6 +555,21 @@ impl Observer {
     }
 }
 
+/// A struct does, unless it has a flattened member.
+fn reads_lists(record: &Place) -> bool {
+    !error(&record.test(), Value::Array(Vec::new())).starts_with("invalid type")
+}
+
+/// Only a member cannot be given twice.
+fn has_member(record: &Place, required: &[(Value, Value)], name: &str) -> bool {
+    let member = record.member(required, &name.into());
+    !error(&member.test(), Value::Nil).starts_with("unknown field")
+        && sample(&member.test(), &[]).is_some_and(|value| {
+            let twice = with(&with(required, name, value.clone()), name, value);
+            error(&record.test(), Value::Map(twice)).starts_with("duplicate field")
+        })
+}
+
 /// What the `Debug` text calls a member that holds a scalar.
 fn code(member: &Place) -> Option<String> {
     let is_scalar = |it: &Reading| !it.written.is_map() && !it.written.is_array();
@@ -560,8 +585,9 @@ fn code(member: &Place) -> Option<String> {
 /// shows those without content.
 fn with_catch_all(place: &Place) -> Json {
     let readings = (0..=*NUMBERS.end()).filter_map(|index| place.read(index.into()).ok());
-    let mut printed =
-        Vec::from_iter(readings.filter_map(|it| Some((it.written.as_str()?.to_owned(), it.printed))));
+    let mut printed = Vec::from_iter(
+        readings.filter_map(|it| Some((it.written.as_str()?.to_owned(), it.printed))),
+    );
     printed.dedup();
     let names = Vec::from_iter(printed.iter().map(|(name, _)| [name, name]));
     json!({"tags": tags(&printed, None), "names": names, "is_opaque": true})

@@ -200,7 +200,9 @@ pub trait WithObservation<T> {
 impl<T: Serialize + DeserializeOwned> WithObservation<T> for Probe<T> {
     /// Adds what can be [observed](super::observe) to the schema of a type without `#[value]`.
     fn observed(&self, schema: Value, print: impl Fn(&T) -> String) -> Value {
-        let Some(nodes) = super::observe::observe(&print, schema != json!({})) else { return schema };
+        let Some(nodes) = super::observe::observe(&print, schema != json!({})) else {
+            return schema;
+        };
         let mut schema = if schema.is_object() { schema } else { json!({}) };
         schema["x-observed"] = nodes;
         schema

@@ -188,7 +188,10 @@ impl<'a> Nodes<'a> {
         let is_signed = ["uint128", "int128"].iter().position(|it| schema["format"] == *it);
         let found = [
             ("names", schema.get("x-variants").cloned()),
-            ("observed", schema.get("x-observed").cloned()),
+            (
+                "observed",
+                schema.get("x-observed").or(self.notes.on(schema, "observed").next()).cloned(),
+            ),
             ("untagged", Some(titles.collect()).filter(|it| !list(it).is_empty())),
             ("variants", Some(variants).filter(|it| !list(it).is_empty())),
             ("is_signed", is_signed.map(|it| (it == 1).into())),
