@@ -165,9 +165,11 @@ impl Application {
     #[must_use]
     pub fn with_version(mut self, version: impl Into<String>) -> Self {
         self.release = version.into();
-        let version = |hash: u64| format!("{}+{hash:016x}", self.release);
-        self.version = version(self.fingerprints[0] ^ self.dependencies);
-        self.same_types_as.splice(..2, self.fingerprints.map(version));
+        let [code, early] = self.fingerprints;
+        let [version, earlier @ ..] =
+            [code ^ self.dependencies, code, early].map(|it| format!("{}+{it:016x}", self.release));
+        self.version = version;
+        self.same_types_as.splice(..2, earlier);
         self
     }
 

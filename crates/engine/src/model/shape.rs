@@ -425,9 +425,9 @@ impl Form {
 
 impl Node {
     fn hides(&self, stored: &Value) -> bool {
-        self.is_opaque
-            && !stored.is_nil()
-            && !self.names.iter().any(|(_, value)| is_described(stored, value))
+        let is_named =
+            |it: Cow<Value>| self.names.iter().any(|(_, value)| is_described(&it, value));
+        self.is_opaque && !stored.is_nil() && !key_forms(stored).any(is_named)
     }
 
     fn has_names(&self) -> bool {

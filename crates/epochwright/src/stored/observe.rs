@@ -190,9 +190,12 @@ fn list_sample(test: Test, inside: &[Option<String>]) -> Option<Value> {
             return None;
         }
         let wants_next = format!("invalid length {},", items.len() + 1);
-        let item = |item| match test(Value::Array([&items[..], &[item]].concat())) {
-            Err(error) if error.starts_with(&wants_next) => Ok(()),
-            other => other,
+        let with = |more: &[Value]| test(Value::Array([&items[..], more].concat()));
+        // The error of a tuple inside it would not change with one more part.
+        let item = |item: Value| match with(std::slice::from_ref(&item)) {
+            Err(error) if !error.starts_with(&wants_next) => Err(error),
+            Err(error) if with(&[item, MISFIT.into()]).is_err_and(|it| it == error) => Err(error),
+            _ => Ok(()),
         };
         items.push(sample(&item, inside)?);
     }
