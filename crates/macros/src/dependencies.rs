@@ -27,7 +27,7 @@ pub(crate) fn of_package(folder: &Path, is_binary: bool) -> Option<(PathBuf, u64
         hashes: BTreeMap::new(),
     };
     let manifest = read(&folder.join("Cargo.toml"))?;
-    let name = manifest.get("package")?.get("name")?.as_str()?;
+    let name = manifest.get("package")?.get("name")?.as_str().filter(|it| !RUNTIME.contains(it))?;
     let own = walk.packages.iter().find(|it| text(it, "name") == name && is_local(it))?;
     walk.add_dependencies_of(own, folder, is_binary);
     let hashes = walk.hashes.into_values().chain(build_script(folder));
