@@ -18,6 +18,8 @@ entities back to their owners. An owner drops what it fetched for the lane as so
 **Still open.** What the unsaved epochs *write* is bounded for each worker of the first run, and stays with its owners until a
 checkpoint has it. Far fewer workers may not have room for that, and then more must be started. A fix needs owners that can put
 values in the store in the middle of an epoch. `testing/known-bugs/replay-of-large-writes-on-one-worker.py` shows it.
+Two simpler ways would not do, so we have not built them. A checkpoint between the epochs of a replay does not help with one epoch, in which every worker may write 64 MiB.
+A limit on the unsaved writes of all workers together comes too late for the same reason, and would let a whole cluster load data no faster than one worker.
 
 **Attacked.** An independent check tried writes instead of reads. One worker of 512 MiB passed its limit while it replayed 1.4 GB
 that eight had written, 480 MB of it in one epoch.

@@ -15,6 +15,7 @@ After such an eviction the store counted as slow, and any worker that passed its
 
 **Still open.** An upload shows no progress. So the first time that a store is slower than 10 MiB/s and one part is over 13 s behind the others, its worker is evicted. The rate of a small part says little about a large one. So a second worker whose large writes hang may still stay for up to two minutes, if its part is many times as large as any other: over 100 times, if the others take a tenth of a second. Evicting it would hand the same part to the next worker, which is wrong if the store is slow.
 `a_second_worker_whose_large_writes_hang_goes_although_it_has_much_the_largest_part` shows that, and is expected to fail. Uploads in parts would show progress, and tell the two cases apart.
+A larger test object would not. A worker whose own upload fills its link would fail that test while the others pass, and so would each of its heirs.
 
 **Attacked.** An independent check tried a store that is slow for the largest part. Its worker was evicted, and then each heir in turn. Now members that pass their tests are spared after such a part, until a checkpoint is prompt: `a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn`.
 Only the auditing worker reported a lost checkpoint, so a coordinator that could not hear it evicted a worker that might hold the only copy. Now all members report it: `a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkpoint`.
