@@ -20,6 +20,10 @@ The test of log lines once waited in vain for exactly three lines that name a ca
 
 The runner of the known bugs took a script that could not be compiled for a broken promise. And it waited for ever for a script that was out of time and ignored SIGINT, as every script does in a shell's background job. It now wants the verdict in the output, and kills such a script.
 
+`conforms_over_tls_and_sasl_and_says_why_it_is_refused` failed now and then, for two reasons. It listened for a warning with a logger for its own task. While that is a process's only logger, `tracing` turns a message off for good if another thread reaches it first,
+as a test does that waits for its own Kafka. It failed beside such a test, and passed with a logger for the whole process.
+It also allows no append to fail, although its Kafka fails over after a stall of 1 s, and a new JVM once took over 5 s for its first appends on starved cores. So most tests that stop no broker now give Kafka its default timeouts, and first wait until every broker is in sync and has served traffic. Their assertions are unchanged.
+
 **Test.** `commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down`, in `testing/chaos/src/injection.rs`, and `values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill`. The tests of the fence are in `testing/infra/src/kafka/watchdog.rs`.
 
 **Cost.** None.

@@ -26,6 +26,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::free_address;
+use crate::traffic::Traffic;
 
 /// Kafka's failure detection is set for a machine that is not overloaded, so each cluster gets
 /// about eight cores.
@@ -34,6 +35,10 @@ static TURNS: std::sync::LazyLock<Semaphore> = std::sync::LazyLock::new(|| {
 });
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Kafka's own defaults. With the launcher's settings, a stall of one second causes a failover, in
+/// which any append may fail.
+pub(crate) const STEADY: &str = "broker.session.timeout.ms=9000\nreplica.lag.time.max.ms=30000\n";
 
 pub(crate) const ALL: [usize; 3] = [0, 1, 2];
 
@@ -54,6 +59,24 @@ enum Node {
 impl KafkaCluster {
     pub(crate) async fn start() -> KafkaCluster {
         Self::start_with(ALL.map(|_| free_address()), None).await
+    }
+
+    /// For a test in which no node stops, and so no request may fail.
+    pub(crate) async fn start_steady() -> KafkaCluster {
+        let settings = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&settings, STEADY).unwrap();
+        let properties = Some(ALL.map(|_| settings.path().to_owned()));
+        let cluster = Self::start_with(ALL.map(|_| free_address()), properties).await;
+        cluster.warm_up().await;
+        cluster
+    }
+
+    /// Waits until all nodes are in sync and have served appends and reads. A JVM's first ones are
+    /// slow enough to fail on a busy machine.
+    pub(crate) async fn warm_up(&self) {
+        self.await_health().await;
+        Traffic::start(&self.address("warm")).await;
+        self.await_health().await;
     }
 
     /// Each node may have a file of further settings.
@@ -308,7 +331,7 @@ impl KafkaCluster {
     ) -> anyhow::Result<usize> {
         let metadata = admin.inner().fetch_metadata(None, Duration::from_secs(1))?;
         let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
-        let control = metadata.topics().iter().find(|topic| topic.name().ends_with("control"));
+        let control = metadata.topics().iter().find(|topic| topic.name() == "test-control");
         let control = control.context("there is no control topic")?;
         let teller = metadata.orig_broker_id();
         ensure!(partitions.all(|it| it.isr().len() == 3), "not in sync, says node {teller}");

@@ -9,7 +9,7 @@ use epochwright_link::IssueArgs;
 use epochwright_log::{LogAddress, connect};
 use tokio::time::{sleep, timeout};
 
-use crate::kafka_cluster::{ALL, KafkaCluster};
+use crate::kafka_cluster::{ALL, KafkaCluster, STEADY};
 use crate::{conformance, free_address};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -32,7 +32,8 @@ async fn conforms_over_tls_and_sasl_and_says_why_it_is_refused() {
     let properties = ALL.map(|node| {
         write(&format!("{node}.properties"), broker(&plain[node], &secure[node], &keys))
     });
-    let _cluster = KafkaCluster::start_with(plain, Some(properties)).await;
+    let cluster = KafkaCluster::start_with(plain, Some(properties)).await;
+    cluster.warm_up().await;
 
     let address = |authority: &Path, password: &str| {
         let settings = format!(
@@ -60,7 +61,7 @@ fn broker(plain: &str, secure: &str, keys: &Path) -> String {
     let (host, port) = split(plain);
     let listeners = format!("CLIENT://{plain},CONTROLLER://{host}:{},SECURE://{secure}", port + 1);
     format!(
-        "listeners={listeners}\nadvertised.listeners={listeners}\n\
+        "{STEADY}listeners={listeners}\nadvertised.listeners={listeners}\n\
          listener.security.protocol.map=CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:SASL_SSL\n\
          ssl.keystore.type=PEM\nssl.keystore.location={}\nsasl.enabled.mechanisms=PLAIN\n\
          listener.name.secure.plain.sasl.jaas.config=\

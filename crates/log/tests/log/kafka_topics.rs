@@ -50,7 +50,7 @@ async fn a_deposed_leader_does_not_confirm_where_a_topic_ends() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn an_entity_keeps_its_partition_when_partitions_are_added() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     cluster.create_topic("test-events-prepared", 3).await;
     for topic in ["new", "prepared"] {
         let used_by_a_new_worker = async || {
