@@ -8,20 +8,26 @@
 The replica that could not be reached goes to the end of the list, so nodes that are cut off from different brokers settle on the third.
 librdkafka cannot reorder replicas, so the requests go over a connection of our own (`crates/log/src/kafka/wire`). It applies the same settings for TLS and SASL, with the same OpenSSL.
 
+**A second fix.** If the followers cannot connect either, the leader drops them from the in-sync set after `replica.lag.time.max.ms`, and then nobody can be elected. With a setting of 2 s, that came before the election in 2 of 7 runs.
+A client now asks a broker for the setting, and waits at most half as long. It also tries all brokers at once, where each silent one used to cost a second, and one check now serves all of a process's topics.
+A late publication of events starts that check too. Before, nothing moved the partitions of those topics. In 12 cuts on a busy machine, a call that was sent 1 s after the cut committed within another second.
+
 **Test.** `partitions_leave_a_broker_that_only_clients_cannot_reach` and `partitions_leave_a_broker_that_only_clients_with_tls_and_sasl_cannot_reach`, in `crates/log/tests/log/kafka.rs`.
 `nodes_that_are_cut_off_from_different_brokers_settle_on_the_third` is beside the code, as are the tests of certificates and of SCRAM. SCRAM is tested against its RFC's example.
+Also there is `a_leader_gets_no_second_chance_if_it_would_drop_its_followers_meanwhile`.
 
 **Cost.** The new order of replicas stays, so leaders can end up unevenly spread. That also happens to a dead broker, if your Kafka takes over 3 s to notice it.
+With the bundled Kafka's settings, the wait is 1 s. While appends are late, a process connects to each broker twice a second.
 If every broker is cut off from some node, a partition moves every few seconds. The feature `kafka` also needs the crate `openssl`.
 
 **Still open.** A broker of your own Kafka with a slow disk slows or stops commits, and an election does not help: an append also waits for every in-sync follower, and one that catches up once in `replica.lag.time.max.ms` stays in sync.
 With syncs of 10 s on a broker that had been restarted so that it led nothing, a call waited over 30 s. `testing/known-bugs/own-kafka-waits-for-a-slow-follower.py` shows it.
 The admin API has two ways to get a follower out of the in-sync set, and we use neither. A reassignment deletes its copy of the records, and unregistering the broker takes it from all other users of that Kafka.
 Both would rest on a guess, because a client sees only how long all replicas took together.
-A broker that nobody can connect to can also still stop commits, until the cut ends. Its first reproduction failed in 2 of 7 runs at de1c71ba. In the run whose logs we kept, that broker had dropped both followers of the control topic from the in-sync set, so nobody could be elected.
-That Kafka had no watchdog, and a `replica.lag.time.max.ms` of 2 s, which is shorter than the nodes wait before an election. We have not tried it with Kafka's default of 30 s. `testing/known-bugs/unreachable-leader-is-alone-in-sync.py` shows it. No fix has been tried.
+A broker that nobody can connect to can also still stop commits until the cut ends, if no node manages an election within `replica.lag.time.max.ms`. That takes about 1.5 s if the nodes and the controllers are running.
+`testing/known-bugs/unreachable-leader-is-alone-in-sync.py` shows it, with a setting of 2 s and nodes that are paused for 4 s. As we read Kafka's rules, it elects nobody outside the in-sync set while the leader lives, and completes no reassignment that would empty that set.
 
-**Limits.** If Kafka has ACLs, the nodes need the rights `Alter` and `Describe` on the cluster. Without them no client can move a partition.
+**Limits.** If Kafka has ACLs, the nodes need the rights `Alter` and `Describe` on the cluster. Without them no client can move a partition, and without `DescribeConfigs` the wait is always 3 s.
 Our connection knows the mechanisms PLAIN and SCRAM, and no OpenSSL engines or providers.
 
 **Attacked.** An independent check tried two nodes that are cut off from different brokers, by reading. They handed a partition between those two brokers for ever, and never tried the third. That is mended.

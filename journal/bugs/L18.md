@@ -19,6 +19,8 @@ Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wro
 **Still open.** A partition that gets no more events keeps the bytes of its last hour on disk, unserved, for as long as another partition of its topic has events. Kafka's retention is set for a whole topic, where it would expose the fresh events again,
 and a message that only closes the segment would reach other consumers. To erase those bytes, set the topic's `retention.ms` to its retention for ten minutes, and then to -1 again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` shows it, and is expected to fail.
 One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.
+Three more ways were weighed and not built. A transaction's marker would close the segment unseen, but it takes an offset, so every waiting reader's cursor would expire.
+Removing each replica and adding it again leaves the partition with two copies meanwhile. A short loan of a busy topic brings back the loss that this bug was about.
 An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
 
 **Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.

@@ -29,10 +29,15 @@ The tests are `a_cursor_expires_with_an_older_copy_although_its_last_event_is_dr
 The test is `each_partition_remembers_the_last_event_that_it_has_dropped` in `crates/log/tests/log/kafka_expiry.rs`. A trim first reads one record and commits one offset. A request whose cursor is at a partition's start asks for that offset,
 which took about 0.1 s for each partition on a busy machine, and gets 503 if Kafka does not answer. Workers and gateways need the right to read the group, and workers that to read the topics. Without them they go on as before.
 
-**Still open.** Kafka forgets such an offset after `offsets.retention.minutes`, a week by default, and does not sync it. There is none for a record that an operator's own `retention.ms` has dropped, or that could not be noted.
+**A fifth fix.** Kafka forgets such an offset after `offsets.retention.minutes`, a week by default. So the worker that drops old events commits them again every hour.
+In a topic with an operator's own `retention.ms`, it notes each partition's newest record every minute, if that has changed. The same test covers both. Each note takes one or two short-lived clients.
+
+**Still open.** Kafka does not sync these offsets, and forgets them if no worker runs for a week. There is none for a record that could not be noted.
+An operator's own `retention.ms` also leaves none if it drops only some of a partition's segments, or drops the newest record within a minute.
 A cursor is then believed if all brokers went back to an older copy, and each partition in which it is ahead of that copy has since been dropped exactly up to it.
-Its reader gets 200 in place of 410, and is not told of events that it has missed. Refusing all such cursors would expire every reader of a quiet topic. Committing the offsets again every day has not been tried.
-The same holds on the embedded log for a record that was dropped by an earlier build, while it was damaged, or while the disk was full.
+Its reader gets 200 in place of 410, and is not told of events that it has missed. Refusing all such cursors would expire every reader of a quiet topic.
+A cursor also has no hash for a partition from which its reader has read nothing, so only its other partitions are checked.
+On the embedded log, a cursor is believed for a record that was dropped by an earlier build, while it was damaged, or while the disk was full.
 `a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events` shows it, and is expected to fail.
 
 **Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.

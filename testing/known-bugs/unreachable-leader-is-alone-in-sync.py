@@ -1,7 +1,8 @@
 """H30: in a Kafka without our watchdog, nobody can connect to one broker. Commits must resume within 30 s.
 
-That fails if the broker drops its followers before the nodes elect one. It depends on the moment, so there are several cuts."""
-import os, subprocess, sys, threading
+That fails if the broker drops its followers before the nodes elect one. So the nodes are paused for the first seconds of the cut.
+It also takes a record that no follower has confirmed, so the other brokers are paused just before."""
+import os, signal, subprocess, sys, threading
 from replicated import Replicated
 from rig import *
 
@@ -23,18 +24,29 @@ def load():
     except OSError:
         pass
 
+def send(number, pids):
+    for pid in pids:
+        os.kill(pid, number)
+
 with Replicated() as cluster:
     cluster.begin("--no-kafka-watchdog")
     for _ in range(8):
         threading.Thread(target=load, daemon=True).start()
-    for cut in range(12):
+    ours = cluster.pids(*cluster.named("worker", "coordinator", "gateway"))
+    for broker in range(3):
+        others = cluster.pids(*(f"log-{other}" for other in range(3) if other != broker))
         time.sleep(3)
-        firewall(f"tcp dport {cluster.port + 2 + cut % 3 * 3} drop")
-        time.sleep(1)
+        send(signal.SIGSTOP, others)
+        time.sleep(0.2)
+        send(signal.SIGSTOP, ours)
+        firewall(f"tcp dport {cluster.port + 2 + broker * 3} drop")
+        send(signal.SIGCONT, others)
+        time.sleep(4)
+        send(signal.SIGCONT, ours)
         began = time.time()
         deposit()
         took = time.time() - began
         firewall()
         if took > 30:
             break
-    verdict(took <= 30, f"in cut {cut + 1}, a call waited for {took:.0f} s")
+    verdict(took <= 30, f"while broker {broker} was cut off, a call waited for {took:.0f} s")

@@ -90,13 +90,17 @@ pub(crate) struct KafkaTuning {
     /// How long a reader stays with a follower, after the leader has served a damaged record.
     pub(crate) follower_for: Duration,
     /// How long a leader must be out of reach before its partitions are moved. The bundled Kafka
-    /// replaces a dead one sooner.
+    /// replaces a dead one sooner. A Kafka that drops followers early gets a shorter wait.
     pub(crate) unreachable_for: Duration,
+    /// The pause between checks that the brokers can be reached. It can add to that wait.
+    pub(crate) doubt_pause: Duration,
     /// A topic's producer has threads and connections, so it is closed after this long without use.
     pub(crate) idle_publisher: Duration,
     /// A topic that has been empty for this long is left to Kafka's retention. A producer that has
     /// been idle for this long checks for that.
     pub(crate) quiet_topic: Duration,
+    /// How often the notes of dropped events are committed again. Kafka keeps them a week by default.
+    pub(crate) note_renewal: Duration,
     /// How often a producer whose events are late is told to look for their leaders.
     pub(crate) publisher_search_interval: Duration,
     /// After this long without a record, a topic's reader is given an empty batch.
@@ -148,8 +152,10 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_deposed_leaders: 8,
         follower_for: Duration::from_secs(30),
         unreachable_for: Duration::from_secs(3),
+        doubt_pause: Duration::from_millis(500),
         idle_publisher: Duration::from_secs(300),
         quiet_topic: Duration::from_secs(30),
+        note_renewal: Duration::from_secs(3600),
         publisher_search_interval: Duration::from_millis(100),
         topic_idle_poll: Duration::from_secs(1),
         topic_batch_bytes: 256 << 10,

@@ -12,10 +12,14 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext};
 
+use super::election::Doubts;
 use crate::tuning::TUNING;
 
 #[derive(Clone)]
-pub(super) struct Brokers(Arc<ClientConfig>);
+pub(super) struct Brokers {
+    config: Arc<ClientConfig>,
+    pub(super) doubts: Doubts,
+}
 
 impl Brokers {
     pub(super) fn new(addresses: &[String], security: Option<&Path>) -> Result<Self, String> {
@@ -26,19 +30,19 @@ impl Brokers {
             text.and_then(|text| secure(&mut config, &text))
                 .map_err(|reason| format!("cannot use {}: {reason}", file.display()))?;
         }
-        Ok(Self(Arc::new(config)))
+        Ok(Self { config: Arc::new(config), doubts: Doubts::default() })
     }
 
     pub(super) fn config(&self) -> ClientConfig {
-        (*self.0).clone()
+        (*self.config).clone()
     }
 
     /// The TLS or authentication error from connecting to the brokers, if any. An admin client
     /// cannot tell such an error from brokers that are down.
     pub(super) async fn auth_error(&self) -> Option<String> {
-        self.0.get("security.protocol")?;
+        self.config.get("security.protocol")?;
         let probe: BaseProducer<AuthProbe> =
-            self.0.create_with_context(AuthProbe::default()).ok()?;
+            self.config.create_with_context(AuthProbe::default()).ok()?;
         let listen = move || {
             probe.poll(TUNING.kafka.request_timeout);
             probe.context().0.lock().take()

@@ -7,52 +7,109 @@
 //! librdkafka cannot reorder replicas, so these requests use a connection of our own.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
 };
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::elect_leaders_request::TopicPartitions;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::metadata_response::MetadataResponsePartition;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
 use kafka_protocol::messages::{
-    AlterPartitionReassignmentsRequest, BrokerId, ElectLeadersRequest,
+    AlterPartitionReassignmentsRequest, BrokerId, DescribeConfigsRequest, ElectLeadersRequest,
     ListPartitionReassignmentsRequest, MetadataRequest, MetadataResponse, TopicName,
 };
-use kafka_protocol::protocol::StrBytes;
+use parking_lot::Mutex;
 
 use super::brokers::Brokers;
 use super::wire::{Connection, Connector};
 use crate::tuning::TUNING;
 
-/// Blocks for some seconds if a leader does not answer.
-pub(super) fn replace_unreachable(brokers: &Brokers, topic: &str) -> anyhow::Result<()> {
-    let (began, connector) = (Instant::now(), Connector::new(brokers)?);
-    let mut topic = Topic::open(&connector, topic)?;
+/// The topics whose leaders are in doubt, or `None` while no thread is checking them.
+#[derive(Clone, Default)]
+pub(super) struct Doubts(Arc<Mutex<Option<BTreeSet<String>>>>);
 
-    // The brokers that have not answered once.
-    let mut silent: Option<BTreeSet<BrokerId>> = None;
-    let partitions = loop {
-        let metadata = topic.describe()?;
-        let fails = metadata.brokers.iter().filter(|broker| {
-            silent.as_ref().is_none_or(|silent| silent.contains(&broker.node_id))
-                && connector.reach(&broker.host, broker.port as u16).is_err()
+/// Has the partitions of `topic` moved away from a leader that turns out to be unreachable.
+pub(super) fn doubt(brokers: &Brokers, topic: &str) {
+    let mut topics = brokers.doubts.0.lock();
+    if topics.is_none() {
+        let brokers = brokers.clone();
+        thread::spawn(move || {
+            if let Err(error) = replace_unreachable(&brokers) {
+                tracing::debug!("cannot move leaders: {error:#}");
+            }
+            thread::sleep(TUNING.kafka.doubt_pause);
+            brokers.doubts.0.lock().take();
         });
-        let fails: BTreeSet<_> = fails.map(|broker| broker.node_id).collect();
-        let mut partitions = topic.partitions()?;
-        partitions.retain(|partition| fails.contains(&partition.leader_id));
-        silent = Some(fails);
-        if partitions.is_empty() {
+    }
+    topics.get_or_insert_default().insert(topic.into());
+}
+
+/// Blocks for some seconds if a leader does not answer.
+fn replace_unreachable(brokers: &Brokers) -> anyhow::Result<()> {
+    let connector = Connector::new(brokers)?;
+    let mut kafka = Kafka(connector.reach_any()?);
+    let mut silent = kafka.describe([])?.brokers;
+    let (began, mut wait) = (Instant::now(), None);
+    loop {
+        let mut answering = remove_answering(&connector, &mut silent);
+        if silent.is_empty() {
             return Ok(());
-        } else if began.elapsed() > TUNING.kafka.unreachable_for {
-            break partitions;
+        }
+        let wait = *wait.get_or_insert_with(|| wait_before_election(answering.pop()));
+        let is_silent = |id| silent.iter().any(|broker| broker.node_id == id);
+        let doubted = brokers.doubts.0.lock().clone().unwrap_or_default();
+        let mut topics = kafka.describe(doubted)?.topics;
+        topics.iter_mut().for_each(|topic| topic.partitions.retain(|it| is_silent(it.leader_id)));
+        topics.retain(|topic| !topic.partitions.is_empty());
+        if topics.is_empty() {
+            return Ok(());
+        } else if began.elapsed() >= wait {
+            let elect = |topic| kafka.elect(topic, "cannot be reached", |_, id| is_silent(id));
+            // A topic that cannot be moved must not hold up the others.
+            return Vec::from_iter(topics.into_iter().map(elect)).into_iter().collect();
         }
         thread::sleep(TUNING.kafka.late);
+    }
+}
+
+/// Tries all `brokers` at once, and leaves those that do not answer.
+fn remove_answering(
+    connector: &Connector,
+    brokers: &mut Vec<MetadataResponseBroker>,
+) -> Vec<(BrokerId, Connection)> {
+    let reach = |it: &MetadataResponseBroker| {
+        Some((it.node_id, connector.reach(&it.host, it.port as u16).ok()?))
     };
-    let silent = silent.unwrap_or_default();
-    topic.elect(partitions, "cannot be reached", |_, broker| silent.contains(&broker))
+    let answering = thread::scope(|scope| {
+        let attempts = Vec::from_iter(brokers.iter().map(|it| scope.spawn(move || reach(it))));
+        Vec::from_iter(attempts.into_iter().filter_map(|it| it.join().expect("none panics")))
+    });
+    brokers.retain(|broker| answering.iter().all(|(id, _)| *id != broker.node_id));
+    answering
+}
+
+/// How long a leader may be silent. If its followers cannot reach it either, it drops them from the
+/// in-sync set after `replica.lag.time.max.ms`, and then none can be elected. A broker that answers
+/// is asked for that setting.
+fn wait_before_election(broker: Option<(BrokerId, Connection)>) -> Duration {
+    const BROKER_RESOURCE: i8 = 4;
+    let max_lag = broker.and_then(|(id, mut connection)| {
+        let setting = DescribeConfigsResource::default()
+            .with_resource_type(BROKER_RESOURCE)
+            .with_resource_name(id.0.to_string().into())
+            .with_configuration_keys(Some(vec!["replica.lag.time.max.ms".into()]));
+        let request = DescribeConfigsRequest::default().with_resources(vec![setting]);
+        connection.call(1, request).ok()?.results.pop()?.configs.pop()?.value?.parse().ok()
+    });
+    let max_lag = max_lag.map_or(Duration::MAX, Duration::from_millis);
+    TUNING.kafka.unreachable_for.min(max_lag / 2)
 }
 
 /// The leaders from which a reader has failed to get one record.
@@ -75,12 +132,14 @@ impl TriedLeaders {
         topic: &str,
         partition: Option<i32>,
     ) -> anyhow::Result<()> {
-        let mut topic = Topic::open(&Connector::new(brokers)?, topic)?;
+        let mut kafka = Kafka(Connector::new(brokers)?.reach_any()?);
         let is_chosen = |it: &MetadataResponsePartition| {
             partition.is_none_or(|chosen| chosen == it.partition_index)
         };
         let term = |it: &MetadataResponsePartition| (it.leader_id, it.leader_epoch);
-        let mut failed = Vec::from_iter(topic.partitions()?.into_iter().filter(is_chosen));
+        let mut described = kafka.topic(topic)?;
+        let failed = &mut described.partitions;
+        failed.retain(is_chosen);
         ensure!(!failed.is_empty(), "Kafka does not know the partition");
         let unchanged =
             failed.iter().filter(|it| self.before.get(&it.partition_index) == Some(&term(it)));
@@ -88,40 +147,38 @@ impl TriedLeaders {
         failed.retain(|it| self.tried.contains(&(it.partition_index, it.leader_id)));
         if !failed.is_empty() {
             let was_tried = |partition, broker| self.tried.contains(&(partition, broker));
-            topic.elect(failed, "does not serve a record intact", was_tried)?;
+            kafka.elect(described, "does not serve a record intact", was_tried)?;
         }
         // Every broker must have heard of the last election, or the old leader would be asked again.
         thread::sleep(TUNING.kafka.request_timeout);
-        self.before = topic.partitions()?.iter().map(|it| (it.partition_index, term(it))).collect();
+        let partitions = kafka.topic(topic)?.partitions;
+        self.before = partitions.iter().map(|it| (it.partition_index, term(it))).collect();
         Ok(())
     }
 }
 
-struct Topic {
-    name: TopicName,
-    broker: Connection,
-}
+/// The cluster, through one of its brokers.
+struct Kafka(Connection);
 
-impl Topic {
-    fn open(connector: &Connector, name: &str) -> anyhow::Result<Self> {
-        let name = TopicName(StrBytes::from_string(name.into()));
-        Ok(Self { name, broker: connector.reach_any()? })
-    }
-
-    fn describe(&mut self) -> anyhow::Result<MetadataResponse> {
-        let topic = MetadataRequestTopic::default().with_name(Some(self.name.clone()));
+impl Kafka {
+    fn describe(
+        &mut self,
+        topics: impl IntoIterator<Item = String>,
+    ) -> anyhow::Result<MetadataResponse> {
+        let named =
+            |it: String| MetadataRequestTopic::default().with_name(Some(TopicName(it.into())));
         let request = MetadataRequest::default().with_allow_auto_topic_creation(false);
-        self.broker.call(9, request.with_topics(Some(vec![topic])))
+        self.0.call(9, request.with_topics(Some(topics.into_iter().map(named).collect())))
     }
 
-    fn partitions(&mut self) -> anyhow::Result<Vec<MetadataResponsePartition>> {
-        Ok(self.describe()?.topics.pop().unwrap_or_default().partitions)
+    fn topic(&mut self, name: &str) -> anyhow::Result<MetadataResponseTopic> {
+        Ok(self.describe([name.into()])?.topics.pop().unwrap_or_default())
     }
 
-    /// Has each of `partitions` led by an in-sync replica for which `is_bad` does not hold.
+    /// Has each of the listed partitions led by an in-sync replica for which `is_bad` does not hold.
     fn elect(
         &mut self,
-        partitions: Vec<MetadataResponsePartition>,
+        MetadataResponseTopic { name, partitions, .. }: MetadataResponseTopic,
         fault: &str,
         is_bad: impl Fn(i32, BrokerId) -> bool,
     ) -> anyhow::Result<()> {
@@ -136,10 +193,11 @@ impl Topic {
             }
         }
         ensure!(!orders.is_empty(), "no other replica is in sync");
-        let (topic, timeout) = (&self.name, TUNING.kafka.request_timeout.as_millis() as i32);
+        let topic = &name.unwrap_or_default();
+        let timeout = TUNING.kafka.request_timeout.as_millis() as i32;
         // A new order would replace the goal of an operator's reassignment.
         let moving = ListPartitionReassignmentsRequest::default().with_topics(None);
-        let moving = self.broker.call(0, moving.with_timeout_ms(timeout))?;
+        let moving = self.0.call(0, moving.with_timeout_ms(timeout))?;
         ensure!(moving.error_code == 0, "Kafka refuses with code {}", moving.error_code);
         ensure!(moving.topics.iter().all(|it| it.name != *topic), "its replicas are being moved");
 
@@ -149,10 +207,10 @@ impl Topic {
             .with_partitions(orders.iter().map(|it| it.partition_index).collect());
         let orders = ReassignableTopic::default().with_name(topic.clone()).with_partitions(orders);
         let reorder = AlterPartitionReassignmentsRequest::default().with_topics(vec![orders]);
-        let code = self.broker.call(0, reorder.with_timeout_ms(timeout))?.error_code;
+        let code = self.0.call(0, reorder.with_timeout_ms(timeout))?.error_code;
         ensure!(code == 0, "Kafka refuses with code {code}");
         let elect = ElectLeadersRequest::default().with_topic_partitions(Some(vec![moved]));
-        let code = self.broker.call(2, elect.with_timeout_ms(timeout))?.error_code;
+        let code = self.0.call(2, elect.with_timeout_ms(timeout))?.error_code;
         ensure!(code == 0, "Kafka refuses with code {code}");
         Ok(())
     }
@@ -166,7 +224,75 @@ fn put_first(replicas: &mut [BrokerId], can_lead: impl Fn(&BrokerId) -> bool) ->
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::sync::mpsc;
+
+    use bytes::Bytes;
+    use kafka_protocol::messages::describe_configs_response::{
+        DescribeConfigsResourceResult, DescribeConfigsResult,
+    };
+    use kafka_protocol::messages::*;
+    use kafka_protocol::protocol::{Encodable, decode_request_header_from_buffer};
+
     use super::*;
+
+    /// Answers as broker 1 of a Kafka that drops followers at once, and whose broker 0 leads.
+    fn serve(mut socket: TcpStream, ports: [u16; 2], seen: &mpsc::Sender<ApiKey>) {
+        let broker = |id: i32| {
+            let broker = MetadataResponseBroker::default().with_node_id(BrokerId(id));
+            broker.with_host("127.0.0.1".into()).with_port(ports[id as usize].into())
+        };
+        let both = vec![BrokerId(0), BrokerId(1)];
+        let partition = MetadataResponsePartition::default().with_replica_nodes(both.clone());
+        let topic = MetadataResponseTopic::default().with_name(Some(TopicName("a".into())));
+        let metadata = MetadataResponse::default()
+            .with_brokers(vec![broker(0), broker(1)])
+            .with_topics(vec![topic.with_partitions(vec![partition.with_isr_nodes(both)])]);
+        let lag = DescribeConfigsResourceResult::default().with_value(Some("0".into()));
+        let configs = DescribeConfigsResponse::default()
+            .with_results(vec![DescribeConfigsResult::default().with_configs(vec![lag])]);
+
+        let mut length = [0; 4];
+        while socket.read_exact(&mut length).is_ok() {
+            let mut request = vec![0; u32::from_be_bytes(length) as usize];
+            socket.read_exact(&mut request).unwrap();
+            let header = decode_request_header_from_buffer(&mut Bytes::from(request)).unwrap();
+            let key = ApiKey::try_from(header.request_api_key).unwrap();
+            let (version, out) = (header.request_api_version, &mut Vec::new());
+            ResponseHeader::default().encode(out, key.response_header_version(version)).unwrap();
+            match key {
+                ApiKey::ApiVersions => ApiVersionsResponse::default().encode(out, version),
+                ApiKey::Metadata => metadata.encode(out, version),
+                ApiKey::DescribeConfigs => configs.encode(out, version),
+                ApiKey::ElectLeaders => ElectLeadersResponse::default().encode(out, version),
+                // The answers to both requests about reassignments look alike while they are empty.
+                _ => ListPartitionReassignmentsResponse::default().encode(out, version),
+            }
+            .unwrap();
+            seen.send(key).unwrap();
+            socket.write_all(&[&(out.len() as u32).to_be_bytes()[..], out].concat()).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_leader_gets_no_second_chance_if_it_would_drop_its_followers_meanwhile() {
+        let [leader, follower] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = [&leader, &follower].map(|it| it.local_addr().unwrap().port());
+        let ((seen, requests), (refused, refusals)) = (mpsc::channel(), mpsc::channel());
+        thread::spawn(move || leader.incoming().for_each(|_socket| _ = refused.send(())));
+        thread::spawn(move || {
+            for socket in follower.incoming().flatten() {
+                let seen = seen.clone();
+                thread::spawn(move || serve(socket, ports, &seen));
+            }
+        });
+        let brokers = Brokers::new(&[format!("127.0.0.1:{}", ports[1])], None).unwrap();
+        *brokers.doubts.0.lock() = Some(["a".into()].into());
+        replace_unreachable(&brokers).unwrap();
+        assert_eq!(requests.try_iter().last(), Some(ApiKey::ElectLeaders));
+        assert!(refusals.try_iter().count() <= 1);
+    }
 
     #[test]
     fn nodes_that_are_cut_off_from_different_brokers_settle_on_the_third() {

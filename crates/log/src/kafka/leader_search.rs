@@ -82,27 +82,11 @@ struct Cached {
     leaders: Option<(Leaders, Instant)>,
     /// When a client last needed the leaders, or `None` while no thread is running.
     wanted_at: Option<Instant>,
-    /// Whether a thread is checking that the leaders can be reached.
-    is_in_doubt: bool,
 }
 
 impl LeaderCache {
-    /// Has partitions moved away from a leader that turns out to be unreachable.
-    pub(super) fn doubt(&self, place: &TopicPartition) {
-        if !std::mem::replace(&mut self.0.lock().is_in_doubt, true) {
-            let place = place.clone();
-            thread::spawn(move || {
-                if let Err(error) = election::replace_unreachable(&place.brokers, &place.topic) {
-                    tracing::debug!(topic = place.topic, "cannot move leaders: {error:#}");
-                }
-                thread::sleep(TUNING.kafka.request_timeout);
-                place.leaders.0.lock().is_in_doubt = false;
-            });
-        }
-    }
-
     pub(super) fn want(&self, place: &TopicPartition) {
-        self.doubt(place);
+        election::doubt(&place.brokers, &place.topic);
         if self.0.lock().wanted_at.replace(Instant::now()).is_none() {
             let place = place.clone();
             thread::spawn(move || place.leaders.refresh(&place.brokers, &place.topic));

@@ -137,7 +137,7 @@ impl Log for KafkaLog {
         let (admin, place) = (self.admin.clone(), self.streams[&stream].0.clone());
         ask_until_answered(move || {
             let bounds = admin.bounds(&place, TUNING.kafka.request_timeout);
-            bounds.inspect_err(|_| place.leaders.doubt(&place))
+            bounds.inspect_err(|_| election::doubt(&place.brokers, &place.topic))
         })
         .await
     }
@@ -147,7 +147,9 @@ impl Log for KafkaLog {
         let admin = self.admin.clone();
         ask_until_answered(move || {
             let outcome = admin.probe(&places, TUNING.kafka.request_timeout);
-            outcome.inspect_err(|_| places.iter().for_each(|place| place.leaders.doubt(place)))
+            outcome.inspect_err(|_| {
+                places.iter().for_each(|it| election::doubt(&it.brokers, &it.topic))
+            })
         })
         .await
     }

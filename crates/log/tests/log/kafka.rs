@@ -21,7 +21,7 @@ use crate::{conformance, free_address, topics};
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn conforms_and_refuses_unsafe_topics() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     conformance::check(&cluster.address("new")).await;
     any_consumer_reads_a_topic_of_events(&cluster).await;
 
@@ -57,7 +57,7 @@ async fn conforms_and_refuses_unsafe_topics() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_trim_gives_disk_space_back() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     conformance::a_trim_frees_disk(&cluster.address("test"), &cluster.folder(0)).await;
 }
 
@@ -159,7 +159,7 @@ async fn all_nodes_crash_and_two_go_on_without_the_leader() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_record_that_is_damaged_on_its_leader_is_read_from_another_replica() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     let log = connect(&cluster.address("test")).await.unwrap();
     let leader = cluster.await_health().await;
     for number in 0..3 {
@@ -220,6 +220,11 @@ async fn partitions_leave_a_broker_that_only_clients_cannot_reach() {
     connect(&cluster.address("even")).await.unwrap();
     let address = format!("kafka://{},{}/even", outer[1], outer[2]).parse().unwrap();
     Traffic::start(&address).await.check(&address).await;
+
+    // A new topic of events has leaders on all three too.
+    let one_for_each_partition = [0, 1, 2, 3].map(|number| topics::message(number, 1));
+    topics::publish(&*connect(&address).await.unwrap().topics(), "a", &one_for_each_partition)
+        .await;
 }
 
 /// As above, but the second listener needs TLS and a password.

@@ -30,7 +30,7 @@ async fn kafkas_retention(cluster: &KafkaCluster, topic: &str) -> Option<String>
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn only_the_clusters_time_drops_events() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
     let (past, future) = (now - 9 * DAY, now + 9 * DAY);
@@ -76,17 +76,17 @@ async fn only_the_clusters_time_drops_events() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn each_partition_remembers_the_last_event_that_it_has_dropped() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
     let messages = [message(0, 1), message(0, 2), message(2, 3)];
     topics.set_time(now);
     publish(topics, "a", &messages).await;
     let other = &*connect(&cluster.address("new")).await.unwrap().topics();
-    let last_dropped = async |partition, first| {
+    let last_dropped_of = async |topic, partition, first| {
         let insist = async {
             loop {
-                match other.last_dropped("a", partition, first).await {
+                match other.last_dropped(topic, partition, first).await {
                     Ok(digest) => return digest,
                     Err(_) => sleep(Duration::from_millis(100)).await,
                 }
@@ -94,13 +94,40 @@ async fn each_partition_remembers_the_last_event_that_it_has_dropped() {
         };
         timeout(Duration::from_secs(60), insist).await.expect("the notes cannot be read")
     };
-    let expected = messages.map(|message| Some(digest(&message.value)));
+    let last_dropped = async |partition, first| last_dropped_of("a", partition, first).await;
+    let expected = messages.each_ref().map(|message| Some(digest(&message.value)));
 
     assert_eq!(last_dropped(0, 1).await, None);
     while topics.trim("a", &[1, 0, 0, 0]).await.is_err() {}
     assert_eq!([last_dropped(0, 1).await, last_dropped(2, 1).await], [expected[0], None]);
     while kept_after_expiry(topics, "a", now + 2 * DAY).await > 0 {}
     assert_eq!([last_dropped(0, 2).await, last_dropped(2, 1).await], expected[1..]);
+
+    // Kafka forgets an offset that is not committed again.
+    let (admin, wait) = (cluster.admin(), Duration::from_secs(60));
+    let commits = || admin.inner().fetch_watermarks("__consumer_offsets", 0, wait).unwrap().1;
+    let before = commits();
+    let renewal = async {
+        while commits() < before + 2 {
+            kept_after_expiry(topics, "a", now + 3 * DAY).await;
+        }
+    };
+    timeout(wait, renewal).await.expect("the notes are not renewed");
+    assert_eq!([last_dropped(0, 2).await, last_dropped(2, 1).await], expected[1..]);
+
+    // Kafka itself will drop this topic's events.
+    let mut theirs = NewTopic::new("new-events-theirs", 1, TopicReplication::Fixed(3));
+    theirs.config = vec![("min.insync.replicas", "2"), ("flush.messages", "1")];
+    admin.create_topics([&theirs], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    for (message, expected) in messages.into_iter().zip(expected) {
+        let end = publish(topics, "theirs", &[message]).await[0];
+        let noting = async {
+            while last_dropped_of("theirs", 0, end).await != expected {
+                kept_after_expiry(topics, "theirs", now + 3 * DAY).await;
+            }
+        };
+        timeout(wait, noting).await.expect("the newest event is not noted");
+    }
 }
 
 /// The bytes of a partition's segments, on all nodes.
@@ -130,7 +157,7 @@ async fn is_erased(cluster: &KafkaCluster, topics: &dyn Topics, limit: Duration)
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
     topics.set_time(now - 2 * DAY);
@@ -150,7 +177,7 @@ async fn a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event() 
 #[ignore = "slow: starts Kafka"]
 #[should_panic = "the bytes are still there"]
 async fn a_quiet_partition_of_a_busy_topic_keeps_no_bytes() {
-    let cluster = KafkaCluster::start().await;
+    let cluster = KafkaCluster::start_steady().await;
     let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
     for (partition, time) in [(0, now - 2 * DAY), (1, now)] {

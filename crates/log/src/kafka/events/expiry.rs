@@ -42,16 +42,17 @@ pub(in crate::kafka) fn topic_settings(retention: Duration) -> [(&'static str, S
 }
 
 impl KafkaTopics {
-    pub(super) async fn expire_topic(&self, topic: &str, now: Duration) -> Result<(), LogError> {
+    /// Returns whether the topic's retention is ours to apply.
+    pub(super) async fn expire_topic(&self, topic: &str, now: Duration) -> Result<bool, LogError> {
         let name = self.kafka_name(topic);
         let config = self.config(&name).await?;
         if !own_settings(&config).any(|(name, _)| name == RETENTION) {
-            return self.adopt(&name, &config).await;
+            return self.adopt(&name, &config).await.map(|()| false);
         }
         let retention = millis(&config, RETENTION);
         let is_ours = text(&config, KAFKAS_RETENTION) == Some("-1") || is_lent(&config);
         let Some(oldest) = retention.filter(|_| is_ours).and_then(|it| now.checked_sub(it)) else {
-            return Ok(());
+            return Ok(is_ours);
         };
         // The ends are read first, since an event that comes after the search is young.
         let all_bounds = self.confirmed_bounds(topic).await?;
@@ -79,7 +80,7 @@ impl KafkaTopics {
                 self.erase(topic, partition, first).await?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Whether the topic has had no event for so long that every publisher would look for a loan.

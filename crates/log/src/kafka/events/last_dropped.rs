@@ -3,7 +3,12 @@
 //!
 //! The note must go back with the brokers if they return to an older copy. So it is the metadata of an
 //! offset that is committed for a consumer group without members. Kafka deletes it with its topic, or
-//! after the brokers' `offsets.retention.minutes`.
+//! after the brokers' `offsets.retention.minutes`, so it is committed again from time to time.
+//!
+//! An operator's own `retention.ms` drops records without warning. In such a topic each partition's
+//! newest record is noted in advance, since that is where the readers of a quiet partition wait.
+
+use std::time::Duration;
 
 use futures::StreamExt;
 use rdkafka::TopicPartitionList;
@@ -12,7 +17,7 @@ use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::KafkaTopics;
+use super::{Bounds, KafkaTopics};
 use crate::kafka::background_drop::BackgroundDrop;
 use crate::kafka::settings::{self, LoggingContext};
 use crate::tuning::TUNING;
@@ -21,6 +26,9 @@ use crate::{Digest, LogError, Offset, Topics, digest};
 /// Each has an offset, and the digest of the record before it. There are several, since a note is stored
 /// before its trim, which may then fail.
 type Notes = Vec<(Offset, Digest)>;
+
+/// When a topic's notes were last renewed, by the cluster's time, and what the topic held then.
+pub(super) type Renewal = (Duration, Bounds);
 
 impl KafkaTopics {
     /// The digest of the record before `first`, if it has been noted.
@@ -46,6 +54,36 @@ impl KafkaTopics {
             tracing::warn!(topic, %error, "cannot note the last event that is dropped");
         }
         self.admin.trim(&self.place(topic, partition), first).await
+    }
+
+    /// Keeps a note for each partition's next reader, whether or not we trim the topic.
+    pub(super) async fn renew_notes(
+        &self,
+        topic: &str,
+        is_ours: bool,
+        now: Duration,
+    ) -> Result<(), LogError> {
+        let last = self.renewals.lock().get(topic).cloned();
+        let recent = last.filter(|(at, _)| now.abs_diff(*at) < TUNING.kafka.note_renewal);
+        if is_ours && recent.is_some() {
+            return Ok(());
+        }
+        let bounds = self.confirmed_bounds(topic).await?;
+        for (partition, kept) in bounds.iter().enumerate() {
+            let before = recent.as_ref().and_then(|(_, before)| before.get(partition));
+            if before.is_some_and(|before| before.end == kept.end) {
+                continue;
+            } else if !is_ours && !kept.is_empty() {
+                let note =
+                    timeout(2 * TUNING.timeout, self.note_dropped(topic, partition, kept.end));
+                note.await.map_err(LogError::unavailable)??;
+            } else if kept.start > 0 {
+                let first = kept.start;
+                self.with_group(topic, partition, move |group| group.renew(first)).await?;
+            }
+        }
+        self.renewals.lock().insert(topic.into(), (recent.map_or(now, |(at, _)| at), bounds));
+        Ok(())
     }
 
     async fn note_dropped(
@@ -114,6 +152,11 @@ impl Group {
         // Nodes that have no right to the group must still serve their readers.
         let refused = Some(RDKafkaErrorCode::GroupAuthorizationFailed);
         found.or_else(|it| if it.rdkafka_error_code() == refused { Ok(vec![]) } else { Err(it) })
+    }
+
+    fn renew(&self, first: Offset) -> KafkaResult<()> {
+        let notes = self.load()?;
+        if notes.is_empty() { Ok(()) } else { self.save(first, &notes) }
     }
 
     fn save(&self, first: Offset, notes: &Notes) -> KafkaResult<()> {

@@ -15,18 +15,20 @@ mod turns;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use self::publisher::Publisher;
 use self::reader::Purpose;
 use super::admin::Admin;
 use super::brokers::Brokers;
-use super::{TopicPartition, ask_until_answered};
+use super::{TopicPartition, ask_until_answered, election};
 use crate::tuning::TUNING;
 use crate::{Digest, LogError, Message, Offset, TopicRecords, Topics};
 
@@ -46,6 +48,7 @@ pub(super) struct KafkaTopics {
     time: Mutex<Option<(Duration, Instant)>>,
     /// By empty topic, its bounds and the cluster's time when they were first seen.
     empty: Mutex<BTreeMap<String, (Bounds, Duration)>>,
+    renewals: Mutex<BTreeMap<String, last_dropped::Renewal>>,
 }
 
 impl KafkaTopics {
@@ -58,6 +61,7 @@ impl KafkaTopics {
             idle: Mutex::default(),
             time: Mutex::default(),
             empty: Mutex::default(),
+            renewals: Mutex::default(),
         }
     }
 
@@ -68,6 +72,28 @@ impl KafkaTopics {
     fn place(&self, topic: &str, partition: usize) -> TopicPartition {
         let (brokers, topic) = (self.brokers.clone(), self.kafka_name(topic));
         TopicPartition { brokers, topic, partition: partition as i32, leaders: Default::default() }
+    }
+
+    async fn send(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
+        let idle = self.idle.lock().remove(topic);
+        let is_busy = idle.as_ref().is_some_and(|it| it.1.elapsed() < TUNING.kafka.quiet_topic);
+        let publisher = match idle {
+            Some((publisher, _)) => publisher,
+            None => {
+                let name = self.kafka_name(topic);
+                let partitions = self.partitions_in_use(&name).await?;
+                Publisher::start(&self.brokers, name, partitions.into()).await?
+            }
+        };
+        if !is_busy {
+            self.take_back(&self.kafka_name(topic)).await?;
+        }
+        let time = self.time.lock().map(|(time, told)| time + told.elapsed());
+        let ends = publisher.publish(messages, time).await?;
+        let mut idle = self.idle.lock();
+        idle.retain(|_, (_, used)| used.elapsed() < TUNING.kafka.idle_publisher);
+        idle.insert(topic.into(), (publisher, Instant::now()));
+        Ok(ends)
     }
 }
 
@@ -89,25 +115,13 @@ impl Topics for KafkaTopics {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
-        let idle = self.idle.lock().remove(topic);
-        let is_busy = idle.as_ref().is_some_and(|it| it.1.elapsed() < TUNING.kafka.quiet_topic);
-        let publisher = match idle {
-            Some((publisher, _)) => publisher,
-            None => {
-                let name = self.kafka_name(topic);
-                let partitions = self.partitions_in_use(&name).await?;
-                Publisher::start(&self.brokers, name, partitions.into()).await?
+        let mut attempt = pin!(self.send(topic, messages));
+        loop {
+            match timeout(TUNING.kafka.late, &mut attempt).await {
+                Ok(outcome) => return outcome,
+                Err(_) => election::doubt(&self.brokers, &self.kafka_name(topic)),
             }
-        };
-        if !is_busy {
-            self.take_back(&self.kafka_name(topic)).await?;
         }
-        let time = self.time.lock().map(|(time, told)| time + told.elapsed());
-        let ends = publisher.publish(messages, time).await?;
-        let mut idle = self.idle.lock();
-        idle.retain(|_, (_, used)| used.elapsed() < TUNING.kafka.idle_publisher);
-        idle.insert(topic.into(), (publisher, Instant::now()));
-        Ok(ends)
     }
 
     async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
@@ -156,9 +170,18 @@ impl Topics for KafkaTopics {
     }
 
     async fn expire(&self, now: Duration) -> Result<(), LogError> {
-        let mut outcome = Ok(());
+        let (mut outcome, mut expired) = (Ok(()), Vec::new());
         for topic in self.names().await? {
-            outcome = outcome.and(self.expire_topic(&topic, now).await);
+            match self.expire_topic(&topic, now).await {
+                Ok(is_ours) => expired.push((topic, is_ours)),
+                Err(error) => outcome = outcome.and(Err(error)),
+            }
+        }
+        // Dropping events matters more, so this comes last.
+        for (topic, is_ours) in expired {
+            if let Err(error) = self.renew_notes(&topic, is_ours, now).await {
+                tracing::warn!(topic, %error, "cannot renew the notes of dropped events");
+            }
         }
         outcome
     }

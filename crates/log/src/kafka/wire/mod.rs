@@ -8,6 +8,8 @@ mod tls;
 
 use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::mpsc;
+use std::thread;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -21,6 +23,7 @@ use crate::tuning::TUNING;
 
 const MAX_RESPONSE_BYTES: u32 = 16 << 20;
 
+#[derive(Clone)]
 pub(super) struct Connector {
     config: ClientConfig,
     tls: Option<SslConnector>,
@@ -35,18 +38,21 @@ impl Connector {
         Ok(Self { config, tls, has_sasl: protocol.starts_with("sasl") })
     }
 
-    /// Connects to the first of the configured brokers that answers.
+    /// Connects to the first of the configured brokers that answers. Each has a head start on the
+    /// next, so a silent one costs little time.
     pub(super) fn reach_any(&self) -> anyhow::Result<Connection> {
-        let reach = |address: &str| {
+        let (sender, connections) = mpsc::channel();
+        for address in self.config.get("bootstrap.servers").unwrap_or_default().split(',') {
             let (host, port) = address.rsplit_once(':').unwrap_or((address, "9092"));
-            self.reach(host.trim_matches(['[', ']']), port.parse()?)
-        };
-        let addresses = self.config.get("bootstrap.servers").unwrap_or_default().split(',');
-        let mut outcome = Err(anyhow::anyhow!("there is no broker"));
-        for address in addresses {
-            outcome = outcome.or_else(|_| reach(address));
+            let (host, port) = (host.trim_matches(['[', ']']).to_owned(), port.parse()?);
+            let (connector, sender) = (self.clone(), sender.clone());
+            thread::spawn(move || drop(sender.send(connector.reach(&host, port))));
+            if let Ok(Ok(connection)) = connections.recv_timeout(TUNING.kafka.metadata_timeout) {
+                return Ok(connection);
+            }
         }
-        outcome.context("no broker answers")
+        drop(sender);
+        connections.into_iter().flatten().next().context("no broker answers")
     }
 
     /// Connects to a broker, and checks that it answers.
@@ -69,9 +75,9 @@ impl Connector {
     }
 }
 
-trait Socket: Read + Write {}
+trait Socket: Read + Write + Send {}
 
-impl<T: Read + Write> Socket for T {}
+impl<T: Read + Write + Send> Socket for T {}
 
 pub(super) struct Connection(Box<dyn Socket>);
 
