@@ -29,7 +29,7 @@ The walk does not enter Epochwright, or each release would change every version.
 The test is `covers_just_the_crates_that_functions_may_use`, in that file. An application with other dependencies gets a new version once, and again with each `cargo update` that touches them.
 Its unchanged code is still recognized in a checkpoint without shapes ([L6](L6.md)). The application's crate is built again whenever `Cargo.lock` changes.
 
-**Still open.** A Rust application's version does not cover Cargo features, the compiler, or files that are included from outside `src` or are not Rust. The compiler must stay out, or two machines would disagree. The others have not been tried. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
+**Still open.** A Rust application's version does not cover Cargo features, the compiler, or files that are included from outside `src` or are not Rust. The compiler must stay out, or two machines would disagree. The others have not been tried, and `covers_an_included_file` is expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
 In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a file that is opened for writing too, and a member of a library's settings that is only used as part of the whole.
 It takes in too much where one statement reads several settings, as a class `Config` does. Then all of them count, and must be the same on every node.
 Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.

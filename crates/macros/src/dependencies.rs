@@ -159,7 +159,7 @@ fn only_in_binaries(src: &Path) -> BTreeSet<String> {
 mod tests {
     use std::fs;
 
-    const FILES: [(&str, &str); 11] = [
+    const FILES: [(&str, &str); 12] = [
         (
             "Cargo.toml",
             "[workspace.dependencies]\nrules = { path = 'rules', package = 'shop-rules' }\n\
@@ -196,7 +196,8 @@ mod tests {
         ("rules/src/lib.rs", "/// Prose.\npub fn fee() -> u8 { 25 }"),
         ("rules/tests/all.rs", "fn tries() {}"),
         ("patched/Cargo.toml", ""),
-        ("patched/src/lib.rs", "fn mended() {}"),
+        ("patched/src/lib.rs", "fn mended() { include_str!(\"rates.csv\"); }"),
+        ("patched/src/rates.csv", "euro,1"),
     ];
 
     /// Of a new copy of the files, in which `word` has been changed.
@@ -219,6 +220,13 @@ mod tests {
             assert_eq!(hash(word, false), usual, "{word}");
         }
         assert_ne!(hash("of the binary", true), hash("nothing", true));
+    }
+
+    /// A known issue: see journal/bugs/W5.md.
+    #[test]
+    #[should_panic = "it is not covered"]
+    fn covers_an_included_file() {
+        assert_ne!(hash("euro", false), hash("nothing", false), "it is not covered");
     }
 
     /// So its version is as it was before dependencies counted.
