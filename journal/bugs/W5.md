@@ -44,3 +44,5 @@ A third check ran 27 small applications, and found values that reached a functio
 Loading also crashed on a module that replaces itself with an object without a `__dict__`. These are mended, and are cases of `test_what_reaches_a_function_indirectly_is_in_the_version`.
 A fourth ran a shop with pydantic-settings, python-dotenv, numpy, Jinja, YAML and plugins through kills, edits, an upgrade and a crash, against plain Python. After the third fix, all 250 replies were the same.
 Of 48 small applications, some hid a variable in a template or in a setting of `decimal`, `csv` or `calendar`. Others differed between nodes for `from os import environ`, or for the level of `loguru` or `structlog`. These are mended.
+The shop's nodes need the same log level and the same `POD_NAME`, which is not mended. The slice goes by names alone, and took in its logging setup. And a variable counts if it is in a log line that also calls something.
+Importing plugins with `import_module` no longer brings in every other setting.

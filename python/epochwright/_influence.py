@@ -37,6 +37,7 @@ _SETS_A_SETTING = frozenset(
     set_int_max_str_digits reset_tzpath
     """.split()
 )
+_REFLECTS = ("__dict__", "__getattribute__", "__setattr__")
 _LOGGING_LIBRARIES = ("loguru", "structlog")
 #: Using one of these in one statement changes nothing for another.
 _INERT = (str, bytes, int, float, type(None), PurePath, type(os.environ))
@@ -113,10 +114,14 @@ def _hands_out_a_module(statements: Iterable[ast.stmt], modules: Iterable[str]) 
     own = (it for it in aliases if it.name.rpartition(".")[2] in members)
     variables = {it.asname or it.name.partition(".")[0] for it in own}
     before_a_member = {
-        it.value for it in nodes if isinstance(it, ast.Attribute) and it.attr[:2] != "__"
+        it.value for it in nodes if isinstance(it, ast.Attribute) and it.attr not in _REFLECTS
     }
+    calls = (it.value for it in nodes if isinstance(it, ast.Expr))
+    dropped = {it.func for it in calls if isinstance(it, ast.Call)}
     for node in nodes:
         match node:
+            case ast.Attribute(attr="import_module") if node in dropped:
+                pass  # As for plugins, which register themselves.
             case ast.Name(id=name) | ast.Attribute(attr=name) | ast.alias(name=name) if (
                 name in _GIVES_MODULES
             ):

@@ -545,6 +545,8 @@ class All(rates.Settings):
     fee: str
     node: str
 ALL = All("APP_")
+import importlib
+importlib.import_module("rates")
 from os import environ
 NODE = environ["APP_NODE"]
 FEE = environ["APP_FEE"]
@@ -559,6 +561,17 @@ FEE = environ["APP_FEE"]
             monkeypatch.setenv(name, text)
         versions.add(version(tmp_path / "app.py"))
     assert len(versions) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="W5: a statement counts as a whole")
+def test_an_unused_member_of_a_class_of_settings_is_not_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = "import os\nclass Config:\n FEE = 1\n NODE = os.getenv('NODE')\n"
+    write(tmp_path, {"app.py": source + ENTITY.format("return Config.FEE")})
+    before = version(tmp_path / "app.py")
+    monkeypatch.setenv("NODE", "another")
+    assert version(tmp_path / "app.py") == before
 
 
 def test_swapping_two_data_files_of_one_name_changes_the_version(tmp_path: Path) -> None:
