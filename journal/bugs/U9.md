@@ -24,6 +24,8 @@ The runner of the known bugs took a script that could not be compiled for a brok
 as a test does that waits for its own Kafka. It failed beside such a test, and passed with a logger for the whole process.
 It also allows no append to fail, although its Kafka fails over after a stall of 1 s, and a new JVM once took over 5 s for its first appends on starved cores. So most tests that stop no broker now give Kafka its default timeouts, and first wait until every broker is in sync and has served traffic. Their assertions are unchanged.
 
+All 174 planted bugs were run, at or just after commit 161bbe7c, and two were not found. A report that is never sent again now only costs an eviction, which the simulator allows. That bug has moved to the transcripts, which find it. Nothing noticed that a worker was blamed for an outage of the log. `a_worker_that_cannot_append_is_blamed_only_for_the_time_in_which_others_could` now does.
+
 **Test.** `commits_are_owed_once_the_store_is_back_although_a_worker_is_still_down`, in `testing/chaos/src/injection.rs`, and `values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill`. The tests of the fence are in `testing/infra/src/kafka/watchdog.rs`.
 
 **Cost.** None.
