@@ -17,11 +17,14 @@ from ._errors import OutcomeUnknown, Rejected, Unavailable
 
 T = TypeVar("T")
 
-#: Beyond this many, asking another waits.
+#: Beyond this many of one lane, asking another waits.
 MAX_IN_FLIGHT = 20_000
 _FAILURES = {"unknown": OutcomeUnknown, "id_expired": OutcomeUnknown, "unavailable": Unavailable}
 
-_Open = dict[int, tuple[Future[Any], Callable[[str], Any]]]
+#: A call's entity type and function, or `None` for all other requests.
+Lane = tuple[str, str] | None
+
+_Open = dict[int, tuple[Future[Any], Callable[[str], Any], threading.Semaphore]]
 
 
 class Connection:
@@ -43,29 +46,33 @@ class Connection:
         self._is_closed = False
         self._tickets = itertools.count()
         self._open: _Open = {}
-        self._room = threading.Semaphore(MAX_IN_FLIGHT)
+        self._rooms: dict[Lane, threading.Semaphore] = {}
         # The thread does not hold `self`, so that a client that is forgotten gets closed.
         self._thread = threading.Thread(
-            target=_deliver, args=(self.native, self._open, self._room), daemon=True
+            target=_deliver, args=(self.native, self._open), daemon=True
         )
         self._thread.start()
         weakref.finalize(self, self.native.close).atexit = False
 
-    def ask(self, read: Callable[[str], T], question: Callable[..., None], *args: Any) -> Future[T]:
+    def ask(
+        self, read: Callable[[str], T], question: Callable[..., None], *args: Any, lane: Lane = None
+    ) -> Future[T]:
         """Calls a method of `native` with a new ticket. `read` gets the JSON of its answer."""
         if os.getpid() != self._process:
             raise RuntimeError("a client does not survive a fork; make one in each process")
         future: Future[T] = Future()
         # A call that was sent cannot be taken back.
         future.set_running_or_notify_cancel()
-        self._room.acquire()
+        rooms = self._rooms
+        room = rooms.get(lane) or rooms.setdefault(lane, threading.Semaphore(MAX_IN_FLIGHT))
+        room.acquire()
         ticket = next(self._tickets)
-        self._open[ticket] = (future, read)
+        self._open[ticket] = (future, read, room)
         try:
             question(ticket, *args)
         except Exception:
             del self._open[ticket]
-            self._room.release()
+            room.release()
             raise
         return future
 
@@ -81,11 +88,13 @@ class Connection:
             self._thread.join()
 
 
-def _deliver(native: _native.Connection, questions: _Open, room: threading.Semaphore) -> None:
+def _deliver(native: _native.Connection, questions: _Open) -> None:
     while answers := native.answers():
-        room.release(len(answers))
+        # First, since a future's callback may make more calls.
+        for ticket, _, _ in answers:
+            questions[ticket][2].release()
         for ticket, succeeded, text in answers:
-            future, read = questions.pop(ticket)
+            future, read, _ = questions.pop(ticket)
             # A future runs its callbacks, and lets their `SystemExit` and the like through.
             with contextlib.suppress(BaseException):
                 try:

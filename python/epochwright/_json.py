@@ -22,19 +22,26 @@ def to_json(value: Any) -> bytes:
 def for_export(value: Any) -> bytes:
     """What JSON lacks becomes text: an infinity, a NaN, or a key such as a tuple."""
     try:
-        return to_json(value)
-    except (TypeError, ValueError):
-        return _encode(_with_text(msgspec.to_builtins(value)))
+        # A field's `Raw` is MessagePack, which would break the line.
+        return bytes(msgspec.json.decode(to_json(value), type=msgspec.Raw))
+    except (TypeError, ValueError, msgspec.DecodeError):
+        return _encode(_with_text(msgspec.to_builtins(value, enc_hook=_unpack)))
+
+
+def _unpack(value: msgspec.Raw | msgspec.msgpack.Ext) -> Any:
+    return msgspec.msgpack.decode(value) if isinstance(value, msgspec.Raw) else bytes(value.data)
 
 
 def _with_text(value: Any) -> Any:
     if isinstance(value, float) and not math.isfinite(value):
         return str(value).replace("inf", "Infinity").replace("nan", "NaN")
     if isinstance(value, dict):
-        keys = (
-            it if isinstance(it, str) else _encode(it).decode() for it in map(_with_text, value)
-        )
-        return dict(zip(keys, map(_with_text, value.values()), strict=True))
+        keys = [*map(_with_text, value)]
+        names = [it if isinstance(it, str) else _encode(it).decode() for it in keys]
+        # Such as `None` and "null".
+        if len(set(names)) < len(names):
+            names = [_encode(it).decode() for it in keys]
+        return dict(zip(names, map(_with_text, value.values()), strict=True))
     return [*map(_with_text, value)] if isinstance(value, list | tuple) else value
 
 

@@ -1,6 +1,7 @@
 """Clients that make request IDs, batch and retry by themselves. See `docs/guide/clients.md`."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from datetime import timedelta
@@ -9,7 +10,7 @@ from typing import Any, Literal, Self, TypeVar, overload
 
 import msgspec
 
-from ._connection import MAX_IN_FLIGHT, Connection
+from ._connection import MAX_IN_FLIGHT, Connection, Lane
 from ._entity import Entity
 from ._errors import Aborted, Rejected
 from ._remote import Call, Remote
@@ -97,7 +98,8 @@ def _send(connection: Connection, call: Call, id: str | None, as_read: bool = Fa
     target = (call.entity, call.key, call.function)
     is_read = as_read or (call.read_only and id is None)
     parent = connection.traceparent()
-    return connection.ask(read, connection.native.call, target, call.arguments, id, is_read, parent)
+    request = (target, call.arguments, id, is_read, parent)
+    return connection.ask(read, connection.native.call, *request, lane=(call.entity, call.function))
 
 
 class Client:
@@ -201,17 +203,15 @@ class AsyncClient:
     ) -> None:
         self._connection = Connection(gateways, token, ca, timeout, id_lifetime, traceparent)
         # Waiting here keeps the connection from ever blocking the event loop.
-        self._room = asyncio.Semaphore(MAX_IN_FLIGHT)
+        self._rooms = defaultdict[Lane, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_IN_FLIGHT))
 
     def entity(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """A reference whose methods are awaited. A call that is cancelled may still take effect."""
-        return Remote(entity, key, lambda call: self._ask(_send, self._connection, call, id))
+        return Remote(entity, key, lambda call: self._call(call, id))
 
     def read(self, entity: type[Entity] | str, key: str) -> Any:
         """Like `entity`, but every function is sent as a read, and must change nothing."""
-        return Remote(
-            entity, key, lambda call: self._ask(_send, self._connection, call, None, True)
-        )
+        return Remote(entity, key, lambda call: self._call(call, None, True))
 
     async def request(self, id: str) -> Reply | None:
         connection = self._connection
@@ -244,13 +244,18 @@ class AsyncClient:
     async def __aexit__(self, *error: object) -> None:
         await self.close()
 
-    async def _ask(self, start: Callable[..., Future[T]], *args: Any) -> T:
-        await self._room.acquire()
+    async def _call(self, call: Call, id: str | None, as_read: bool = False) -> Any:
+        lane = (call.entity, call.function)
+        return await self._ask(lambda: _send(self._connection, call, id, as_read), lane)
+
+    async def _ask(self, start: Callable[[], Future[T]], lane: Lane = None) -> T:
+        room = self._rooms[lane]
+        await room.acquire()
         try:
-            answer = asyncio.wrap_future(start(*args))
+            answer = asyncio.wrap_future(start())
         except BaseException:
-            self._room.release()
+            room.release()
             raise
         # A request keeps its slot until it is answered, even if its task is cancelled first.
-        answer.add_done_callback(lambda _: self._room.release())
+        answer.add_done_callback(lambda _: room.release())
         return await asyncio.shield(answer)

@@ -1,6 +1,5 @@
 //! A stored entity's fields as JSON, in the form that msgspec gives a function's result.
 
-use epochwright::glue::write_stored;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -10,16 +9,10 @@ pub(crate) fn write_json(
     value: PyResult<Py<PyAny>>,
     out: &mut Vec<u8>,
 ) -> Result<(), String> {
-    let explain = |error: PyErr| error.value(py).to_string();
-    let value = value.map_err(explain)?;
-    let encode = |module: &str, function: &str| -> PyResult<Bound<'_, PyBytes>> {
-        Ok(py.import(module)?.call_method1(function, (&value,))?.cast_into()?)
+    let write = || -> PyResult<()> {
+        let json = py.import("epochwright._json")?.call_method1("for_export", (value?,))?;
+        out.extend_from_slice(json.cast::<PyBytes>()?.as_bytes());
+        Ok(())
     };
-    match encode("epochwright._json", "for_export") {
-        Ok(json) => out.extend_from_slice(json.as_bytes()),
-        Err(_) => {
-            write_stored(encode("msgspec.msgpack", "encode").map_err(explain)?.as_bytes(), out)?
-        }
-    }
-    Ok(())
+    write().map_err(|error| error.value(py).to_string())
 }

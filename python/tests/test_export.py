@@ -22,11 +22,13 @@ class Shelf(Entity):
     since: datetime | None = None
     grid: dict[tuple[int, int], str] = dict()
     limits: dict[tuple[int, datetime], float] = dict()
+    counts: dict[str | None, int] = dict()
     best: float = float("-inf")
     books: SortedMap[tuple[str, int], bytes]
 
     def fill(self) -> None:
         self.price = 3
+        self.counts.update([(None, 1), ("null", 2)])
         self.since = datetime(2030, 1, 2, tzinfo=UTC)
         self.grid[1, 2] = "long" * 100
         self.limits[1, self.since] = float("nan")
@@ -54,6 +56,7 @@ def test_it_has_every_field_as_the_version_that_runs_it_reads_them(tmp_path: Pat
         "since": "2030-01-02T00:00:00Z",
         "grid": {"[1,2]": "long" * 100},
         "limits": {'[1,"2030-01-02T00:00:00Z"]': "NaN"},
+        "counts": {"null": 1, '"null"': 2},
         "best": "-Infinity",
         "books": [[["a", 2], "dHdv"], [["b", 1], "b25l"]],
     }

@@ -1,16 +1,31 @@
 // JSON that never rounds an integer. A balance or a position can have 64 bits, and a JavaScript
 // number has 53, so larger integers are exchanged as `bigint`.
 
-import { isInteger, parse as parseExactly } from "lossless-json";
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
+type Container = Record<string, unknown>;
+
+/** Accepts all that `JSON.parse` does, however deep, and gives the same but for large integers. */
 export function parse(text: string): unknown {
-  // The built-in parser is several times faster, and is exact up to 15 digits.
-  return /\d{16}/.test(text) ? parseExactly(text, null, parseNumber) : JSON.parse(text);
+  const root: Container = { value: JSON.parse(text) };
+  // The built-in parser is exact up to 15 digits.
+  if (!/\d{16}/.test(text)) return root.value;
+  // With quotes around the large integers, a second parse has their digits in the same places.
+  const quoted = { value: JSON.parse(text.replace(STRING_OR_NUMBER, quoteIfLarge)) };
+  const pairs: [Container, Container][] = [[root, quoted]];
+  for (const [rounded, exact] of pairs) {
+    for (const [name, part] of Object.entries(rounded)) {
+      const digits = exact[name];
+      if (typeof part === "number" && typeof digits === "string") rounded[name] = BigInt(digits);
+      else if (part && typeof part === "object")
+        pairs.push([part as Container, digits as Container]);
+    }
+  }
+  return root.value;
 }
 
-function parseNumber(text: string): number | bigint {
-  const number = Number(text);
-  return isInteger(text) && !Number.isSafeInteger(number) ? BigInt(text) : number;
+function quoteIfLarge(token: string): string {
+  return /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token;
 }
 
 /** Throws a `TypeError` for a value that JSON would turn into another, such as `null` or `{}`. */

@@ -101,3 +101,30 @@ test("an argument that JSON would change is refused before it is sent", async (t
     await assert.rejects(textOf(t, { inner: [value] }), TypeError);
   }
 });
+
+/** What a call returns if its result has this text. */
+function resultOf(text: string): Promise<unknown> {
+  const reply = `{"id":"a","outcome":"committed","result":${text},"position":[1,1]}\n`;
+  const client = new Client({ gateways, fetch: async () => new Response(reply) });
+  return client.call("e", "k", "f", {}, { id: "a" });
+}
+
+test("any JSON is read beside a large integer", async () => {
+  const large = 2n ** 64n + 1n;
+  for (const [text, value] of [
+    ['{"1":"a","1":"b"}', { 1: "b" }],
+    [`{"a":${large},"a":1,"b":1,"b":-${large}}`, { a: 1, b: -large }],
+    [`{"__proto__":${large}}`, { ["__proto__"]: large }],
+    [`["\\\\","\\"${large}",${large}]`, ["\\", `"${large}`, large]],
+    [
+      "[9007199254740991,1e30,0.12345678901234568,null]",
+      [2 ** 53 - 1, 1e30, 0.12345678901234568, null],
+    ],
+    [JSON.stringify('"'.repeat(1 << 19)), '"'.repeat(1 << 19)],
+  ] as const) {
+    assert.deepEqual(await resultOf(`[${text},${large}]`), [value, large]);
+  }
+  let deep = await resultOf(`${"[".repeat(100_000)}${large}${"]".repeat(100_000)}`);
+  while (Array.isArray(deep)) deep = deep[0];
+  assert.equal(deep, large);
+});

@@ -30,7 +30,8 @@ struct Rest<'a, A> {
 }
 
 impl Call {
-    /// Creates a call with a random ID. `arguments` must serialize to a JSON object.
+    /// Creates a call with a random ID. `arguments` must serialize to a JSON object, with no infinity
+    /// and no NaN.
     pub fn new(
         entity: &str,
         key: &str,
@@ -39,6 +40,9 @@ impl Call {
     ) -> Result<Self, Error> {
         let mut rest = serde_json::to_vec(&Rest { entity, key, function, args: arguments })
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
+        if rest.windows(4).any(|word| word == b"null") && !is_finite(arguments) {
+            return Err(Error::Usage("JSON has no infinity and no NaN".into()));
+        }
         // Raw JSON may have line breaks between its tokens.
         rest.retain(|&byte| byte != b'\n');
         Ok(Self {
@@ -120,6 +124,19 @@ impl Call {
         body.extend_from_slice(&self.rest[1..]);
         body.push(b'\n');
     }
+}
+
+/// JSON has `null` for an infinity or a NaN, so this looks at the arguments as MessagePack.
+fn is_finite(arguments: &impl Serialize) -> bool {
+    fn check(value: &rmpv::Value) -> bool {
+        match value {
+            rmpv::Value::Array(items) => items.iter().all(check),
+            rmpv::Value::Map(entries) => entries.iter().all(|(_, value)| check(value)),
+            other => other.as_f64().is_none_or(f64::is_finite),
+        }
+    }
+    let packed = rmp_serde::to_vec(arguments).unwrap_or_default();
+    rmpv::decode::read_value(&mut &packed[..]).ok().is_none_or(|value| check(&value))
 }
 
 /// Each ID comes from the kernel. A generator in this process's memory would be copied by a fork, and

@@ -41,11 +41,15 @@ pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Bo
 
 /// Writes the object for a typed reference's call.
 #[derive(Default)]
-pub struct Arguments(Scratch);
+pub struct Arguments {
+    json: Scratch,
+    /// Why the callee would get another value than the caller gave.
+    change: Option<String>,
+}
 
 impl Arguments {
     /// `label` is the parameter's name, already quoted and followed by a colon. A running function aborts
-    /// if the callee would get another value. A test sends what a client would.
+    /// if the callee would not get this value.
     #[inline]
     pub fn push<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
         &mut self,
@@ -54,12 +58,16 @@ impl Arguments {
         is_same: fn(&T, &T) -> bool,
     ) {
         let json = self.write(label, &value);
-        if let Err(problem) = check_read_back::<T, Read>(value, is_same, json)
-            && Frame::if_running(|_| ()).is_some()
-        {
+        if let Err(problem) = check_read_back::<T, Read>(value, is_same, json) {
             let problem = if is_finite(value) { &problem } else { NOT_FINITE };
             let message = format!("JSON cannot carry the argument {label} {problem}");
-            unwind(Stop::abort("unreadable_arguments", message));
+            if Frame::if_running(|_| ()).is_some() {
+                unwind(Stop::abort("unreadable_arguments", message));
+            }
+            // A gateway rejects what cannot be read at all.
+            if serde_json::from_slice::<Read>(json).is_ok() {
+                self.change = Some(message);
+            }
         }
     }
 
@@ -72,23 +80,23 @@ impl Arguments {
     #[inline]
     fn write(&mut self, label: &str, value: &impl Serialize) -> &[u8] {
         hash_order::refuse_in(value, || "an argument".into());
-        let separator = if self.0.is_empty() { b'{' } else { b',' };
-        self.0.push(separator);
-        self.0.extend_from_slice(label.as_bytes());
-        let start = self.0.len();
-        if let Err(error) = serde_json::to_writer(&mut *self.0, value) {
+        let separator = if self.json.is_empty() { b'{' } else { b',' };
+        self.json.push(separator);
+        self.json.extend_from_slice(label.as_bytes());
+        let start = self.json.len();
+        if let Err(error) = serde_json::to_writer(&mut *self.json, value) {
             panic!("the argument {label} cannot be written as JSON: {error}");
         }
-        &self.0[start..]
+        &self.json[start..]
     }
 
     #[inline]
-    pub fn finish(&mut self) -> &[u8] {
-        if self.0.is_empty() {
-            return b"{}";
+    pub fn finish(&mut self) -> Result<&[u8], String> {
+        if self.json.is_empty() {
+            return Ok(b"{}");
         }
-        self.0.push(b'}');
-        &self.0
+        self.json.push(b'}');
+        self.change.take().map_or(Ok(&self.json), Err)
     }
 }
 

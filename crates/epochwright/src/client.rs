@@ -61,4 +61,8 @@ impl Route for Remote {
             client.send(call).await?.into_result()
         })
     }
+
+    fn refuse<T: 'static>(&self, problem: String) -> Self::Reply<T> {
+        Box::pin(async { Err(Error::Usage(problem)) })
+    }
 }

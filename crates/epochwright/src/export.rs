@@ -2,11 +2,11 @@
 
 use epochwright_engine::{FieldId, StoredEntity};
 use serde::Serialize;
-use serde_json::Value;
 
 use crate::arguments::loses_number;
 use crate::field::Storable;
 use crate::layout::{Decode, Layout, Parts, decode};
+use crate::stored::lenient_json;
 
 /// Writes one JSON object, a field at a time.
 pub struct FieldWriter<'a> {
@@ -84,45 +84,52 @@ pub(crate) fn write_json(value: &impl Serialize, out: &mut Vec<u8>) -> Result<()
         return Ok(());
     }
     out.truncate(start);
-    write_stored(&rmp_serde::to_vec_named(value).map_err(|error| error.to_string())?, out)
-}
-
-/// Writes a value that JSON cannot express as it is, from its stored form. A map's key that is not
-/// text, such as a tuple, becomes its own JSON text. So does an infinity or a NaN, as JavaScript spells it.
-pub fn write_stored(mut stored: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
-    let value = rmpv::decode::read_value(&mut stored).map_err(|error| error.to_string())?;
-    serde_json::to_writer(out, &to_json(value)).map_err(|error| error.to_string())
-}
-
-fn to_json(value: rmpv::Value) -> Value {
-    use rmpv::Value::*;
-    match value {
-        Nil => Value::Null,
-        Boolean(flag) => flag.into(),
-        Integer(number) => number.as_u64().map_or_else(|| number.as_i64().into(), Value::from),
-        F32(number) if number.is_finite() => number.into(),
-        F32(number) => to_json(F64(number.into())),
-        F64(number) if number.is_finite() => number.into(),
-        F64(number) => number.to_string().replace("inf", "Infinity").into(),
-        String(text) => text.into_str().into(),
-        Binary(bytes) | Ext(_, bytes) => bytes.into(),
-        Array(items) => items.into_iter().map(to_json).collect(),
-        Map(entries) => {
-            let member = |(key, value)| match to_json(key) {
-                Value::String(key) => (key, to_json(value)),
-                key => (key.to_string(), to_json(value)),
-            };
-            Value::Object(entries.into_iter().map(member).collect())
-        }
-    }
+    out.extend_from_slice(lenient_json(value)?.as_bytes());
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+    use std::net::Ipv4Addr;
+
+    use serde::Serialize;
+
+    fn json(value: impl Serialize) -> String {
+        let mut json = Vec::new();
+        super::write_json(&value, &mut json).unwrap();
+        String::from_utf8(json).unwrap()
+    }
+
     #[test]
     fn a_number_that_json_lacks_is_not_null() {
-        let mut json = Vec::new();
-        super::write_json(&(f32::NAN, f64::NEG_INFINITY, None::<f64>, 0.5), &mut json).unwrap();
-        assert_eq!(json, br#"["NaN","-Infinity",null,0.5]"#);
+        let numbers = (f32::NAN, f64::NEG_INFINITY, None::<f64>, 0.5);
+        assert_eq!(json(numbers), r#"["NaN","-Infinity",null,0.5]"#);
+    }
+
+    #[test]
+    fn the_other_parts_of_such_a_value_look_as_they_do_alone() {
+        #[derive(Serialize)]
+        struct Nothing;
+        #[derive(Serialize)]
+        enum Kind {
+            Plain,
+            One(Option<char>),
+            Two(u8, Nothing),
+            Named { flag: bool },
+        }
+        let kinds =
+            [Kind::Plain, Kind::One(Some('"')), Kind::Two(1, Nothing), Kind::Named { flag: true }];
+        let parts = (u128::MAX, -1_i128, 0.1_f32, Ipv4Addr::LOCALHOST, BTreeMap::from([(1, ())]));
+        let parts = (parts, kinds);
+        assert_eq!(json((f64::INFINITY, &parts)), format!(r#"["Infinity",{}]"#, json(&parts)));
+    }
+
+    #[test]
+    fn keys_that_are_not_text_stay_apart() {
+        assert_eq!(json(BTreeMap::from([((1, 2), 3)])), r#"{"[1,2]":3}"#);
+        assert_eq!(json(BTreeMap::from([(None, 1), (Some("a"), 2)])), r#"{"null":1,"a":2}"#);
+        let alike = BTreeMap::from([(None, 1), (Some("null"), 2)]);
+        assert_eq!(json(alike), r#"{"null":1,"\"null\"":2}"#);
     }
 }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use epochwright::client::{Call, Client, Entities, Error};
 use epochwright::testing::{Kit, json};
 use epochwright::{Result, application, entity, functions, value};
 
@@ -85,4 +86,23 @@ fn clients_and_topics_get_the_json_of_a_value_unless_that_loses_a_number() {
         assert_eq!(result.ok(), (pair >= 2).then(|| json!(sample(pair, true))));
         assert_eq!(kit.entity::<Relay>("a").pass("event", pair, true).is_ok(), pair >= 2);
     }
+}
+
+#[tokio::test]
+async fn a_client_does_not_send_what_json_would_change() {
+    let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+    for pair in 0..5 {
+        let sent = client.entity::<Relay>("a").take(&[sample(pair, true)]).await;
+        assert!(matches!(sent, Err(Error::Usage(_))), "{pair}: {sent:?}");
+    }
+    for (pair, is_lossy) in [(0, false), (0, true), (1, false), (1, true)] {
+        let by_name = Call::new("relay", "a", "take", &sample(pair, is_lossy));
+        assert_eq!(by_name.is_err(), is_lossy, "{pair}");
+    }
+}
+
+#[test]
+#[should_panic = "JSON cannot carry the argument"]
+fn neither_does_a_test() {
+    Kit::new(application!(Relay)).entity::<Relay>("a").take(&[sample(2, true)]).ok();
 }

@@ -133,7 +133,10 @@ fn caller(entity: &Type, index: usize, signature: &Signature) -> TokenStream {
         pub fn #ident(&self, #(#idents: #types),*) -> R::Reply<#result> {
             let mut __arguments = ::epochwright::glue::Arguments::default();
             #(#pushes)*
-            self.0.call::<#entity, #result>(#index, __arguments.finish())
+            match __arguments.finish() {
+                ::core::result::Result::Ok(__json) => self.0.call::<#entity, #result>(#index, __json),
+                ::core::result::Result::Err(__problem) => self.0.refuse::<#result>(__problem),
+            }
         }
     }
 }
