@@ -126,7 +126,7 @@ def test_a_function_whose_calls_fill_the_client_holds_up_no_other(
     monkeypatch.setattr("epochwright._connection.MAX_IN_FLIGHT", 1)
     with Client(NOBODY, timeout=2) as client:
         stuck = client.queue(Wallet, "ada").deposit(1)
-        client.queue(Wallet, "ada").balance()
+        client.queue("wallet", "ada").other()
         assert not stuck.done()
 
 
