@@ -12,3 +12,6 @@
 **Cost.** A worker with very little state no longer runs in a container of under 256 MiB.
 
 **Limits.** Between 256 and 512 MiB a worker still only warns, and may refuse calls.
+
+**Attacked.** An independent check found the changed test as strict as before, and searched the documents, the Helm chart, the tests and the scripts for limits that are now refused.
+Only `cargo xtask large beyond-memory` had one, since its default came to 114 MiB. That default is now at least 256.

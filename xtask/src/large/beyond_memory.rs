@@ -20,13 +20,15 @@ use super::{Large, PROFILE_BYTES, heading};
 
 const STRETCHES: [&str; 3] = ["alone", "beside `profiles`", "with a kill"];
 const TIMES_MEMORY: u64 = 10;
+/// A worker refuses to start with less.
+const MIN_LIMIT_MIB: u64 = 256;
 /// The time for the log to delete what the set-up appended, which can stall a disk for a second.
 const SETTLING: Duration = Duration::from_secs(10);
 
 pub(super) fn measure(large: &Large) -> anyhow::Result<Vec<String>> {
     let bytes = large.partitions() * large.partition_mb * 1_000_000;
-    let limit =
-        large.memory_limit.unwrap_or((bytes / TIMES_MEMORY / u64::from(large.workers)) >> 20);
+    let share_mib = (bytes / TIMES_MEMORY / u64::from(large.workers)) >> 20;
+    let limit = large.memory_limit.unwrap_or(share_mib.max(MIN_LIMIT_MIB));
     let mut table = heading(
         "profiles, GB | stretch | sale's p50, ms | p99, ms | refused | p99 of `profiles`, ms | \
          fetches a second | compacted, MB/s",

@@ -31,7 +31,7 @@ pub(crate) struct Large {
     /// Megabytes of 30 KB profiles in each partition. Ceph needs about four times the total on disk
     #[arg(long, default_value_t = 300)]
     partition_mb: u64,
-    /// For `beyond-memory`: each worker's memory limit [default: a tenth of its profiles]
+    /// For `beyond-memory`: each worker's memory limit [default: a tenth of its profiles, and at least 256]
     #[arg(long, value_name = "MIB")]
     memory_limit: Option<u64>,
     /// Calls a second [default: 250000, and 175000 for `latency`]
