@@ -31,3 +31,7 @@ It still compresses the whole key of each removed timer, which is 1 GB for a mil
 `transaction_too_large`, which led to the limit. It read the rest. Of one function's calls that free memory only on other workers,
 a worker looks at four in an epoch, and the others get `retry`.
 A second check let 18 callers on two workers race for an entity's last three places, with each name set three times. Nine committed, and replays on one and on three workers agreed.
+A third check deleted a million timers under a key of 1,024 bytes, on workers with 512 MiB, and killed their owner just afterwards. No worker took over 420 MiB.
+It compared 3,400 clears, deletions and rewrites of maps under keys of 1 to 1,024 bytes with a model, through twelve crashes of workers or of the whole cluster.
+It also deleted and refilled entities with keys of 1 and 8 KiB while the store was down, and recovered them from spilled redo logs and then from a backup. Nothing was lost, and no deleted timer ran.
+A log of commit 161bbe7 replayed to the same replies. With a deletion that had aborted there, the replay stopped, as **Cost** says.
