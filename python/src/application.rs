@@ -225,10 +225,6 @@ impl epochwright_engine::Application for Functions {
         attach(|py| isolated(py, || FieldWriter::object(out, |out| write_fields(py, out))))
     }
 
-    fn is_interpreter_thread(&self) -> bool {
-        crate::interpreter::knows_this_thread()
-    }
-
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let index = usize::from(invocation.function.0);
         let function = self.functions[index].get();

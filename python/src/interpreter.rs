@@ -18,13 +18,6 @@ pub(crate) fn attach<T>(run: impl FnOnce(Python<'_>) -> T) -> T {
     RESIDENCE.with(|_| Python::attach(run))
 }
 
-/// Whether this thread has a thread state. It is safe to call inside a signal handler.
-#[allow(unsafe_code)]
-pub(crate) fn knows_this_thread() -> bool {
-    // SAFETY: it only reads a thread-local value, and needs no lock.
-    unsafe { !ffi::PyGILState_GetThisThreadState().is_null() }
-}
-
 /// Keeps a thread state alive, detached, until its thread ends. Null on a thread of Python's own.
 struct Residence(*mut ffi::PyThreadState);
 
@@ -34,7 +27,7 @@ impl Residence {
         // SAFETY: the interpreter loaded this module, so it is running. `Ensure` gives a thread
         // without a state one that is attached, which is what `SaveThread` requires.
         unsafe {
-            if knows_this_thread() {
+            if !ffi::PyGILState_GetThisThreadState().is_null() {
                 return Self(std::ptr::null_mut());
             }
             ffi::PyGILState_Ensure();

@@ -1,4 +1,4 @@
-"""The application of the script for W2."""
+"""The application of a script for W2."""
 import ctypes
 from signal import SIG_BLOCK, SIG_SETMASK, pthread_sigmask, valid_signals
 

@@ -160,8 +160,8 @@ pub(crate) struct GuardTuning {
     pub(crate) report_timeout: Duration,
     /// How often the running call is checked. It bounds how far a call can exceed its memory limit.
     pub(crate) watchdog_tick: Duration,
-    /// How long a crashed thread waits for the watchdog, beyond the limit on a call's time. The crash
-    /// may have broken the watchdog too, and then the process ends normally.
+    /// How long a crashed thread waits for the watchdog. The crash may have broken the watchdog
+    /// too, and then the process ends normally.
     pub(crate) suspension: Duration,
     /// The signal handlers' own stack, which they need after a stack overflow.
     pub(crate) handler_stack_bytes: usize,

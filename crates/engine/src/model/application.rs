@@ -122,12 +122,6 @@ pub trait Application: Send + Sync {
         false
     }
 
-    /// Whether an interpreter runs on this thread. If that crashes, it may keep the interpreter's lock,
-    /// and then even a correct call hangs. It is asked inside a signal handler.
-    fn is_interpreter_thread(&self) -> bool {
-        false
-    }
-
     /// The limit on a transaction's size. Only tests make it smaller, so that small calls reach it.
     #[doc(hidden)]
     fn transaction_bytes(&self) -> usize {

@@ -3,16 +3,16 @@
 //! A signal handler may do almost nothing, so it leaves a note and sleeps, and the watchdog does the
 //! rest.
 //!
-//! The running call is to blame if the thread is the engine's, or one that this isolated retry has
-//! started. Another thread of the application, such as one of a library's pool, may have nothing to do
-//! with the call. So the call goes on without it. A call that waits for the thread then hangs, and is
-//! reported. If the call finishes, the process ends as if it had been killed. It does so at once if
-//! the thread is one of the runtime's.
+//! The running call is reported if the thread is the application's. That only leads to an isolated
+//! retry, whose own report is final. So a retry is reported only for the engine's thread, and for
+//! threads that it has started. An older thread, such as one of a library's pool, may have crashed on
+//! another call's job. Then the process ends as if it had been killed, as it always does for a thread
+//! of the runtime.
 
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Instant;
@@ -40,15 +40,10 @@ const FATAL_BY_DEFAULT: [Signal; 11] = {
 };
 
 static GUARD: OnceLock<Arc<CallGuard>> = OnceLock::new();
-static CRASHED: AtomicBool = AtomicBool::new(false);
 /// The run that is to blame for the crash, or 0.
 static BLAMED: AtomicU64 = AtomicU64::new(0);
 /// A process that a function has forked has another ID, and no watchdog.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
-
-pub(super) fn has_crashed() -> bool {
-    CRASHED.load(Ordering::Acquire)
-}
 
 pub(super) fn blames(run: u64) -> bool {
     BLAMED.load(Ordering::Acquire) == run
@@ -127,30 +122,17 @@ pub(super) extern "C" fn hold() {
     let is_worker = nix::unistd::getpid().as_raw() == PROCESS.load(Ordering::Relaxed);
     let Some(guard) = GUARD.get().filter(|_| is_worker) else { return };
     let Some((run, running)) = guard.slot.read() else { return };
-    let mark = threads::own_mark();
-    let is_of_retry =
-        running.is_isolated_retry && mark == Some(guard.retry_mark.load(Ordering::Relaxed));
-    if IN_APPLICATION.get() || is_of_retry {
-        BLAMED.store(run, Ordering::Release);
-    } else if mark.is_none_or(|mark| mark == threads::RUNTIME)
-        || guard.application.is_interpreter_thread()
-    {
+    let is_of_call = |mark| match running.is_isolated_retry {
+        true => mark == guard.retry_mark.load(Ordering::Relaxed),
+        false => mark != threads::RUNTIME,
+    };
+    if !IN_APPLICATION.get() && !threads::own_mark().is_some_and(is_of_call) {
         return;
     }
-    CRASHED.store(true, Ordering::Release);
-    let (began, timeout) = (Instant::now(), *guard.limits.call_time + TUNING.guard.suspension);
-    while guard.slot.read() == Some((run, running)) && began.elapsed() < timeout {
+    BLAMED.store(run, Ordering::Release);
+    // The call may have finished just before it was blamed.
+    let began = Instant::now();
+    while guard.slot.read() == Some((run, running)) && began.elapsed() < TUNING.guard.suspension {
         thread::sleep(TUNING.guard.watchdog_tick);
-    }
-}
-
-/// Stops the engine thread at the end of a call during which another thread has crashed, since the
-/// call must not commit. The crash marker stays.
-pub(super) fn await_end(guard: &CallGuard) -> ! {
-    if !guard.slot.read().is_some_and(|(run, _)| blames(run)) {
-        guard.slot.leave();
-    }
-    loop {
-        thread::park();
     }
 }

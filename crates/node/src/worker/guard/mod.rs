@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
-use epochwright_engine::{Application, FunctionId, Monitor, RequestHash, Running};
+use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
 pub(crate) use threads::mark_runtime_threads;
 use tokio::runtime::Handle;
@@ -107,7 +107,6 @@ impl CallSlot {
 pub(super) struct CallGuard {
     worker: String,
     limits: Limits,
-    application: Arc<dyn Application>,
     log: Arc<dyn Log>,
     runtime: Handle,
     slot: CallSlot,
@@ -125,7 +124,6 @@ impl CallGuard {
         worker: String,
         limits: Limits,
         folder: &Path,
-        application: Arc<dyn Application>,
         log: Arc<dyn Log>,
     ) -> Arc<Self> {
         let crash_marker = CrashMarker::open(folder);
@@ -139,7 +137,6 @@ impl CallGuard {
         Arc::new(Self {
             worker,
             limits,
-            application,
             log,
             runtime,
             slot,

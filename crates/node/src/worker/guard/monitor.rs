@@ -83,8 +83,9 @@ impl Monitor for CallMonitor {
 
     fn leave(&self) {
         IN_APPLICATION.set(false);
-        if crash_handlers::has_crashed() {
-            crash_handlers::await_end(&self.guard);
+        // Another thread has crashed, so the call must not commit. The watchdog ends the process.
+        while self.guard.slot.read().is_some_and(|(run, _)| crash_handlers::blames(run)) {
+            std::thread::park();
         }
         self.guard.slot.leave();
         if self.has_left_crash_marker.take() {

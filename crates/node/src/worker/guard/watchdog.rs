@@ -108,7 +108,7 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
         *slept += TUNING.guard.watchdog_tick * u32::from(usage.is_asleep);
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
         let crash_kind = if usage.cpu - opening.cpu + *slept > *guard.limits.call_time {
-            if crash_handlers::has_crashed() { CrashKind::Crashed } else { CrashKind::Hung }
+            CrashKind::Hung
         } else if grown_mib > guard.limits.call_memory {
             CrashKind::OverMemoryLimit
         } else {

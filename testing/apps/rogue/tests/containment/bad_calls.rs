@@ -238,9 +238,9 @@ fn calls_that_end_their_process_without_a_trace_are_set_aside() {
 }
 
 #[test]
-fn calls_that_wait_for_a_thread_that_crashes_are_set_aside_without_a_supervisor() {
+fn a_call_that_waits_for_its_crashing_thread_is_set_aside_without_a_supervisor() {
     let rig = Rig::start(3);
-    contain(&rig, &["overflow on a thread", "wait for the pool"]);
+    contain(&rig, &["overflow on a thread"]);
     rig.client.await_workers(3);
 }
 
@@ -254,7 +254,7 @@ fn a_call_that_does_not_wait_for_its_crashing_thread_is_set_aside() {
 
 #[test]
 fn crashes_of_threads_that_may_not_be_the_calls_count_as_kills() {
-    for vice in ["outlive the pool", "wait for the runtime"] {
+    for vice in ["outlive the pool", "wait for the pool", "wait for the runtime"] {
         let mut rig = Rig::start(1);
         rig.cluster.stop().unwrap();
         rig.cluster.start_again(&["--workers", "1"]).unwrap();
@@ -264,7 +264,16 @@ fn crashes_of_threads_that_may_not_be_the_calls_count_as_kills() {
             rig.log("worker-0").contains("is_isolated_retry=true").then_some(())
         });
         let log = rig.log("worker-0");
-        assert_eq!(log.matches("crash_kind=").count(), log.matches("crash_kind=Killed").count());
+        // A crash of the pool may get a call its isolated retry, which does no harm.
+        let is_harmless = |line: &str| {
+            vice.ends_with("pool") && line.contains("crash_kind=Crashed is_isolated_retry=false")
+        };
+        for report in log.lines().filter(|line| line.contains("crash_kind=")) {
+            assert!(
+                report.contains("crash_kind=Killed") || is_harmless(report),
+                "{vice}: {report}"
+            );
+        }
     }
 }
 
