@@ -43,4 +43,4 @@ Only one thread of the worker had the filter. That a forbidden seccomp only lead
 
 A third check gave a library a background thread that crashed while it held the library's lock. A correct call that needed the lock was set aside within 7 s, because the first fix for other threads blamed a call that waited for any crashed thread of the application.
 That wrong answer is worse than a bad call that is only held, so that half of the fix was undone. The correct call now gets `retry`, and commits once the crashes end. `crashes_of_threads_that_may_not_be_the_calls_count_as_kills` has the case.
-Where `prctl` refused or ignored a change of the timer slack, crashes of other threads only counted as kills.
+Detached threads that crashed after their calls had committed set no other call aside. Where `prctl` refused or ignored a change of the timer slack, crashes of other threads only counted as kills.
