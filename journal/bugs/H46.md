@@ -9,3 +9,5 @@
 **Test.** "any JSON is read beside a large integer", in `clients/typescript/test/scripted.test.ts`. It fails without the fix.
 
 **Cost.** None that we measured. The package has one dependency less.
+
+**Attacked.** An independent check reran the first case, and tried `__proto__`, integers of 400 digits and long exponents. A string needs over two million escapes to overflow the pattern, which is more than fits in a result.

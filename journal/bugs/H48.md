@@ -11,3 +11,5 @@
 **Cost.** A client may hold 20,000 calls for each function.
 
 **Limits.** The next call of the same function still waits for room, as the [guide](../../docs/guide/clients.md#batching-and-failover) says. Any bound on memory has to make some caller wait.
+
+**Attacked.** An independent check saw the test fail without the fix, and reran the first case. The other call waited 0.1 s.

@@ -36,3 +36,4 @@ On Python 3.12.1 and 3.13.0, recursion through C stopped at 500 frames, because 
 A later check ran ordinary uses of the replaced caches, and found four harms, which are mended and tested. An edit distance with a cache inside the function took 5.5 s instead of 0.3 s. Results over 16 deep were dropped, so a repeated binomial took 400 times as long.
 Threads computed a cached value again, since a hit took it out for a moment. And a raised recursion limit lasted half as deep while the application loaded. Methods, `typed`, keywords, pickling and `cache_info` behaved as usual.
 That mend left a cache in Python that was 25 times as slow, and crashed at a depth of 12,000 while loading. The cache is now native. `test_nor_does_it_run_out_of_stack_where_plain_python_does_not` and the two tests after it cover that.
+Another check compared the native cache with commit 161bbe7, inside and outside functions: methods, pickling, huge and unhashable arguments, garbage cycles, six threads, and about ten libraries. It found no harm.

@@ -19,3 +19,4 @@
 
 A later check passed about 70 kinds of value in Python. Five arrived changed, and now abort: a record whose `__post_init__` changes it again, a private member of `attrs`, a subclass inside a member that `==` ignores, a `time` with a `ZoneInfo`, and an `OrderedDict` that was reordered.
 `==` no longer decides that two values are the same, and values of one type must be equal. The cases are in the same file.
+Records whose `__post_init__` tidies their members, and so changes nothing the second time, still pass. A check tried structs, dataclasses and `attrs`.

@@ -11,3 +11,5 @@
 **Cost.** A hit compares its arguments once more, unless it has a single `int` or `str`.
 
 **Limits.** A class with an `__eq__` of its own is believed, unless it is a dataclass, a struct or of `attrs`. A cached result that a function changes is a global variable like any other.
+
+**Attacked.** An independent check repeated calls with twelve kinds of argument, such as a bound method, a path and a frozen set. Each got the very object that the first call had returned.

@@ -16,7 +16,7 @@ and the environment variables that its own modules read then (`_environment.py`)
 The tests are at the end of `test_sources.py`, and in `test_io.py`.
 An application with any of those gets a new version once, and again whenever one changes. All its nodes need the same libraries and variables. The copy may hold secrets, so only its owner can read it.
 
-**A third fix.** After a crash and an edit, `up` only refused, and its test had accepted that where the bug's script asked for a recovery. Now `up` records which copy ran last. If a worker refuses to replay, it recovers with that copy, takes a checkpoint, and starts again with the edited code.
+**A third fix.** After a crash and an edit, `up` only refused, and its test had accepted that where the bug's script asked for a recovery. Now `up` records which copy ran last, and each that it has started since. If a worker refuses to replay, it recovers with one of those, takes a checkpoint, and starts again with the edited code.
 `test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file` asks what the script did, and also that a lost copy gives the refusal. It costs two more starts.
 
 A variable now also counts if the source has a prefix or a suffix of it, or if a library reads it for a settings class of the application (`_environment.py`). `getattr` and `__dict__` no longer bring every setting into the version, unless a module is passed around as an object.
@@ -31,7 +31,7 @@ Its unchanged code is still recognized in a checkpoint without shapes ([L6](L6.m
 
 **Still open.** A Rust application's version does not cover Cargo features, the compiler, or files that are included from outside `src` or are not Rust. The compiler must stay out, or two machines would disagree. The others have not been tried, and `covers_an_included_file` is expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
 In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a file that is opened for writing too, and a member of a library's settings that is only used as part of the whole.
-It takes in too much where one statement reads several settings, as a class `Config` does. Then all of them count, and must be the same on every node.
+It takes in too much where one statement reads several settings, as a class `Config` with methods or a base class does. Then all of them count, and must be the same on every node. It also takes in a log level that is set through `logging.config`.
 Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
 A log record's time and a thread's name are not refused (`test_what_is_meant_for_a_log_cannot_become_a_result`). Nothing stops IO in Rust or in a C extension.
 Whether a file exists is neither in the version nor in the copy, unless the file is then read.
@@ -44,5 +44,10 @@ A third check ran 27 small applications, and found values that reached a functio
 Loading also crashed on a module that replaces itself with an object without a `__dict__`. These are mended, and are cases of `test_what_reaches_a_function_indirectly_is_in_the_version`.
 A fourth ran a shop with pydantic-settings, python-dotenv, numpy, Jinja, YAML and plugins through kills, edits, an upgrade and a crash, against plain Python. After the third fix, all 250 replies were the same.
 Of 48 small applications, some hid a variable in a template or in a setting of `decimal`, `csv` or `calendar`. Others differed between nodes for `from os import environ`, or for the level of `loguru` or `structlog`. These are mended.
-The shop's nodes need the same log level and the same `POD_NAME`, which is not mended. The slice goes by names alone, and took in its logging setup. And a variable counts if it is in a log line that also calls something.
+The shop's nodes need the same log level, which is not mended. The slice goes by names alone, and took in its logging setup. And a variable counts if it is in a log line that also calls something.
 Importing plugins with `import_module` no longer brings in every other setting.
+A fifth killed all nodes during upgrades, at seven moments of the recovery from a copy, and once under `--replicated`. A crash just after an upgrade's workers took over left no record of their copy, so the next edit was refused.
+A copy is now recorded before it starts (`test_a_copy_is_recorded_before_it_can_commit_a_call`). Of 25 ordinary uses of libraries in a function, one had begun to abort, `os.getpid()` in `logger.log`, which is mended.
+Commit 161bbe7 already gave nodes different versions for an unused member of a class `Config`, or for a `POD_NAME` that is only logged. Under the Helm chart, no such cluster could form.
+The members of a class that only holds settings now count one by one (`test_a_member_of_a_class_of_settings_is_in_the_version_only_if_it_may_be_used`). `POD_NAME` and `POD_IP` are left out as `HOSTNAME` is, so nothing notices a result that depends on them.
+That check also took a package in an editable install through an edit, a crash and an upgrade, on data of commit 161bbe7. Each reply came from the right code.

@@ -17,6 +17,7 @@ import time
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
+from ._collisions import huge_decimal_finder
 from ._declaration import Function
 from ._hashing import all_parts, class_of
 
@@ -58,10 +59,24 @@ def run_beside(gateway: Callable[[], NoReturn], functions: Iterable[Function]) -
     """Starts the gateway, which ends the process, and does the checks of these functions for it."""
     checker = _Checker()
     for function in functions:
-        function.native.limit_check(functools.partial(checker.ask, function.native.check))
+        function.native.limit_check(functools.partial(checker.ask, _check_of(function)))
     signal.signal(signal.SIGALRM, checker.interrupt)
     threading.Thread(target=gateway, daemon=True).start()
     checker.serve()
+
+
+def _check_of(function: Function) -> _Check:
+    """No signal stops `int(Decimal("1e9999999"))`, so the application's code must not see that."""
+    find_huge_decimal = huge_decimal_finder(function.arguments_type)
+
+    def check(arguments: bytes) -> str | None:
+        try:
+            problem = find_huge_decimal(arguments)
+        except Exception as error:
+            return str(error) or repr(error)
+        return problem or function.native.check(arguments)
+
+    return check
 
 
 class _Checker:

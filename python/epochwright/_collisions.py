@@ -3,11 +3,13 @@
 Python's hashes are public, so a client can choose members that collide. Before the arguments are
 decoded, this walks their JSON along with their types. It decodes the members of each set and the
 keys of each dict into a list, and `collisions.rs` counts the steps that inserting those would take.
+A similar walk finds a `Decimal` whose arithmetic would take that long.
 """
 
 import contextlib
 import datetime
 import decimal
+import re
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Literal, Union
@@ -22,6 +24,15 @@ from ._hashing import all_parts, parts_of
 MAX_STEPS_PER_MEMBER = 100
 #: Shorter JSON has too few members to matter, so most calls are not walked at all.
 _MIN_BYTES = 1024
+
+#: Python's own limit for turning text into an `int`, which takes quadratic time too.
+MAX_DIGITS = 4300
+#: A digit may be escaped, or be of any script.
+_DIGIT = rb"[_.\d\\ua-fA-F\x80-\xff]"
+#: An exponent that is long or not plain, an escaped `e`, or many digits. Other JSON is not walked.
+_MAY_BE_HUGE = re.compile(
+    rb"[eE](?:[-+_\d]{4}|[-+_\d]*[\\\x80-\xff])|\\u00[46]5|(?<!%b)%b{1000}" % (_DIGIT, _DIGIT)
+)
 
 _SETS = (kinds.SetType, kinds.FrozenSetType)
 _UNTYPED = (kinds.AnyType, kinds.CustomType)
@@ -80,6 +91,42 @@ def careful_decoder(hint: Any) -> Callable[[bytes], Any]:
         return decode(json)
 
     return check_and_decode
+
+
+def huge_decimal_finder(hint: Any) -> Callable[[bytes], str | None]:
+    """Looks through JSON for a `Decimal` that has too many digits, without decoding any record."""
+    every = list(all_parts(hint))
+    risky = {id(k) for k in every if any(isinstance(p, kinds.DecimalType) for p in parts_of(k))}
+
+    def find(whole: bytes) -> str | None:
+        waiting = [(whole, every[:1])] if risky else []
+        while waiting:
+            json, candidates = waiting.pop()
+            found = {id(k): k for it in candidates for k in _choices(it) if id(k) in risky}.values()
+            if not found or not _MAY_BE_HUGE.search(json):
+                continue
+            parts: list[Any] = []
+            if (first := json.lstrip()[:1]) == b"[":
+                parts = list(enumerate(_items(json)))
+            elif first == b"{":
+                parts = _native.json_entries(json)
+                if keys := [it.key_type for it in found if isinstance(it, kinds.DictType)]:
+                    waiting += [(msgspec.json.encode(key), keys) for key, _ in parts]
+            elif any(isinstance(it, kinds.DecimalType) for it in found) and _is_huge(json):
+                return f"a `Decimal` would have over {MAX_DIGITS} digits if it were written out"
+            for place, part in parts:
+                waiting.append((bytes(part), [it for k in found for it in _types_at(k, place)]))
+        return None
+
+    return find
+
+
+def _is_huge(json: bytes) -> bool:
+    with contextlib.suppress(msgspec.DecodeError):
+        _, digits, exponent = msgspec.json.decode(json, type=decimal.Decimal).as_tuple()
+        places = exponent if isinstance(exponent, int) else 0
+        return max(len(digits) + max(places, 0), -places) > MAX_DIGITS
+    return False
 
 
 def _check(members: Iterable[Any], texts: list[Any], is_set: bool) -> None:

@@ -15,9 +15,11 @@ from typing import Any, NamedTuple
 
 from ._where import Place, place
 
-#: These describe the machine or the shell, so they are in no version.
+#: These describe the machine or the shell, so they are in no version. The Helm chart sets `POD_`.
 _OF_THE_MACHINE = frozenset(
-    "HOME HOST HOSTNAME LOGNAME OLDPWD PATH PWD SHELL TERM TMPDIR USER VIRTUAL_ENV _".split()
+    """
+    HOME HOST HOSTNAME LOGNAME OLDPWD PATH POD_IP POD_NAME PWD SHELL TERM TMPDIR USER VIRTUAL_ENV _
+    """.split()
 )
 #: Code that only passes a read on.
 _GO_BETWEENS = ("os", "collections.abc", "epochwright._ambient", __name__)

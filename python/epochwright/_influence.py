@@ -8,10 +8,11 @@ goes by names alone, so it takes in too much rather than too little.
 """
 
 import ast
+import copy
 import os
 import re
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from logging import Logger
 from pathlib import PurePath
 from types import BuiltinFunctionType, FunctionType, ModuleType
@@ -48,9 +49,23 @@ class Influence:
         loaded = sources.modules.keys() & sys.modules.keys()
         self._bodies = {name: ast.parse(sources.modules[name].code).body for name in loaded}
         live = reachable([it for body in self._bodies.values() for it in body])
-        values = [
-            it for name in loaded for it in getattr(sys.modules[name], "__dict__", {}).items()
-        ]
+        has_modules = _hands_out_a_module(live, sources.modules)
+        values = [it for name in loaded for it in _variables(sys.modules[name]).items()]
+        for module, body in self._bodies.items() if not has_modules else ():
+            for node in [it for it in body if isinstance(it, ast.ClassDef)]:
+                cls = _variables(sys.modules[module]).get(node.name)
+                holders = [it for it in values if it[1] is cls or type(it[1]) is cls]
+                if type(cls) is type and _is_namespace(node, {it for it, _ in holders}, live):
+                    # As with a module, its members are followed by their names.
+                    for statements in (body, live):
+                        statements.remove(node)
+                    parts = [header := copy.copy(node), *node.body]
+                    header.body, header.end_lineno = [], node.lineno
+                    body += parts
+                    live += parts
+                    values = [it for it in values if not any(it is one for one in holders)]
+                    members = (it for _, one in holders for it in _variables(one).items())
+                    values += [it for it in members if not it[0].startswith("__")]
         changeable = {name for name, value in values if _is_changeable(value, sources)}
         logs = {"print", "logging", *(name for name, it in values if _is_logger(it))}
         logs -= changeable
@@ -65,7 +80,6 @@ class Influence:
         types = {base for it in entities for base in it.__mro__ if base.__module__ in loaded}
         needed = {it.__name__ for it in types}
         is_known = bool(needed) and all(any(it in b for b, _ in names.values()) for it in needed)
-        has_modules = _hands_out_a_module(live, sources.modules)
         setters = _SETS_A_SETTING.union(_SETS_ANY_NAME if has_modules else ())
         self._slice: set[ast.stmt] = set()
         while found := [
@@ -134,6 +148,44 @@ def _hands_out_a_module(statements: Iterable[ast.stmt], modules: Iterable[str]) 
                 if name in members and owner in variables | members and node not in before_a_member:
                     return True
     return False
+
+
+def _variables(owner: object) -> Mapping[str, Any]:
+    return getattr(owner, "__dict__", {})
+
+
+def _is_namespace(cls: ast.ClassDef, holders: set[str], statements: list[ast.stmt]) -> bool:
+    """Whether a class only holds settings, and code only picks them from it by name.
+
+    `holders` are the variables that have the class or an instance of it.
+    """
+    decorators = (ast.unparse(it).removeprefix("dataclasses.") for it in cls.decorator_list)
+    if cls.bases or any(it.partition("(")[0] != "dataclass" for it in decorators):
+        return False
+    if not all(isinstance(it, ast.Assign | ast.AnnAssign | ast.Expr) for it in cls.body):
+        return False
+    if any(it.startswith("__") for it in _bound(cls)) or any(
+        isinstance(it, ast.Lambda) and it.args.args for it in ast.walk(cls)
+    ):
+        return False
+    harmless: set[ast.AST] = set()
+    for statement in statements:
+        match statement:
+            case ast.Assign([ast.Name(id=name) as target], ast.Call(func=made)) if name in holders:
+                harmless |= {target, made}
+        for node in in_functions(statement, True):
+            match node:
+                case ast.Attribute(value=owner, attr=member) if not member.startswith("__"):
+                    harmless.add(owner)
+            match node:
+                case (
+                    ast.Name(id=name)
+                    | ast.Attribute(attr=name)
+                    | ast.alias(name=name, asname=str())
+                    | ast.Constant(value=str(name))
+                ) if node not in harmless and re.split("[.:]", name)[-1] in holders:
+                    return False
+    return True
 
 
 def _replaced(statement: ast.stmt) -> Iterator[str]:

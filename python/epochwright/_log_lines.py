@@ -9,7 +9,7 @@ from types import FrameType
 from ._native import call_apart
 from ._reference import is_call_between_entities
 
-_LEVELS = frozenset("debug info warn warning error exception critical".split())
+_LEVELS = frozenset("log debug info warn warning error exception critical fatal".split())
 
 
 def is_logging(frame: FrameType | None, modules: Container[str]) -> bool:

@@ -67,6 +67,7 @@ class Oracle(Entity):
             os.getpid(),
             where(),
         )
+        logging.getLogger(__name__).log(logging.INFO, "process %d", os.getpid())
         print(f"on {platform.node()}")
         return time.gmtime(0).tm_year, random.Random(7).randrange(1), self.now()
 

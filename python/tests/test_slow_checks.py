@@ -4,16 +4,20 @@ import json
 import signal
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pytest
 
 from cluster import up
 from epochwright import Client, Rejected, _check_limit
+from epochwright._collisions import huge_decimal_finder
 
 APP = """
 import enum, re
+from decimal import Decimal
 from typing import Annotated
 import msgspec
 from epochwright import Entity, Value
@@ -37,7 +41,16 @@ class Plan(enum.Enum):
     def _missing_(cls, text):
         return re.fullmatch("(a+)+", text) and cls.A
 
+class Money(Value):
+    cents: Decimal
+
+    def __post_init__(self) -> None:
+        int(self.cents)
+
 class Door(Entity):
+    def pay(self, money: Money) -> None:
+        pass
+
     def choose(self, plan: Plan) -> None:
         pass
 
@@ -79,6 +92,29 @@ def test_a_slow_check_gets_retry_and_other_calls_go_on(tmp_path: Path) -> None:
         assert [reply["outcome"] for reply in slow.result()] == ["retry"] * 80
         with pytest.raises(Rejected, match="not a code"):
             door.enter(code={"text": "b"})
+        with pytest.raises(Rejected, match="4300 digits"):
+            door.pay(money={"cents": "1e9999999"})
+        door.pay(money={"cents": "1e1000"})
+
+
+class Order(msgspec.Struct):
+    name: str = ""
+    price: Decimal | None = None
+    fees: dict[Decimal, list[Decimal]] = {}
+    parts: "list[Order]" = []
+
+
+@pytest.mark.parametrize(
+    "place", ['{"price": %s}', '{"parts": [{}, {"fees": {"1": [2, %s]}}]}', '{"fees": {%s: []}}']
+)
+def test_a_huge_decimal_is_found_however_it_is_written(place: str) -> None:
+    find = huge_decimal_finder(Order)
+    huge = ["1e9999999", "-1E-9999", " 1e+9_999 ", "1e\\u0039999", "1e٩٩٩٩", "9" * 4301]
+    huge += ["1\\u00659999", "٩" * 4301, "\\u0669" * 4301]
+    assert all(find((place % f'"{it}"').encode()) for it in huge)
+    fine = ["1.50", "1e4299", "1e-4300", "1e0001", "9" * 4300, "NaN", "é"]
+    assert not any(find((place % f'"{it}"').encode()) for it in fine)
+    assert find(b'{"price": 1e9999999}') and not find(b'{"name": "1e9999999"}')
 
 
 class Machine:

@@ -402,6 +402,19 @@ def test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file(
         assert client.entity("till", "a").charge() == (21 if is_copy_lost else 22)
 
 
+def test_a_copy_is_recorded_before_it_can_commit_a_call(tmp_path: Path) -> None:
+    """A crash may come after an upgrade's workers took over, but before `up` has seen that."""
+    (app := tmp_path / "app.py").write_text(ENTITY.format("return 1"))
+    with up(app, data := tmp_path / "data"):
+        (first,) = (data / "sources").iterdir()
+        dies = "\nimport sys\nassert 'worker' not in sys.argv"
+        app.write_text(ENTITY.format("return 2") + dies)
+        assert run("upgrade", app, "--dir", data).returncode != 0
+        (second,) = {*(data / "sources").iterdir()} - {first}
+        recorded = (data / "last-programs.json").read_text()
+        assert first.name in recorded and second.name in recorded
+
+
 @pytest.mark.parametrize("place", [".hidden/lib.zip", "site-packages", "site-packages/released"])
 def test_a_module_in_an_archive_or_among_libraries_is_in_the_version(
     tmp_path: Path, place: str
@@ -563,14 +576,49 @@ FEE = environ["APP_FEE"]
     assert len(versions) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="W5: a statement counts as a whole")
-def test_an_unused_member_of_a_class_of_settings_is_not_in_the_version(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+CONFIG = """
+import os
+class Config:
+    FEES = [1]
+    NODE = os.getenv("NODE")
+"""
+
+
+@pytest.mark.parametrize(
+    ("more", "result", "counts"),
+    [
+        ("", "Config.FEES", False),
+        ("config = Config()\ndef name(it): ...\nname(config.NODE)", "config.FEES", False),
+        ("    FEE = NODE", "Config.FEE", True),
+        ("Config.FEES.append(Config.NODE)", "Config.FEES", True),
+        ("config = Config()", "getattr(config, self.key)", True),
+        ("class Other(Config): ...", "getattr(Other, self.key)", True),
+        ("    def __str__(self): return getattr(self, 'NO' + 'DE')", "Config.FEES", True),
+        pytest.param(
+            "    def fee(self): return 1",
+            "Config().fee()",
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="W5: such a class counts as a whole"),
+        ),
+    ],
+)
+def test_a_member_of_a_class_of_settings_is_in_the_version_only_if_it_may_be_used(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, more: str, result: str, counts: bool
 ) -> None:
-    source = "import os\nclass Config:\n FEE = 1\n NODE = os.getenv('NODE')\n"
-    write(tmp_path, {"app.py": source + ENTITY.format("return Config.FEE")})
+    write(tmp_path, {"app.py": f"{CONFIG}{more}\n" + ENTITY.format(f"return {result}")})
     before = version(tmp_path / "app.py")
     monkeypatch.setenv("NODE", "another")
+    assert (version(tmp_path / "app.py") != before) == counts
+
+
+def test_what_the_helm_chart_sets_for_each_pod_is_not_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = "import os\nPOD = os.getenv('POD_NAME'), os.getenv('POD_IP')\n"
+    write(tmp_path, {"app.py": source + ENTITY.format("print(str(POD))")})
+    before = version(tmp_path / "app.py")
+    monkeypatch.setenv("POD_NAME", "worker-1")
+    monkeypatch.setenv("POD_IP", "10.0.0.1")
     assert version(tmp_path / "app.py") == before
 
 

@@ -1,4 +1,4 @@
-"""V10: a check turns a `Decimal` of ten million digits into an `int`, which no signal stops. Other calls must go on."""
+"""V10: a check turns a text into a `Decimal` of ten million digits, and that into an `int`, which no signal stops. Other calls must go on."""
 from rig import *
 
 SOURCE = """
@@ -6,10 +6,10 @@ from decimal import Decimal
 from epochwright import Entity, Value
 
 class Money(Value):
-    cents: Decimal
+    cents: str
 
     def __post_init__(self):
-        if self.cents != int(self.cents):
+        if Decimal(self.cents) != int(Decimal(self.cents)):
             raise ValueError("not whole cents")
 
 class Till(Entity):

@@ -12,8 +12,8 @@ use tracing::warn;
 
 use crate::folder::{read_json, write_json};
 
-/// In a cluster's folder: the program that ran last, if that is a copy.
-const LAST_FILE: &str = "last-program.json";
+/// In a cluster's folder: the copies that may have run last, the oldest first.
+const LAST_FILE: &str = "last-programs.json";
 const SOURCES_OPTION: &str = "--sources=";
 
 static OWN: OnceLock<Program> = OnceLock::new();
@@ -53,17 +53,30 @@ impl Program {
         Ok(program)
     }
 
-    /// Records that the cluster in `dir` now runs this. Only a copy is sure to stay as it is.
+    /// Records that the cluster in `dir` now runs this.
     pub(crate) fn note_in(&self, dir: &Path) {
+        self.note_after(Vec::new(), dir);
+    }
+
+    /// Records that this is about to start. It may commit calls before `up` hears of that.
+    pub(crate) fn note_start_in(&self, dir: &Path) {
+        self.note_after(Self::last_in(dir), dir);
+    }
+
+    /// Only a copy is sure to stay as it is.
+    fn note_after(&self, mut programs: Vec<Self>, dir: &Path) {
+        if !programs.contains(self) {
+            programs.push(self.clone());
+        }
         if self.arguments.iter().any(|it| it.starts_with(SOURCES_OPTION))
-            && let Err(error) = write_json(&dir.join(LAST_FILE), self)
+            && let Err(error) = write_json(&dir.join(LAST_FILE), &programs)
         {
             warn!("{error:#}");
         }
     }
 
-    pub(crate) fn last_in(dir: &Path) -> Option<Self> {
-        read_json(&dir.join(LAST_FILE)).ok()?
+    pub(crate) fn last_in(dir: &Path) -> Vec<Self> {
+        read_json(&dir.join(LAST_FILE)).ok().flatten().unwrap_or_default()
     }
 
     /// Sets the program of a process whose executable is an interpreter, with a name for a copy of

@@ -101,17 +101,22 @@ pub fn run(
         let launch = Launch { program: program.clone(), is_only_to_recover: *program != own };
         run_once(args, build, finish_restore, drain, &folder, &interrupt, launch)
     };
-    let Err(error) = run(&own) else { return Ok(()) };
-    let is_refused = error.is::<ReplayRefused>();
-    let Some(last) = Program::last_in(folder.path()).filter(|it| is_refused && *it != own) else {
-        return Err(error);
+    own.note_start_in(folder.path());
+    let error = match run(&own) {
+        Err(error) if error.is::<ReplayRefused>() => error,
+        other => return other,
     };
-    info!("the cluster crashed under another version; recovering with the copy of its code first");
-    if let Err(other) = run(&last) {
-        warn!("the copy could not recover it: {other:#}");
-        return Err(error);
+    for last in Program::last_in(folder.path()).iter().filter(|it| **it != own) {
+        info!(
+            "the cluster crashed under another version; recovering with a copy of its code first"
+        );
+        match run(last) {
+            Ok(()) if interrupt.comes_within(Duration::ZERO) => return Ok(()),
+            Ok(()) => return run(&own),
+            Err(other) => warn!("that copy could not recover it: {other:#}"),
+        }
     }
-    if interrupt.comes_within(Duration::ZERO) { Ok(()) } else { run(&own) }
+    Err(error)
 }
 
 struct Launch {

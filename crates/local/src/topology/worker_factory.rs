@@ -42,6 +42,7 @@ impl WorkerFactory<'_> {
         next: &Program,
     ) -> anyhow::Result<Process> {
         const OPTIONS: [&str; 3] = ["--listen", "--metrics-listen", "--data-dir"];
+        next.note_start_in(self.builder.dir);
         let name = &worker.name;
         let own = OPTIONS.map(|option| worker.option(option).unwrap_or_default().to_owned());
         if !self.places.contains_key(name) {
