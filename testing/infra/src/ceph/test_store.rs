@@ -483,8 +483,8 @@ mod tests {
 
         store.revive_only(|node| !["osd-2", "mon-2"].contains(&node))?;
         // Time for the two monitors to agree, if they were going to.
-        std::thread::sleep(Duration::from_secs(5));
-        ensure!(store.freeze("mon-0").is_err(), "the damaged monitor was trusted");
+        let has_started = wait_until(Duration::from_secs(5), || store.thaw("mon-0").is_ok());
+        ensure!(!has_started, "the damaged monitor was trusted");
         store.revive_only(|node| node == "mon-2")?;
         store.await_answering(1)?;
         std::thread::sleep(Duration::from_secs(5));
@@ -587,9 +587,17 @@ mod tests {
         };
         let earlier_starts = starts()?;
         store.revive()?;
-        let is_new = || fs::read(data.join("whoami")).is_ok_and(|now| now != id);
+        // The new OSD's own start must not count.
+        let mut old_starts = 0;
+        let is_new = || {
+            let (starts, now) = (starts().unwrap_or(0), fs::read(data.join("whoami")));
+            if now.as_ref().is_ok_and(|now| *now == id) {
+                old_starts = starts;
+            }
+            now.is_ok_and(|now| now != id)
+        };
         ensure!(wait_until(TIMEOUT, is_new), "the OSD keeps its disk\n{}", store.logs());
-        ensure!(starts()? >= earlier_starts + 2, "the usual check found the damage");
+        ensure!(old_starts >= earlier_starts + 2, "the usual check found the damage");
         store.await_answering(3)?;
         store.await_caught_up()
     }
