@@ -10,14 +10,24 @@ A step stays open until the store has shrunk below it. At first the reserve clos
 An OSD's sparse file is now twice the nominal size, and counts as full at half. With a reserve of only 15%, the writes that had been waiting ran the OSDs out of space before Ceph noticed, and they aborted.
 Overwritten large values no longer count towards compaction's pace, but only towards `--compaction-rate`. In one run each on a folder store and a starved machine, 200 MB were rewritten for 100 s. The store stayed between 550 and 830 MB, where before it grew to 1,100 MB and was still growing.
 
+Nothing yet held calls back, so a load that outran compaction filled the reserve too. Now each worker compares what it stores with its live state. While that is over twice as much, plus 64 MiB, compaction must read three times what checkpoints write, and does not rest until it has.
+If it is over 64 MiB behind at the next checkpoint, the cluster takes no input until it has caught up (`crates/node/src/worker/storage/backlog.rs`). Calls do not wait for a compaction that is failing, or that `--compaction-rate` limits.
+Delaying the checkpoint instead would free nothing, and the coordinators would evict the worker as stuck.
+We rewrote 75 MB on a folder store whose syncs took 200 ms. Before, the store grew steadily, to 921 MiB after 45 s. Now it stayed under 440 MiB for 75 s. The longest pause in commits was 8 s, and 6% of the calls did not commit.
+With 150 MB in a Ceph of 1 GiB, an OSD's file stopped growing at 782 MiB, and no checkpoint took over 3 s.
+
 **Test.** `a_full_store_collects_its_garbage`, in `testing/infra/src/ceph/test_store.rs`. `the_reserve_is_open_for_as_long_as_it_is_needed` and `overwritten_values_delay_a_compaction_only_if_the_operator_limits_it` are beside the code.
+The backlog has its tests beside the code, the scenario `compaction_is_behind`, and `a_writer_counts_its_garbage_until_the_objects_are_free`.
 
 **Cost.** A store that fills up can take more of the disk than `--store-gib`, at most twice as much. A store that exists already gets no reserve.
 A compaction that is behind reads from the store in faster bursts. We did not measure what that does to latency.
 
-**Still open.** Ceph cannot tell new data from the writes that free space, and nothing holds calls back while compaction is behind. So a load that writes faster than compaction can run at all can fill the reserve too, with objects that have not been deleted yet. The store then stays full.
-To avoid it, give `--store-gib` room for what is rewritten as well.
-`testing/known-bugs/rewriting-leaves-ceph-full.py` had checkpoints stop for over 30 s. In two runs since, on a starved machine, they stopped for at most 17 s, but the store had taken most of its reserve.
+Sustained rewriting is slower once the store is mostly garbage, and some calls get `retry`. On a starved machine with a fast store, one run of 18 s committed 15% fewer profiles. A worker's epoch status has one more flag.
+
+**Still open.** Ceph cannot tell new data from the writes that free space, and the workers do not know its size. Space is freed only some seconds after a merge has ended, so the bound on the store is about five times the live data.
+`--store-gib` and its reserve hold 3.6 times the live data if the option is twice that. So heavy rewriting can still fill such a store, and it then stays full. We have calculated that, and not seen it. To avoid it, give `--store-gib` five times the data that is rewritten.
+`testing/known-bugs/rewriting-leaves-ceph-full.py` had checkpoints stop for over 30 s before these fixes.
 
 **Attacked.** An independent check tried to find a live object that would be removed by force, only by reading. Ceph shares parts only between copies of an object, and Epochwright has it make none.
 A second check read the reserve's steps and the new pacing, and found nothing.
+The backlog has not been attacked. We did not run the benchmarks with it.

@@ -284,6 +284,11 @@ pub(crate) struct PacingTuning {
     pub(crate) prompt_checkpoint: Duration,
     /// Bounds that slowdown, so that compaction still keeps up.
     pub(crate) max_slowdown: f64,
+    /// While the store is mostly garbage, compaction must read this many times what checkpoints
+    /// write. A minor compaction may drop nothing, and a major one only half of what it reads.
+    pub(crate) backlog_factor: u64,
+    /// This much garbage, or this much of a backlog, is not worth delaying calls for.
+    pub(crate) backlog_slack: u64,
 }
 
 /// The commands that reach a cluster through its log and its store.
@@ -511,6 +516,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         workers_at_full_rate: 8.0,
         prompt_checkpoint: Duration::from_millis(250),
         max_slowdown: 2.0,
+        backlog_factor: 3,
+        backlog_slack: 64 << 20,
     },
     remote: RemoteTuning {
         threads: 4,

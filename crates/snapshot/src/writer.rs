@@ -1,6 +1,6 @@
 //! One worker's checkpoints in one view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -105,6 +105,29 @@ impl Writer {
         }
         let writer = self.clone();
         self.snapshots.spawner.run(move || writer.encode(epoch, &changes)).await
+    }
+
+    /// What this worker's entities take in the store, garbage included. To be comparable with their
+    /// live bytes, it leaves out a generous allowance for the framing of each entry.
+    pub fn state_bytes(&self) -> u64 {
+        const FRAMING_BYTES: u64 = 16;
+        let manifest = &self.state.lock().manifest;
+        let is_state = |id: &StackId| [kind::ENTITY, kind::FIELD, kind::ENTRY].contains(&id.kind);
+        let segments = manifest.stacks().filter(|(id, _)| is_state(id)).flat_map(|(_, it)| it);
+        let unframed =
+            |it: &Segment| it.block_bytes.saturating_sub(it.entries.saturating_mul(FRAMING_BYTES));
+        segments.map(unframed).sum::<u64>() + self.pinned_bytes(manifest)
+    }
+
+    /// The merged segments that are still stored, because large values share their objects. An object
+    /// of an earlier view does not count, since it may hold other workers' segments.
+    fn pinned_bytes(&self, manifest: &Manifest) -> u64 {
+        let values = manifest.stacks().filter(|(id, _)| id.kind == kind::FIELD);
+        let objects = values.flat_map(|(_, stack)| stack).map(|it| it.object);
+        let objects = BTreeSet::from_iter(objects.filter(|it| it.view == self.view));
+        let in_use = manifest.segments().filter(|it| objects.contains(&it.object));
+        let all: u64 = objects.iter().map(|it| manifest.objects[it].bytes).sum();
+        all.saturating_sub(in_use.map(Segment::bytes).sum())
     }
 
     pub(crate) fn name(&self, origin: Origin) -> ObjectName {

@@ -119,6 +119,12 @@ pub enum Event {
     FirstSnapshotUnseen {
         view: ViewNumber,
     },
+    /// Whether calls must wait, because they make garbage faster than this worker's compaction
+    /// removes it.
+    CompactionBehind {
+        view: ViewNumber,
+        is_behind: bool,
+    },
     /// Some or all of the partitions of a load.
     Loaded {
         checkpoint: Epoch,

@@ -108,6 +108,7 @@ impl Runner for World {
             ("garble", []) => self.garbling = None,
             ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
             ("store", [whose]) => self.is_store_taken = *whose == "taken",
+            ("compaction", [name, state]) => self.report_compaction(name, *state == "behind"),
             ("status", []) => self.status(),
             _ => return Err(format!("unknown command {command:?}").into()),
         }
@@ -150,6 +151,7 @@ scenarios! {
     spills_give_way
     planned_move
     stalled_store
+    compaction_is_behind
     too_much_to_replay
     the_store_returns
     workers_are_lost_as_the_store_returns

@@ -52,6 +52,34 @@ fn overwritten_fields_neither_slow_a_restore_nor_fill_the_store() {
 }
 
 #[test]
+fn a_writer_counts_its_garbage_until_the_objects_are_free() {
+    let mut cluster = cluster(2, 1);
+    let mut random = StdRng::seed_from_u64(3);
+    let mut write = |cluster: &mut Cluster, partition, kind| {
+        for n in 0..100 {
+            let mut value = vec![0; 2000];
+            random.fill(&mut value[..]);
+            cluster.write(partition, key(kind, n), Some(value));
+        }
+    };
+    let hundreds = |cluster: &Cluster| (cluster.writers[0].state_bytes() + 100_000) / 200_000;
+    (0..2).for_each(|partition| write(&mut cluster, partition, b'f'));
+    cluster.checkpoint();
+    write(&mut cluster, 0, b'r');
+    cluster.checkpoint();
+    assert_eq!(hundreds(&cluster), 2, "replies do not count");
+
+    write(&mut cluster, 0, b'f');
+    cluster.checkpoint();
+    let mut merge = cluster.writers[0].compaction().unwrap();
+    while futures::executor::block_on(merge.step()).unwrap().is_some() {}
+    assert_eq!(hundreds(&cluster), 3, "the other partition keeps the first object");
+    drop(merge);
+    cluster.compact();
+    assert_eq!(hundreds(&cluster), 2);
+}
+
+#[test]
 fn what_is_written_once_is_seldom_written_again() {
     for (kind, per_round, value_bytes, max_writes) in [(b'r', 10, 60, 7), (b'f', 10, 2000, 4)] {
         let mut cluster = cluster(2, 1);

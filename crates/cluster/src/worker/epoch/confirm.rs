@@ -22,6 +22,7 @@ pub(crate) struct Taken {
     pub(crate) changes: Vec<(PartitionId, Changes)>,
     pub(crate) leeway: Duration,
     pub(crate) purge_through: Epoch,
+    pub(crate) live_bytes: u64,
 }
 
 /// The replies of a confirmed epoch.
@@ -106,6 +107,11 @@ impl Snapshot {
     /// The epoch through which a command has asked for a purge of the store, or 0.
     pub fn purge_through(&self) -> Epoch {
         self.taken.purge_through
+    }
+
+    /// The live state of this worker's partitions.
+    pub fn live_bytes(&self) -> u64 {
+        self.taken.live_bytes
     }
 
     pub fn into_changes(self) -> Vec<(PartitionId, Changes)> {

@@ -51,6 +51,8 @@ pub(crate) struct EpochStatus {
     pub(crate) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
     pub(crate) full: bool,
+    /// Some worker's compaction is far behind, so the next epoch takes no input.
+    pub(crate) awaits_compaction: bool,
     /// A recovery would have to replay too many slow calls, so this epoch runs no transaction.
     pub(crate) sheds_all: bool,
     /// Some worker has requests that wait for the store.
@@ -83,6 +85,7 @@ impl Merge for PeerSummary {
         ours.draining += theirs.draining;
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
+        ours.awaits_compaction |= theirs.awaits_compaction;
         ours.sheds_all |= theirs.sheds_all;
         ours.has_reply_lookups |= theirs.has_reply_lookups;
         ours.events.merge(&theirs.events);

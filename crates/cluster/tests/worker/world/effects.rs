@@ -243,6 +243,11 @@ impl World {
         self.tell(name, Event::Saved { view, epoch });
     }
 
+    pub(crate) fn report_compaction(&mut self, name: &str, is_behind: bool) {
+        let (view, _) = self.node(name).saving;
+        self.tell(name, Event::CompactionBehind { view, is_behind });
+    }
+
     /// Adds to the line that was just said.
     fn check(&mut self, is_checked: bool) {
         if is_checked {

@@ -1,6 +1,7 @@
 //! A worker's operations on the snapshot store: loads, saves, cold reply lookups, large values,
 //! compaction, scrubbing and clean-up.
 
+mod backlog;
 mod mirrors;
 mod pacer;
 mod retry;

@@ -75,6 +75,11 @@ impl Pacer {
         self.max_compaction_bytes > 0.0
     }
 
+    /// Whether the operator has limited compaction, and so lets the store grow instead.
+    pub(super) fn is_limited(&self) -> bool {
+        self.max_compaction_bytes.is_finite()
+    }
+
     pub(super) fn for_job(&self, job: &Compaction) -> Self {
         let min_bytes =
             if job.mostly_copies() { TUNING.pacing.min_copying_rate } else { self.min_bytes };

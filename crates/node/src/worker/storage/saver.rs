@@ -8,12 +8,13 @@ use epochwright_cluster::worker::{Event, Snapshot};
 use epochwright_cluster::{View, ViewNumber};
 use epochwright_engine::{Absent, Epoch, Found, ReplyLookup};
 use epochwright_snapshot::{Compaction, Error, Writer};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, timeout_at};
 
+use super::backlog::Backlog;
 use super::pacer::Pacer;
 use super::retry::Retry;
 use crate::tuning::TUNING;
@@ -124,13 +125,15 @@ impl Saver {
         mut queued: mpsc::Receiver<Snapshot>,
     ) -> Result<(), Error> {
         let mut compactions = JoinSet::new();
-        let mut is_first = true;
+        let (backlog, mut changes) = watch::channel(Backlog::default());
+        let (mut is_first, mut has_stopped_input) = (true, false);
         loop {
             tokio::select! {
                 snapshot = queued.recv() => {
                     let Some(snapshot) = snapshot else { return Ok(()) };
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
                     writer.purge(snapshot.purge_through());
+                    let live_bytes = snapshot.live_bytes();
                     let (leeway, changes) = (snapshot.leeway(), snapshot.into_changes());
                     let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
                     sleep(self.pacer.before_encoding(bytes, leeway)).await;
@@ -139,6 +142,10 @@ impl Saver {
                     let sent = Instant::now();
                     self.retry.until_available(|| staged.store()).await?;
                     self.pacer.after_checkpoint(sent.elapsed());
+                    if !self.pacer.is_limited() {
+                        let (bytes, stored) = (staged.bytes() as u64, writer.state_bytes());
+                        backlog.send_modify(|it| it.add(bytes, stored, live_bytes));
+                    }
                     if began.elapsed() > TUNING.store.late_checkpoint {
                         let (bytes, encoding, storing) = (staged.bytes(), sent - began, sent.elapsed());
                         tracing::info!(epoch, bytes, ?encoding, ?storing, "stored a checkpoint late");
@@ -150,13 +157,22 @@ impl Saver {
                     self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
                 }
                 Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked"),
+                _ = changes.wait_for(|it| it.stops_input() != has_stopped_input).map(drop) => {}
             }
             while self.pacer.allows_merging()
                 && let Some(compaction) = writer.compaction()
             {
                 let (pacer, metrics) = (self.pacer.for_job(&compaction), self.metrics.clone());
                 let told = (writer.clone(), self.view.number, self.inbox.clone());
-                compactions.spawn(compact(compaction, pacer, self.retry, metrics, told));
+                let backlog = backlog.clone();
+                compactions.spawn(compact(compaction, pacer, backlog, self.retry, metrics, told));
+            }
+            if compactions.is_empty() {
+                backlog.send_modify(Backlog::clear);
+            }
+            let (view, is_behind) = (self.view.number, backlog.borrow().stops_input());
+            if is_behind != std::mem::replace(&mut has_stopped_input, is_behind) {
+                self.inbox.tell(Event::CompactionBehind { view, is_behind }).await;
             }
         }
     }
@@ -180,19 +196,28 @@ impl Saver {
 async fn compact(
     mut job: Compaction,
     pacer: Pacer,
+    backlog: watch::Sender<Backlog>,
     retry: Retry,
     metrics: Metrics,
     (writer, view, inbox): (Writer, ViewNumber, Inbox),
 ) {
     let pacer =
         |job: &Compaction| if job.delays_purge() { pacer.for_purge() } else { pacer.clone() };
-    sleep_until(pacer(&job).before_merging(job.step_bytes())).await;
+    rest(&backlog, || pacer(&job).before_merging(job.step_bytes())).await;
+    let mut is_failing = false;
     loop {
-        match job.step().await {
+        let step = job.step().await;
+        let was_failing = std::mem::replace(&mut is_failing, step.is_err());
+        backlog.send_modify(|it| {
+            it.failing_jobs = it.failing_jobs + usize::from(is_failing) - usize::from(was_failing);
+        });
+        match step {
             Ok(None) => return,
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
-                sleep_until(pacer(&job).after_merging(bytes, job.dead_bytes())).await;
+                let stored = writer.state_bytes();
+                backlog.send_modify(|it| it.remove(bytes, stored));
+                rest(&backlog, || pacer(&job).after_merging(bytes, job.dead_bytes())).await;
             }
             Err(error) if error.is_transient() => sleep(retry.0).await,
             Err(damage) => {
@@ -203,7 +228,15 @@ async fn compact(
                     .await;
                 job.skip();
                 sleep(TUNING.store.damage_pause).await;
+                backlog.send_modify(Backlog::clear);
             }
         }
+    }
+}
+
+/// Waits for a compaction's next slot, unless there is a backlog. A slot that is asked for is taken.
+async fn rest(backlog: &watch::Sender<Backlog>, slot: impl FnOnce() -> tokio::time::Instant) {
+    if backlog.borrow().is_empty() {
+        let _ = timeout_at(slot(), backlog.subscribe().wait_for(|it| !it.is_empty())).await;
     }
 }
