@@ -1,7 +1,6 @@
 //! `cluster.json`, which describes a running cluster to other programs.
 
 use std::io;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -9,7 +8,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{read_json, write_json};
-use crate::interrupt;
+use crate::node_group;
 
 const FILE_NAME: &str = "cluster.json";
 
@@ -110,10 +109,7 @@ impl Process {
         let log = std::fs::File::options().create(true).append(true).open(&self.log_file);
         let log = log.with_context(|| format!("cannot open {}", self.log_file.display()))?;
         let mut command = Command::new(program);
-        if interrupt::is_interactive() {
-            // Only `up` should get Ctrl-C. It then stops the nodes in order.
-            command.process_group(0);
-        }
+        node_group::shield(&mut command);
         command
             .args(words)
             .stdin(Stdio::null())
