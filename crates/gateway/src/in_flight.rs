@@ -324,15 +324,12 @@ impl InFlight {
             if let Some(times) = times {
                 self.timer.answered(number, &pending.times, times);
             }
-            let (backpressure, answer) = (&self.backpressure, reply.answer);
+            let answer = reply.answer;
             let large = large_part(answer);
             let is_repeat = matches!((large, &*last), (Some(a), Some((b, _))) if ptr::eq(a, *b));
-            // Small calls can ask for any amount of large replies, so limiting requests does not
-            // bound them.
             if let Some(large) = large.filter(|_| !is_repeat) {
-                let fits = backpressure.unread_bytes.used() < TUNING.backlog.unread_bytes / 2;
-                let line = || SharedLine::new(backpressure, |out| write_answer(id, answer, out));
-                *last = fits.then(|| (large, line()));
+                let line = || SharedLine::new(client, |out| write_answer(id, answer, out));
+                *last = client.takes_large_reply().then(|| (large, line()));
             }
             if let Some((_, line)) = large.and(last.as_ref()) {
                 client.share(tag, &self.metrics, line);

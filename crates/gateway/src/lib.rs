@@ -146,7 +146,6 @@ async fn serve_on(
     tasks.spawn(async move { http::accept(listener, &frontends).await });
     let reader = reads::Reads {
         application: application.clone(),
-        backpressure: backpressure.clone(),
         metrics: metrics.clone(),
         workers: workers.clone(),
         control: control.clone(),

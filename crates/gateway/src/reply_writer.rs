@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use hyper::StatusCode;
 
-use crate::backpressure::{Backpressure, Charge};
+use crate::backpressure::{Budget, Charge};
 use crate::metrics::Metrics;
 use crate::tuning::TUNING;
 
@@ -52,22 +52,22 @@ pub(crate) struct SharedLine {
 
 impl SharedLine {
     pub(crate) fn new(
-        backpressure: &Backpressure,
+        first_client: &ReplyWriter,
         line: impl FnOnce(&mut Vec<u8>) -> StatusCode,
     ) -> Self {
         let mut text = Vec::new();
         let status = line(&mut text);
         text.shrink_to_fit();
-        let _memory = backpressure.unread_bytes.charge(text.len());
+        let _memory = first_client.unread().charge(text.len());
         Self { text: Chunk { text: text.into(), lines: Vec::new(), _memory }.into(), status }
     }
 }
 
-/// [`Backpressure::unread_bytes`] bounds the chunks, so the dispatcher never waits for a slow
+/// The budget for unread replies bounds the chunks, so the dispatcher never waits for a slow
 /// client.
 pub(crate) type Chunks = mpsc::UnboundedReceiver<Chunk>;
 
-/// Buffers the reply lines for one batch or one batcher.
+/// Buffers the reply lines for one batch, or for one token's calls at a batcher.
 pub(crate) struct ReplyWriter {
     sender: mpsc::UnboundedSender<Chunk>,
     text: Vec<u8>,
@@ -76,9 +76,19 @@ pub(crate) struct ReplyWriter {
 }
 
 impl ReplyWriter {
-    pub(crate) fn new(sender: mpsc::UnboundedSender<Chunk>, backpressure: &Backpressure) -> Self {
-        let memory = backpressure.unread_bytes.charge(0);
-        Self { sender, text: Vec::new(), lines: Vec::new(), memory }
+    pub(crate) fn new(sender: mpsc::UnboundedSender<Chunk>, unread: &Budget) -> Self {
+        Self { sender, text: Vec::new(), lines: Vec::new(), memory: unread.charge(0) }
+    }
+
+    /// The token's share of the unread replies.
+    pub(crate) fn unread(&self) -> &Budget {
+        self.memory.budget()
+    }
+
+    /// Small requests can ask for any amount of large replies, so limiting requests does not bound
+    /// them.
+    pub(crate) fn takes_large_reply(&self) -> bool {
+        !self.unread().is_heavy(TUNING.backlog.unread_bytes)
     }
 
     pub(crate) fn is_gone(&self) -> bool {

@@ -79,9 +79,16 @@ pub(crate) struct HttpTuning {
     pub(crate) max_unread_responses: usize,
     /// Each connection may have this many besides, which is more than HTTP/1.1 needs.
     pub(crate) uncounted_responses: usize,
+    /// What an open request takes besides its headers and its body: its handler, its stream and its response.
+    pub(crate) bytes_per_request: usize,
+    /// What the open requests of a connection may always take. Four ordinary ones fit.
+    pub(crate) uncounted_request_bytes: usize,
+    /// Bounds what they take beyond that, on all connections of a port that have shown a token.
+    pub(crate) request_bytes: usize,
     /// What a connection that has shown no token may always send towards a request. Ordinary headers fit.
     pub(crate) uncounted_stranger_bytes: usize,
-    /// Bounds the memory of what all such connections of a port have sent beyond that.
+    /// Bounds the memory of what all such connections of a port have sent beyond that, and of their
+    /// open requests.
     pub(crate) stranger_bytes: usize,
     /// How long such a connection keeps its place on a full port. A client's request is usually there
     /// at once, and a flood is cleared by a whole port's worth in each such time.
@@ -137,7 +144,8 @@ pub(crate) struct BacklogTuning {
     pub(crate) share_of_free: usize,
     /// Bounds the memory of replies that clients have not read.
     pub(crate) unread_bytes: usize,
-    /// Once half of `unread_bytes` is in use, a longer result or error is replaced by `retry`.
+    /// A longer result or error is replaced by `retry` once its token's unread replies take as much as
+    /// is still free. For a single token, that is half of `unread_bytes`.
     pub(crate) small_result_bytes: usize,
     /// The queue to the dispatcher. It is long, so that connection threads rarely wait.
     pub(crate) queued_submissions: usize,
@@ -272,6 +280,9 @@ pub(crate) const TUNING: Tuning = Tuning {
         delivery_check_interval: Duration::from_secs(1),
         max_unread_responses: 16_384,
         uncounted_responses: 4,
+        bytes_per_request: 6 << 10,
+        uncounted_request_bytes: 40 << 10,
+        request_bytes: 512 << 20,
         uncounted_stranger_bytes: 8 << 10,
         stranger_bytes: 32 << 20,
         stranger_grace: Duration::from_millis(250),

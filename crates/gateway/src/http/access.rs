@@ -11,6 +11,7 @@ use hyper::header::{AUTHORIZATION, HeaderValue, ORIGIN};
 use hyper::http::request::Parts;
 
 use super::cross_site;
+use crate::backpressure::Token;
 use crate::caller::Caller;
 use crate::outcome::Refusal;
 
@@ -131,7 +132,11 @@ impl Access {
     }
 }
 
-pub(super) fn token_hash(headers: &HeaderMap) -> Option<blake3::Hash> {
+pub(super) fn token(headers: &HeaderMap) -> Token {
+    token_hash(headers).map(Into::into)
+}
+
+fn token_hash(headers: &HeaderMap) -> Option<blake3::Hash> {
     const SCHEME: &[u8] = b"Bearer ";
     (headers.get(AUTHORIZATION))
         .and_then(|header| header.as_bytes().split_at_checked(SCHEME.len()))

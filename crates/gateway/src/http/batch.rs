@@ -12,6 +12,7 @@ use hyper::body::{Frame, Incoming};
 use hyper::http::request::Parts;
 use memchr::memmem::Finder;
 
+use super::access::token;
 use super::response::{Frames, NDJSON, Response, streamed, whole};
 use super::{Frontend, body, routes};
 use crate::backpressure::Charge;
@@ -31,8 +32,9 @@ impl Frontend {
         head: &Parts,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
-        let received = Instant::now();
-        self.backpressure.check()?;
+        let (received, token) = (Instant::now(), token(&head.headers));
+        let unread = &self.backpressure.unread_bytes.of(token);
+        self.backpressure.check(unread)?;
         let body =
             body::receive(head, body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
         let (caller, parent) = (&self.access.check_again(head, caller)?, &routes::parent(head));
@@ -46,7 +48,13 @@ impl Frontend {
         if !takes_reads && count > 0 && lines.iter().all(|line| mark.find(line).is_some()) {
             return Err(Refusal::OVERLOADED);
         }
-        let mut admitted = self.backpressure.admit(count)?;
+        // Lines fill the backlog before anyone knows whether their token may make them.
+        let unparsed = self.backpressure.unparsed_lines.of(token);
+        if !self.backpressure.backlog_calls.has_room(unparsed.used(), TUNING.backlog.calls) {
+            return Err(Refusal::OVERLOADED);
+        }
+        let mut admitted = self.backpressure.admit(count, unread)?;
+        let mut unparsed = unparsed.charge(count);
         let likely_reads = mark.find_iter(&body.bytes).take(count).count();
         let unparsed_reads = self.backpressure.backlog_reads.charge(likely_reads);
 
@@ -54,21 +62,26 @@ impl Frontend {
         let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller);
         let mut rest = &lines[..];
         while !rest.is_empty() {
-            let mut client = ReplyWriter::new(sender.clone(), &self.backpressure);
+            let mut client = ReplyWriter::new(sender.clone(), unread);
             let (calls, reads) = self.validate_some(&mut rest, parent, &mut validator, &mut client);
             let backlog = &self.backpressure.backlog_bytes;
             let fits = backlog.has_room(body.bytes.len(), TUNING.backlog.bytes);
             self.submit_some(false, fits, calls, client, &mut admitted, received).await;
             if reads.len() > 0 {
-                let client = ReplyWriter::new(sender.clone(), &self.backpressure);
+                let client = ReplyWriter::new(sender.clone(), unread);
                 let fits = fits && takes_reads;
                 self.submit_some(true, fits, reads, client, &mut admitted, received).await;
             }
+            unparsed.set(admitted.amount());
             if !rest.is_empty() {
                 tokio::task::yield_now().await;
+                // Rejections can be far larger than their lines.
+                if !unread.may_grow(0, TUNING.backlog.unread_bytes) {
+                    return Err(Refusal::OVERLOADED);
+                }
             }
         }
-        drop((sender, admitted, unparsed_reads, lines));
+        drop((sender, admitted, unparsed, unparsed_reads, lines));
         drop(body);
 
         Ok(match chunks.next().await {

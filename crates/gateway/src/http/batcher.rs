@@ -1,7 +1,7 @@
 //! Batches the single calls of one connection thread.
 //!
 //! Waking another thread is expensive. So all the calls that a thread reads in one turn of its
-//! event loop go to the dispatcher as one submission. Their replies come back in chunks, which the
+//! event loop go to the dispatcher as one submission for each token. Their replies come back in chunks, which the
 //! same thread delivers. No call waits for others: a lone call is a submission of its own, and
 //! submissions grow as the thread gets busier.
 
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::backpressure::Backpressure;
+use crate::backpressure::{Backpressure, Token};
 use crate::outcome::Refusal;
 use crate::reply_writer::{Chunk, Chunks, ReplyWriter};
 use crate::submission::{Calls, Submission};
@@ -37,8 +37,8 @@ pub(crate) struct Batcher {
 /// [`Backpressure`] bounds both collections.
 #[derive(Default)]
 struct OpenCalls {
-    /// The submissions that wait to be sent. All but the last are full.
-    unsent: Vec<Submission>,
+    /// The submissions that wait to be sent. All but each token's last are full.
+    unsent: Vec<(Token, Submission)>,
     /// The waiting callers, by their call's tag. Every call gets exactly one reply, which frees its
     /// tag.
     callers: Slab<oneshot::Sender<Reply>>,
@@ -65,21 +65,25 @@ impl Batcher {
     /// Submits the one call that `push` adds, unless `push` refuses it.
     pub(super) fn submit_call<Push: FnOnce(&mut Calls) -> Result<(), Refusal>>(
         &self,
+        token: Token,
         push: Push,
     ) -> Result<oneshot::Receiver<Reply>, Refusal> {
-        self.backpressure.check()?;
+        let OpenCalls { unsent, callers } = &mut *self.open.lock();
+        let last = unsent.iter().rposition(|(owner, _)| *owner == token);
+        let index = last.filter(|&last| !unsent[last].1.calls.is_full()).unwrap_or_else(|| {
+            let calls = Calls::with_capacity(TUNING.http.usual_calls, USUAL_BYTES);
+            let unread = self.backpressure.unread_bytes.of(token);
+            let client = ReplyWriter::new(self.replies.clone(), &unread);
+            let mut none = self.backpressure.backlog_calls.charge(0);
+            unsent.push((token, Submission::new(calls, client, &mut none, &self.backpressure)));
+            self.has_unsent.notify_one();
+            unsent.len() - 1
+        });
+        let (_, submission) = &mut unsent[index];
+        self.backpressure.check(submission.client.unread())?;
         if self.are_reads && !self.backpressure.takes_reads() {
             return Err(Refusal::OVERLOADED);
         }
-        let OpenCalls { unsent, callers } = &mut *self.open.lock();
-        if unsent.last().is_none_or(|last| last.calls.is_full()) {
-            let calls = Calls::with_capacity(TUNING.http.usual_calls, USUAL_BYTES);
-            let client = ReplyWriter::new(self.replies.clone(), &self.backpressure);
-            let mut none = self.backpressure.backlog_calls.charge(0);
-            unsent.push(Submission::new(calls, client, &mut none, &self.backpressure));
-            self.has_unsent.notify_one();
-        }
-        let submission = unsent.last_mut().expect("the last submission is not full");
         push(&mut submission.calls)?;
         let (caller, reply) = oneshot::channel();
         submission.admit_last(callers.insert(caller) as u32);
@@ -97,7 +101,7 @@ impl Batcher {
             // Let the connections that are ready add their calls first.
             tokio::task::yield_now().await;
             let unsent = std::mem::take(&mut self.open.lock().unsent);
-            for submission in unsent {
+            for (_, submission) in unsent.into_iter().filter(|(_, it)| it.calls.len() > 0) {
                 if submit.send(submission).await.is_err() {
                     return;
                 }

@@ -6,14 +6,15 @@ use hyper::body::{Body, Incoming};
 use hyper::http::request::Parts;
 use tokio::time::{sleep, timeout};
 
-use super::access::token_hash;
+use super::access::token;
+use super::open_requests::OpenRequest;
 use crate::backpressure::{Backpressure, Charge};
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
 
 pub(super) struct Received {
     pub(super) bytes: Bytes,
-    _memory: Option<[Charge; 2]>,
+    _memory: Option<Charge>,
 }
 
 /// Reads all of `body`, which may have at most `most` bytes. `what` names it in errors.
@@ -29,7 +30,7 @@ pub(super) async fn receive(
         return Err(too_large());
     }
     let read = async {
-        let (mut pieces, mut length, mut memory, mut own) = (Vec::new(), 0, None, None);
+        let (mut pieces, mut length, mut memory) = (Vec::new(), 0, None);
         while let Some(frame) = body.frame().await {
             // Nothing has been run, but a broken connection always means `retry`.
             let Ok(piece) = frame.map_err(|_| Refusal::BODY_INCOMPLETE)?.into_data() else { break };
@@ -43,18 +44,16 @@ pub(super) async fn receive(
                 return Ok(Received { bytes: piece, _memory: None });
             }
             let promised = length + body.size_hint().lower() as usize;
-            let all = &backpressure.arriving_bytes;
-            let own =
-                own.get_or_insert_with(|| backpressure.arriving_from(token_hash(&head.headers)));
-            if !all.has_room(own.used() + promised, TUNING.backlog.arriving_bytes) {
+            let share = || backpressure.arriving_bytes.of(token(&head.headers));
+            let charge = memory.get_or_insert_with(|| share().charge(0));
+            if !charge.budget().may_grow(promised, TUNING.backlog.arriving_bytes) {
                 return Err(Refusal::OVERLOADED);
             }
             if pieces.is_empty() {
                 pieces.reserve(promised.min(piece.len() * TUNING.http.body_reserve_factor));
             }
             pieces.extend_from_slice(&piece);
-            let charges = memory.get_or_insert_with(|| [all.charge(0), own.charge(0)]);
-            charges.iter_mut().for_each(|charge| charge.set(length));
+            charge.set(length);
         }
         Ok(Received { bytes: pieces.into(), _memory: memory })
     };
@@ -79,11 +78,15 @@ async fn overdue(backpressure: &Backpressure) {
 
 /// Reads and discards the rest of a body. Many clients send the whole body before they read
 /// anything, and would get a connection reset instead of the response if it were left unread.
-pub(super) async fn discard(mut body: Incoming) {
+pub(super) async fn discard(mut body: Incoming, request: &OpenRequest) {
     async fn drain(body: &mut Incoming) {
         while let Some(Ok(_)) = body.frame().await {}
     }
     if !body.is_end_stream() && timeout(TUNING.http.discard_wait, drain(&mut body)).await.is_err() {
-        tokio::spawn(async move { timeout(TUNING.http.body_timeout, drain(&mut body)).await });
+        let request = request.clone();
+        tokio::spawn(async move {
+            let _ = timeout(TUNING.http.body_timeout, drain(&mut body)).await;
+            drop(request);
+        });
     }
 }

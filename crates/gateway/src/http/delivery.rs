@@ -23,6 +23,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 use slab::Slab;
 
+use super::open_requests::OpenRequest;
 use super::response::{self, Response};
 use crate::backpressure::{Budget, Charge};
 use crate::tuning::TUNING;
@@ -76,22 +77,23 @@ impl Deliveries {
         Self(Arc::new(Mutex::new(state)))
     }
 
-    /// Notes that a request has begun. Returns whether many earlier responses are still here.
-    pub(super) fn begin_request(&self) -> bool {
-        let mut state = self.0.lock();
-        state.is_active = true;
-        state.responses.len() > TUNING.http.uncounted_responses
+    pub(super) fn begin_request(&self) {
+        self.0.lock().is_active = true;
     }
 
     pub(super) fn take_activity(&self) -> bool {
         std::mem::take(&mut self.0.lock().is_active)
     }
 
-    pub(super) fn follow(&self, response: Response) -> hyper::Response<Followed> {
+    pub(super) fn follow(
+        &self,
+        response: Response,
+        request: OpenRequest,
+    ) -> hyper::Response<Followed> {
         let mut state = self.0.lock();
         let key = state.responses.insert(Progress::default());
         state.recount();
-        let delivery = Arc::new(Delivery { all: self.clone(), key });
+        let delivery = Arc::new(Delivery { all: self.clone(), key, _request: request });
         response.map(|body| Followed { body, delivery })
     }
 
@@ -124,6 +126,7 @@ impl Deliveries {
 struct Delivery {
     all: Deliveries,
     key: usize,
+    _request: OpenRequest,
 }
 
 impl Drop for Delivery {

@@ -9,6 +9,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use super::access::{Access, Permission};
+use super::open_requests::OpenRequest;
 use super::response::{JSON, Response, healthy, readiness, whole};
 use super::{Handler, accept};
 use crate::metrics::CONTENT_TYPE;
@@ -37,7 +38,7 @@ impl Handler for MetricsPort {
         &self.access
     }
 
-    async fn respond(&self, request: Request<Incoming>) -> Response {
+    async fn respond(&self, request: Request<Incoming>, _: &OpenRequest) -> Response {
         let (head, _) = request.into_parts();
         let path = head.uri.path();
         let is_probe = matches!(path, "/healthz" | "/readyz");

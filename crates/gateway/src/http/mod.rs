@@ -8,26 +8,31 @@ pub(crate) mod cors;
 mod cross_site;
 mod delivery;
 mod metrics_port;
+mod open_requests;
 mod response;
 mod routes;
 mod strangers;
+mod streams;
 
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::ControlLog;
+use futures::stream::FuturesUnordered;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper::{Method, Request};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use nix::sys::resource::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -36,9 +41,11 @@ pub(crate) use batcher::Batcher;
 pub use metrics_port::serve_metrics;
 
 use self::delivery::Deliveries;
+use self::open_requests::{OpenRequest, OpenRequests};
 use self::response::Response;
 use self::strangers::{Strangers, Visitor};
-use crate::backpressure::{Backpressure, Budget};
+use self::streams::NewStreams;
+use crate::backpressure::{Backpressure, Budget, Shares, Token};
 use crate::console::Console;
 use crate::events::Events;
 use crate::metrics::Metrics;
@@ -69,10 +76,14 @@ pub(crate) struct Frontend {
 /// Handles the requests of one port.
 pub(crate) trait Handler: Send + Sync + 'static {
     fn access(&self) -> &Access;
-    fn respond(&self, request: Request<Incoming>) -> impl Future<Output = Response> + Send;
+    fn respond(
+        &self,
+        request: Request<Incoming>,
+        open: &OpenRequest,
+    ) -> impl Future<Output = Response> + Send;
 
-    /// Whether unread responses are about to get other clients refused.
-    fn is_short_of_memory(&self) -> bool {
+    /// Whether this token's unread responses are about to get other clients refused.
+    fn is_short_of_memory(&self, _: Token) -> bool {
         false
     }
 }
@@ -92,6 +103,8 @@ struct Port {
     extensions: Budget,
     /// The bytes that are held for connections which have shown no token.
     stranger_bytes: Budget,
+    /// The memory of the open requests on all other connections.
+    request_bytes: Shares,
     strangers: Strangers,
 }
 
@@ -151,47 +164,55 @@ async fn serve_connection(
     delivery::report_small_steps(&socket);
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
-    let (deliveries, unwelcome) = (Deliveries::new(&port.unread_responses), Notify::new());
-    let is_crowded = || port.unread_responses.used() >= TUNING.http.max_unread_responses;
+    let (deliveries, streams) = (Deliveries::new(&port.unread_responses), NewStreams::new());
+    let requests = OpenRequests::of_stranger(&port);
+    let is_short_of_room = || {
+        port.unread_responses.used() >= TUNING.http.max_unread_responses
+            || frontend.is_short_of_memory(requests.token())
+    };
     let service = service_fn(|request: Request<Incoming>| {
-        visitor.begin_request(|| frontend.access().is_stranger(request.headers()));
-        // Requests can come much faster than the checks, and a stranger needs no time to read.
-        let is_unwelcome = deliveries.begin_request()
-            && is_crowded()
-            && frontend.access().is_stranger(request.headers());
-        if is_unwelcome {
-            unwelcome.notify_one();
+        if visitor.begin_request(|| frontend.access().is_stranger(request.headers())) {
+            requests.assign_to(access::token(request.headers()), &port);
+        }
+        deliveries.begin_request();
+        let open = requests.open(&request);
+        if open.is_none() {
+            streams.close();
         }
         let (frontend, deliveries) = (frontend.clone(), deliveries.clone());
         async move {
-            if is_unwelcome {
-                return Err("too many responses are unread");
-            }
+            let Some(open) = open else { return Err("too many requests are open") };
             let origin = frontend.access().allowed_origin(request.headers()).cloned();
             let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
                 true => cors::preflight(),
-                false => frontend.respond(request).await,
+                false => frontend.respond(request, &open).await,
             };
             if let Some(origin) = origin {
                 cors::share(&mut response, origin);
             }
-            Ok(deliveries.follow(response))
+            Ok(deliveries.follow(response, open))
         }
     });
-    let mut builder = Builder::new(TokioExecutor::new());
+    let mut builder = Builder::new(streams.executor());
     // A client may shut down its sending side as soon as it has sent its request.
     builder.http1().half_close(true);
     builder.http2().max_concurrent_streams(TUNING.http.streams_per_connection);
-    let socket = TokioIo::new(visitor.meter(socket));
+    let socket = TokioIo::new(visitor.meter(socket, requests.clone()));
     let mut connection = pin!(builder.serve_connection(socket, service));
+    let mut running = FuturesUnordered::new();
+    let mut serve = |connection: Pin<&mut _>, context: &mut Context<'_>| {
+        let goes_on = Future::poll(connection, context).is_pending()
+            && requests.settle()
+            && streams.run(&mut running, context);
+        if goes_on { Poll::Pending } else { Poll::Ready(()) }
+    };
     let mut idle = Duration::ZERO;
     while idle < TUNING.http.idle_timeout {
-        tokio::select! {
-            _ = &mut connection => return,
-            () = unwelcome.notified() => return,
-            () = sleep(TUNING.http.delivery_check_interval) => {}
+        let serving = poll_fn(|context| serve(connection.as_mut(), context));
+        if timeout(TUNING.http.delivery_check_interval, serving).await.is_ok() {
+            return;
         }
-        if deliveries.check(&port.extensions, || is_crowded() || frontend.is_short_of_memory()) {
+        if deliveries.check(&port.extensions, is_short_of_room) {
             return;
         }
         idle += TUNING.http.delivery_check_interval;
@@ -200,5 +221,6 @@ async fn serve_connection(
         }
     }
     connection.as_mut().graceful_shutdown();
-    let _ = timeout(TUNING.replies.deadline, connection).await;
+    let serving = poll_fn(|context| serve(connection.as_mut(), context));
+    let _ = timeout(TUNING.replies.deadline, serving).await;
 }

@@ -12,11 +12,12 @@ use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
-use super::access::{Access, Permission};
+use super::access::{Access, Permission, token};
 use super::batcher::Reply;
+use super::open_requests::OpenRequest;
 use super::response::{JSON, NDJSON, Response, healthy, readiness, streamed, whole};
 use super::{Frontend, Handler, body};
-use crate::backpressure::is_nearly;
+use crate::backpressure::{Token, is_nearly};
 use crate::caller::Caller;
 use crate::control::Status;
 use crate::outcome::Refusal;
@@ -102,11 +103,12 @@ impl Handler for Frontend {
         &self.access
     }
 
-    fn is_short_of_memory(&self) -> bool {
-        is_nearly(self.backpressure.unread_bytes.used(), TUNING.backlog.unread_bytes)
+    fn is_short_of_memory(&self, token: Token) -> bool {
+        let (unread, limit) = (&self.backpressure.unread_bytes, TUNING.backlog.unread_bytes);
+        is_nearly(unread.used(), limit) && unread.of(token).is_heavy(limit)
     }
 
-    async fn respond(&self, request: Request<Incoming>) -> Response {
+    async fn respond(&self, request: Request<Incoming>, open: &OpenRequest) -> Response {
         let (head, mut body) = request.into_parts();
         let route = Route::parse(head.uri.path());
         let allowed = route.as_ref().map_or("", |route| route.method());
@@ -123,8 +125,8 @@ impl Handler for Frontend {
         };
 
         // HTTP/2 can refuse a body without breaking the connection, and a stranger's is worth no memory.
-        if head.version != Version::HTTP_2 || refusal.status != StatusCode::UNAUTHORIZED {
-            Box::pin(body::discard(body)).await;
+        if head.version != Version::HTTP_2 || !self.access.is_stranger(&head.headers) {
+            Box::pin(body::discard(body, open)).await;
         }
         let mut text = Vec::new();
         let status = refusal.write(id.as_deref(), &mut text);
@@ -163,7 +165,7 @@ impl Frontend {
             Route::Batch => Box::pin(self.batch(caller, head, body)).await?,
             Route::Lookup(_) => {
                 caller.check_lookup(id()?)?;
-                reply(self.lookup(id()?).await?)
+                reply(self.lookup(token(&head.headers), id()?).await?)
             }
             Route::Events(topic) => {
                 let topic = decode("the topic", topic)?;
@@ -239,7 +241,7 @@ impl Frontend {
 
         let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
-        let reply = batcher.submit_call(|calls| {
+        let reply = batcher.submit_call(token(&head.headers), |calls| {
             let parent = &parent(head);
             let call =
                 Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
@@ -249,9 +251,9 @@ impl Frontend {
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }
 
-    async fn lookup(&self, id: &str) -> Result<Reply, Refusal> {
+    async fn lookup(&self, token: Token, id: &str) -> Result<Reply, Refusal> {
         check_id(id)?;
-        let reply = self.batcher.submit_call(|calls| {
+        let reply = self.batcher.submit_call(token, |calls| {
             calls.push_lookup(id);
             Ok(())
         })?;
@@ -262,7 +264,7 @@ impl Frontend {
     /// commit.
     async fn is_ready(&self) -> bool {
         if !self.backpressure.answered_within(TUNING.http.ready_after_reply) {
-            let _ = timeout(TUNING.http.ready_probe_timeout, self.lookup(&make_id())).await;
+            let _ = timeout(TUNING.http.ready_probe_timeout, self.lookup(None, &make_id())).await;
         }
         self.backpressure.answered_within(TUNING.http.ready_after_reply)
             && self.has_seen_version.load(Ordering::Relaxed)

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Port;
+use super::open_requests::OpenRequests;
 use crate::backpressure::Charge;
 use crate::tuning::TUNING;
 
@@ -86,22 +87,27 @@ impl Visitor {
         (Self { stranger: Arc::new(Mutex::new(Some(stranger))) }, dismissed)
     }
 
-    pub(super) fn begin_request(&self, has_no_token: impl Fn() -> bool) {
+    /// Returns whether this is its first request with a token.
+    pub(super) fn begin_request(&self, has_no_token: impl Fn() -> bool) -> bool {
         let mut stranger = self.stranger.lock();
         match &mut *stranger {
-            Some(stranger) if has_no_token() => stranger.read = 0,
-            _ => *stranger = None,
+            Some(stranger) if has_no_token() => {
+                stranger.read = 0;
+                false
+            }
+            _ => stranger.take().is_some(),
         }
     }
 
-    pub(super) fn meter<S>(&self, socket: S) -> Metered<S> {
-        Metered { socket, visitor: self.clone() }
+    pub(super) fn meter<S>(&self, socket: S, requests: OpenRequests) -> Metered<S> {
+        Metered { socket, visitor: self.clone(), requests }
     }
 }
 
 pub(super) struct Metered<S> {
     socket: S,
     visitor: Visitor,
+    requests: OpenRequests,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
@@ -110,9 +116,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, visitor } = self.get_mut();
-        let (socket, mut stranger) = (Pin::new(socket), visitor.stranger.lock());
-        let Some(stranger) = &mut *stranger else { return socket.poll_read(context, buffer) };
+        let Self { socket, visitor, requests } = self.get_mut();
+        let mut read = || {
+            let before = buffer.filled().len();
+            let outcome = Pin::new(&mut *socket).poll_read(context, buffer);
+            requests.see(&buffer.filled()[before..]);
+            (outcome, buffer.filled().len() - before)
+        };
+        let mut stranger = visitor.stranger.lock();
+        let Some(stranger) = &mut *stranger else { return read().0 };
         let uncounted = TUNING.http.uncounted_stranger_bytes;
         if stranger.read >= uncounted
             && stranger.port.stranger_bytes.used() >= TUNING.http.stranger_bytes
@@ -120,9 +132,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
             // The connection is polled again at its next check.
             return Poll::Pending;
         }
-        let before = buffer.filled().len();
-        let outcome = socket.poll_read(context, buffer);
-        stranger.read += buffer.filled().len() - before;
+        let (outcome, bytes) = read();
+        stranger.read += bytes;
         stranger.peak = stranger.peak.max(stranger.read.min(BUFFER_BYTES));
         stranger.charge.set(stranger.peak.saturating_sub(uncounted));
         outcome
@@ -170,14 +181,14 @@ mod tests {
 
     use super::*;
     use crate::http::response::{Response, healthy};
-    use crate::http::{Access, Handler, accept_at_most, serve_connection};
+    use crate::http::{Access, Handler, OpenRequest, accept_at_most, serve_connection};
 
     impl Handler for Access {
         fn access(&self) -> &Access {
             self
         }
 
-        async fn respond(&self, _: Request<Incoming>) -> Response {
+        async fn respond(&self, _: Request<Incoming>, _: &OpenRequest) -> Response {
             healthy()
         }
     }

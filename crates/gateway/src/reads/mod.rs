@@ -20,7 +20,6 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use self::link::{LinkEvent, WorkerLink};
-use crate::backpressure::Backpressure;
 use crate::in_flight::{TICKETS_EACH, large_part, split_ticket};
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
@@ -29,7 +28,6 @@ use crate::tuning::TUNING;
 
 pub(crate) struct Reads {
     pub(crate) application: Arc<dyn Application>,
-    pub(crate) backpressure: Arc<Backpressure>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) workers: Links,
     pub(crate) control: watch::Receiver<ControlLog>,
@@ -190,7 +188,7 @@ impl InFlightReads {
             pending.is_due = true;
             return;
         }
-        let Reads { backpressure, metrics, .. } = &self.reads;
+        let metrics = &self.reads.metrics;
         let Submission { calls, client, received, .. } = &mut pending.submission;
         if let Some(trace) = calls.take_trace(index) {
             trace.finish(&answer, &[]);
@@ -204,10 +202,7 @@ impl InFlightReads {
             client.expect(pending.unanswered);
             self.unflushed.push(number);
         }
-        // Small reads can ask for any amount of large replies, so limiting requests does not bound
-        // them.
-        let fits = large_part(answer).is_none()
-            || backpressure.unread_bytes.used() < TUNING.backlog.unread_bytes / 2;
+        let fits = large_part(answer).is_none() || client.takes_large_reply();
         client.write(tag, metrics, |out| match fits {
             true => write_answer(label, answer, out),
             false => Refusal::OVERLOADED.write(Some(label), out),

@@ -23,6 +23,7 @@ async fn gateway_without_log(access: Access) -> SocketAddr {
 
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const WINDOW_UPDATE: u8 = 8;
 
 /// An HTTP/2 connection that gives each response a window of no bytes.
@@ -49,13 +50,24 @@ impl Deaf {
 
     /// Returns the stream's number.
     async fn get(&mut self, path: &str) -> u32 {
+        self.ask("GET", path, &[]).await
+    }
+
+    /// The body of a POST never comes.
+    async fn ask(&mut self, method: &str, path: &str, headers: &[(&str, &str)]) -> u32 {
         let literal = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
-        let fields =
-            [(":method", "GET"), (":scheme", "http"), (":path", path), (":authority", "localhost")];
-        let block = fields.map(|(name, value)| [vec![0], literal(name), literal(value)].concat());
+        let fields = [
+            (":method", method),
+            (":scheme", "http"),
+            (":path", path),
+            (":authority", "localhost"),
+        ];
+        let fields = fields.iter().chain(headers);
+        let block = fields.flat_map(|(name, value)| [vec![0], literal(name), literal(value)]);
         let stream = self.next_stream;
         self.next_stream += 2;
-        self.send(HEADERS, 5, stream, &block.concat()).await;
+        let flags = if method == "GET" { 5 } else { 4 };
+        self.send(HEADERS, flags, stream, &Vec::from_iter(block.flatten())).await;
         stream
     }
 
@@ -164,6 +176,95 @@ async fn strangers_can_leave_only_so_many_responses_unread() {
     }
     assert!((1..40).contains(&open.len()), "{} connections are open", open.len());
     assert_eq!(Client::new(gateway).get("/healthz").await.status, 200);
+}
+
+fn heavy_and_light() -> Access {
+    let security = SecurityArgs { credentials: None, insecure: Insecure { insecure: false } };
+    let tokens = Tokens { call: Some("heavy".into()), admin: Some("light".into()) };
+    Access::new("127.0.0.1:1".parse().unwrap(), &security, &tokens).unwrap()
+}
+
+/// Opens a thousand streams on each of so many connections, and returns those that stay open.
+async fn open_streams(
+    gateway: SocketAddr,
+    connections: usize,
+    method: &str,
+    headers: &[(&str, &str)],
+) -> Vec<Deaf> {
+    let mut open = Vec::new();
+    for _ in 0..connections {
+        let mut deaf = Deaf::connect(gateway).await;
+        for _ in 0..1000 {
+            deaf.ask(method, "/healthz", headers).await;
+        }
+        // The first may be answered before the requests have been looked at.
+        let mut is_open = true;
+        for _ in 0..2 {
+            deaf.send(PING, 0, 0, &[0; 8]).await;
+            is_open &= deaf.hears(PING, 1).await;
+        }
+        open.extend(is_open.then_some(deaf));
+    }
+    open
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_streams_and_their_headers_take_only_their_clients_share() {
+    let _no_deadline_helps = hold_clock();
+    let gateway = gateway_without_log(heavy_and_light()).await;
+    let strangers = open_streams(gateway, 10, "GET", &[]).await;
+    assert!((1..5).contains(&strangers.len()), "{} connections are open", strangers.len());
+
+    // These are malformed, so hyper resets them by itself.
+    assert!(open_streams(gateway, 40, "GET", &[("connection", "close")]).await.len() < 40);
+
+    let mut headers = vec![("authorization", "Bearer heavy")];
+    let ordinary = open_streams(gateway, 40, "POST", &headers).await;
+    assert_eq!(ordinary.len(), 40);
+    headers.extend([("a", ""); 300]);
+    let swollen = open_streams(gateway, 3, "POST", &headers).await;
+    assert!(swollen.len() < 3);
+
+    let others = open_streams(gateway, 2, "POST", &[("authorization", "Bearer light")]).await;
+    assert_eq!(others.len(), 2);
+    assert_eq!(Client::new(gateway).get("/healthz").await.status, 200);
+}
+
+#[tokio::test]
+async fn one_tokens_unread_rejections_leave_room_for_the_calls_and_large_replies_of_others() {
+    let cluster = Cluster::default();
+    let gateway = cluster.start_gateway(heavy_and_light()).await;
+    cluster.replace_worker().await;
+    let (client, light) = (Client::new(gateway), [("authorization", &b"Bearer light"[..])]);
+    let _no_deadline_helps = hold_clock();
+    tokio::time::pause();
+    let junk = "x\n".repeat(10_000);
+    let head = "POST /v1/batch HTTP/1.1\r\nauthorization: Bearer heavy\r\ncontent-length: 20000";
+    let mut unread = Vec::new();
+    // Twenty at a time, until one is refused.
+    loop {
+        let (first, mut is_refused) = (unread.len(), false);
+        for _ in 0..20 {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_recv_buffer_size(4096).unwrap();
+            let mut socket = socket.connect(gateway).await.unwrap();
+            socket.write_all(format!("{head}\r\n\r\n{junk}").as_bytes()).await.unwrap();
+            unread.push(socket);
+        }
+        for socket in &mut unread[first..] {
+            let mut status = [0; 12];
+            let _ = socket.read_exact(&mut status).await;
+            is_refused |= !status.ends_with(b"200");
+        }
+        if is_refused {
+            break;
+        }
+    }
+    // Appends need the clock. The junk then keeps its memory for two more seconds.
+    tokio::time::resume();
+    for path in ["/v1/call/echo/k/say", "/v1/call/echo/large/say"] {
+        assert_eq!(client.send("POST", path, &light, "").await.status, 200, "{path}");
+    }
 }
 
 #[tokio::test]

@@ -89,7 +89,8 @@ fn submit_at(
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> usize {
-    let Ok(mut admitted) = in_flight.backpressure.admit(count) else { return 0 };
+    let unread = in_flight.backpressure.unread_bytes.of(None);
+    let Ok(mut admitted) = in_flight.backpressure.admit(count, &unread) else { return 0 };
     let name = &in_flight.application.functions()[usize::from(function)].name;
     let mut calls = Calls::default();
     for _ in 0..count {
@@ -104,7 +105,7 @@ fn submit_at(
             calls.push("i", key, flows, arguments).unwrap();
         }
     }
-    let (client, taken) = (ReplyWriter::new(to.clone(), &in_flight.backpressure), calls.len());
+    let (client, taken) = (ReplyWriter::new(to.clone(), &unread), calls.len());
     in_flight.submit(Submission::new(calls, client, &mut admitted, &in_flight.backpressure), now);
     taken
 }
@@ -323,7 +324,8 @@ fn large_errors_are_replaced_by_retry_as_large_results_are() {
     let (now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = in_flight(now);
     submit(&mut in_flight, 1, &client, now);
-    let _others = in_flight.backpressure.unread_bytes.charge(TUNING.backlog.unread_bytes / 2);
+    let _others =
+        in_flight.backpressure.unread_bytes.of(None).charge(TUNING.backlog.unread_bytes / 2);
     let (position, message) = (Position { epoch: 1, rank: 0 }, &"!".repeat(4096));
     let answer = Answer::Aborted { position, code: "long", message };
     in_flight.replied([Reply { ticket: 0, answer }].into_iter(), now);
