@@ -25,8 +25,9 @@ A compaction that is behind reads from the store in faster bursts. We did not me
 Sustained rewriting is slower once the store is mostly garbage, and some calls get `retry`. On a starved machine with a fast store, one run of 18 s committed 15% fewer profiles. A worker's epoch status has one more flag.
 
 **Still open.** Ceph cannot tell new data from the writes that free space, and the workers do not know its size. Space is freed only some seconds after a merge has ended, so the bound on the store is about five times the live data.
-`--store-gib` and its reserve hold 3.6 times the live data if the option is twice that. So heavy rewriting can still fill such a store, and it then stays full. We have calculated that, and not seen it. To avoid it, give `--store-gib` five times the data that is rewritten.
-`testing/known-bugs/rewriting-leaves-ceph-full.py` had checkpoints stop for over 30 s before these fixes.
+`--store-gib` and its reserve hold 3.6 times the live data if the option is twice that. So heavy rewriting can still fill such a store, and it may then stay full. To avoid it, give `--store-gib` five times the data that is rewritten.
+`testing/known-bugs/rewriting-leaves-ceph-full.py` shows it with 450 MB in 1 GiB. Checkpoints stopped for 30 s, where the script ends, with 1,617 MiB in an OSD. With its earlier 150 MB, the longest wait is now 7 s.
+The next thing to try is to tell the workers the store's size, so that they stop input before Ceph is full.
 
 **Attacked.** An independent check tried to find a live object that would be removed by force, only by reading. Ceph shares parts only between copies of an object, and Epochwright has it make none.
 A second check read the reserve's steps and the new pacing, and found nothing.

@@ -1,4 +1,4 @@
-"""H34: 150 MB of profiles are rewritten again and again in a bundled Ceph of 1 GiB. Checkpoints must not stop for over 30 s.
+"""H34: 450 MB of profiles are rewritten again and again in a bundled Ceph of 1 GiB. Checkpoints must not stop for over 30 s.
 
 The OSDs' files cannot take more than 6 GiB, and at most 3 GB go through the log."""
 import base64
@@ -8,7 +8,7 @@ from rig import *
 PROFILES = [base64.b64encode(os.urandom(190_000)).decode() for _ in range(61)]
 
 def rewrite(numbers):
-    calls = [{"id": uuid.uuid4().hex, "entity": "wallet", "key": f"p{n % 800}", "function": "set_profile", "args": {"profile": PROFILES[n % 61]}} for n in numbers]
+    calls = [{"id": uuid.uuid4().hex, "entity": "wallet", "key": f"p{n % 2400}", "function": "set_profile", "args": {"profile": PROFILES[n % 61]}} for n in numbers]
     return sum(reply["outcome"] == "committed" for reply in cluster.batch(calls, timeout=10))
 
 with Replicated() as cluster:
