@@ -135,7 +135,8 @@ fn is_finite(arguments: &impl Serialize) -> bool {
             other => other.as_f64().is_none_or(f64::is_finite),
         }
     }
-    let packed = rmp_serde::to_vec(arguments).unwrap_or_default();
+    let mut packed = Vec::new();
+    arguments.serialize(&mut rmp_serde::Serializer::new(&mut packed).with_human_readable()).ok();
     rmpv::decode::read_value(&mut &packed[..]).ok().is_none_or(|value| check(&value))
 }
 

@@ -83,27 +83,29 @@ impl Application {
     /// If there is already a type with the same name.
     #[must_use]
     pub fn with<E: Functions>(mut self) -> Self {
-        assert!(
-            self.functions.iter().all(|function| function.entity != E::NAME),
-            "two entity types are named `{}`; list each once, or use #[entity(name = \"...\")]",
-            E::NAME
-        );
-        self.types.push((TypeId::of::<E>(), self.functions.len() as u16));
+        self.add_functions(E::NAME, TypeId::of::<E>(), E::DECLARATIONS);
         self.declare(E::schema());
         self.shapes.insert(E::NAME, E::shapes().into_iter().collect());
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
         self.exports.push((E::NAME, E::export_fields));
-        for declaration in E::DECLARATIONS {
+        self.with_code(E::NAME, E::FIELDS_FINGERPRINT)
+            .with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
+            .with_fingerprints(E::NAME, crate::schema::fingerprints(E::field_types))
+    }
+
+    fn add_functions(&mut self, entity: &str, id: TypeId, declarations: &'static [Declaration]) {
+        assert!(
+            self.functions.iter().all(|function| function.entity != entity),
+            "two entity types are named `{entity}`; list each once, or use #[entity(name = \"...\")]"
+        );
+        self.types.push((id, self.functions.len() as u16));
+        for declaration in declarations {
             let Declaration { name, internal, .. } = *declaration;
-            self.functions.push(Function { entity: E::NAME.into(), name: name.into(), internal });
+            self.functions.push(Function { entity: entity.into(), name: name.into(), internal });
             self.declarations.push(declaration);
             self.argument_shapes.push(stored::arguments_shape(declaration.outline));
         }
         assert!(u16::try_from(self.functions.len()).is_ok(), "the limit is 65,535 functions");
-
-        self.with_code(E::NAME, E::FIELDS_FINGERPRINT)
-            .with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
-            .with_fingerprints(E::NAME, crate::schema::fingerprints::<E>())
     }
 
     /// Gives up the data of entity types that earlier versions stored under these names.

@@ -11,8 +11,6 @@ use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Entity;
-
 pub struct Probe<T: ?Sized>(PhantomData<T>);
 
 impl<T: ?Sized> Probe<T> {
@@ -59,11 +57,11 @@ pub fn signature(doc: &[&str], parameters: &[(&str, Value, bool)], result: Value
     Signature { doc: doc.join("\n"), arguments, result, read_only: false }
 }
 
-/// A hash of the structure of `E`'s fields, wherever their types are defined. The second is as
+/// A hash of the structure of an entity's fields, wherever their types are defined. The second is as
 /// commit 3d6868b had it.
-pub(crate) fn fingerprints<E: Entity>() -> [u64; 2] {
+pub(crate) fn fingerprints(field_types: fn(&mut SchemaGenerator) -> Vec<Value>) -> [u64; 2] {
     let mut generator = SchemaGenerator::default();
-    let mut all = json!([E::field_types(&mut generator), generator.take_definitions(false)]);
+    let mut all = json!([field_types(&mut generator), generator.take_definitions(false)]);
     remove_prose(&mut all);
     let present = all.to_string();
     remove_later_parts(&mut all);

@@ -102,6 +102,21 @@ async fn a_client_does_not_send_what_json_would_change() {
 }
 
 #[test]
+fn a_client_sends_an_infinity_that_its_type_writes_as_text() {
+    struct Limit;
+    impl serde::Serialize for Limit {
+        fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+            match out.is_human_readable() {
+                true => out.serialize_str("inf"),
+                false => out.serialize_f64(f64::INFINITY),
+            }
+        }
+    }
+    let arguments = std::collections::BTreeMap::from([("max", Some(Limit)), ("min", None)]);
+    assert!(Call::new("relay", "a", "take", &arguments).is_ok());
+}
+
+#[test]
 #[should_panic = "JSON cannot carry the argument"]
 fn neither_does_a_test() {
     Kit::new(application!(Relay)).entity::<Relay>("a").take(&[sample(2, true)]).ok();

@@ -19,8 +19,18 @@ const RUNTIME: [&str; 2] = ["epochwright", "epochwright-client"];
 
 /// The `Cargo.lock` of the package in this folder, and the hash. That is 0 if no crate counts.
 pub(crate) fn of_package(folder: &Path, is_binary: bool) -> Option<(PathBuf, u64)> {
-    let root = folder.ancestors().find(|it| it.join("Cargo.lock").is_file())?;
-    let lock = read(&root.join("Cargo.lock"))?;
+    // A package that has joined a workspace may still have its earlier lock file, which Cargo ignores.
+    let is_workspace =
+        |it: &&Path| read(&it.join("Cargo.toml")).is_some_and(|it| it.contains_key("workspace"));
+    let roots = folder.ancestors().find(is_workspace).into_iter().chain(folder.ancestors());
+    roots.map(|it| it.join("Cargo.lock")).find_map(|lock| {
+        let hash = by_lock(read(&lock)?.as_table(), folder, is_binary)?;
+        Some((lock, hash))
+    })
+}
+
+/// `None` if the lock file does not have the package.
+fn by_lock(lock: &Table, folder: &Path, is_binary: bool) -> Option<u64> {
     let mut walk = Walk {
         packages: lock.get("package")?.as_array_of_tables()?.iter().collect(),
         folders: BTreeMap::new(),
@@ -31,7 +41,7 @@ pub(crate) fn of_package(folder: &Path, is_binary: bool) -> Option<(PathBuf, u64
     let own = walk.packages.iter().find(|it| text(it, "name") == name && is_local(it))?;
     walk.add_dependencies_of(own, folder, is_binary);
     let hashes = walk.hashes.into_values().chain(build_script(folder));
-    Some((root.join("Cargo.lock"), hashes.fold(0, u64::wrapping_add)))
+    Some(hashes.fold(0, u64::wrapping_add))
 }
 
 struct Walk<'a> {
@@ -54,7 +64,7 @@ impl<'a> Walk<'a> {
             self.hashes.insert(id, hash);
             return self.locked_for(package).into_iter().for_each(|it| self.add(it));
         };
-        let code = [Some(fingerprint::of_folder(&folder.join("src"))), build_script(&folder)];
+        let code = [Some(fingerprint::of_folder(&sources(&folder))), build_script(&folder)];
         self.hashes.insert(id, code.into_iter().flatten().fold(hash, u64::wrapping_add));
         self.add_dependencies_of(package, &folder, false);
     }
@@ -132,6 +142,13 @@ fn tables(table: Option<&Item>) -> Vec<&Item> {
     entries(table).into_iter().map(|(_, it)| it).collect()
 }
 
+/// The folder of a library's root module.
+fn sources(package: &Path) -> PathBuf {
+    let manifest = read(&package.join("Cargo.toml"));
+    let root = manifest.as_ref().and_then(|it| it.get("lib")?.get("path")?.as_str());
+    package.join(root.unwrap_or("src/lib.rs")).with_file_name("")
+}
+
 fn build_script(package: &Path) -> Option<u64> {
     fingerprint::tokens(&package.join("build.rs")).map(fingerprint::fingerprint)
 }
@@ -159,7 +176,7 @@ fn only_in_binaries(src: &Path) -> BTreeSet<String> {
 mod tests {
     use std::fs;
 
-    const FILES: [(&str, &str); 12] = [
+    const FILES: [(&str, &str); 13] = [
         (
             "Cargo.toml",
             "[workspace.dependencies]\nrules = { path = 'rules', package = 'shop-rules' }\n\
@@ -186,6 +203,7 @@ mod tests {
              rules.workspace = true\n[target.'cfg(unix)'.dependencies]\nmoney = '2'\n\
              [dev-dependencies]\ntester = '1'",
         ),
+        ("shop/Cargo.lock", "[[package]]\nname = 'shop'\nversion = 'from before the workspace'"),
         ("shop/src/lib.rs", "use rules::fee;"),
         ("shop/src/main.rs", "use {cli, rules};"),
         ("shop/build.rs", "fn generate() {}"),
@@ -195,9 +213,9 @@ mod tests {
         ),
         ("rules/src/lib.rs", "/// Prose.\npub fn fee() -> u8 { 25 }"),
         ("rules/tests/all.rs", "fn tries() {}"),
-        ("patched/Cargo.toml", ""),
-        ("patched/src/lib.rs", "fn mended() { include_str!(\"rates.csv\"); }"),
-        ("patched/src/rates.csv", "euro,1"),
+        ("patched/Cargo.toml", "[lib]\npath = 'code/lib.rs'"),
+        ("patched/code/lib.rs", "fn mended() { include_str!(\"rates.csv\"); }"),
+        ("patched/code/rates.csv", "euro,1"),
     ];
 
     /// Of a new copy of the files, in which `word` has been changed.

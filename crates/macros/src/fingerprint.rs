@@ -22,7 +22,8 @@ pub(crate) fn files(folder: &Path) -> Vec<(PathBuf, TokenStream)> {
     let files = entries.filter_map(|entry| {
         let path = entry.path();
         if entry.file_type().ok()?.is_dir() {
-            return Some(files(&path));
+            // Cargo marks its output, which may lie beside a library's root module.
+            return (!path.join("CACHEDIR.TAG").exists()).then(|| files(&path));
         }
         path.extension().filter(|extension| *extension == "rs")?;
         Some(vec![(path.clone(), tokens(&path)?)])

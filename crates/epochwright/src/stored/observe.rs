@@ -22,8 +22,8 @@ use serde_json::{Value as Json, json};
 
 use super::tokens::{Token, walk};
 
-/// The numbers among which the variants of an enum are looked for.
-const NUMBERS: std::ops::RangeInclusive<i64> = -128..=1023;
+const MAX_NUMBER: i64 = 1023;
+const MAX_LENGTH: usize = 64;
 /// These bound the work for a type that nests without end, or in very many ways.
 const MAX_DEPTH: usize = 32;
 const MAX_DECODES: usize = 200_000;
@@ -42,6 +42,19 @@ pub(super) fn observe<T: Serialize + DeserializeOwned>(
     print: &dyn Fn(&T) -> String,
     has_schema: bool,
 ) -> Option<Json> {
+    // All else is the same for every type, and is compiled only once.
+    let read = |bytes: &[u8], take: &mut dyn FnMut(Token)| {
+        let value: T = super::read(bytes)?;
+        walk(&value, take)?;
+        Ok((rmp_serde::to_vec_named(&value).map_err(|error| error.to_string())?, print(&value)))
+    };
+    observe_by(&read, has_schema)
+}
+
+/// Decodes the bytes and walks the value. Returns what that writes, and what it prints.
+type Read<'a> = &'a dyn Fn(&[u8], &mut dyn FnMut(Token)) -> Result<(Vec<u8>, String), String>;
+
+fn observe_by(read: Read, has_schema: bool) -> Option<Json> {
     let decodes = Cell::new(0);
     let decode = |value: &Value| {
         decodes.set(decodes.get() + 1);
@@ -49,15 +62,13 @@ pub(super) fn observe<T: Serialize + DeserializeOwned>(
             return Err("the type is too large".into());
         }
         quietly(|| {
-            let value: T = super::read(&encode(value))?;
-            let bytes = rmp_serde::to_vec_named(&value).map_err(|error| error.to_string())?;
             let mut skipped = BTreeSet::new();
-            walk(&value, |token| {
+            let (bytes, printed) = read(&encode(value), &mut |token| {
                 if let Token::Skipped(name) = token {
                     skipped.insert(name);
                 }
             })?;
-            Ok(Reading { written: parse_stored(&bytes)?, printed: print(&value), skipped })
+            Ok(Reading { written: parse_stored(&bytes)?, printed, skipped })
         })
     };
     let mut observer = Observer { nodes: vec![json!({}); 2], inside: Vec::new(), has_schema };
@@ -75,7 +86,7 @@ fn quietly(decode: impl FnOnce() -> Result<Reading, String>) -> Result<Reading, 
     HOOK.call_once(|| {
         let usual = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
-            if !IS_OBSERVING.get() {
+            if !IS_OBSERVING.get() || cfg!(panic = "abort") {
                 usual(panic);
             }
         }));
@@ -134,9 +145,22 @@ fn identity(test: Test) -> Option<String> {
 
 /// Simple values, and the text that common libraries accept.
 fn scalars() -> impl Iterator<Item = Value> {
-    let texts = ["a", "1", "a@a.a", "a://a", "2000-01-01", "00:00:00", "2000-01-01T00:00:00"];
-    let texts = texts.into_iter().chain(["2000-01-01T00:00:00Z", ""]).map(Value::from);
+    let texts = "a 1 a@a.a a://a 2000-01-01 00:00:00 2000-01-01T00:00:00 2000-01-01T00:00:00Z \
+                 Mon Jan UTC US en 1.0.0 0.0.0.0 00000000-0000-0000-0000-000000000000";
+    let texts = texts.split(' ').chain([""]).map(Value::from);
     [1.into(), 0.into(), false.into()].into_iter().chain(texts)
+}
+
+/// What a type may accept that checks the length of a text, or reads a tuple with errors of its own.
+fn repetitions() -> impl Iterator<Item = Value> {
+    let texts = |len| ["a", "A", "1"].map(|it| it.repeat(len).into());
+    (2..=MAX_LENGTH)
+        .flat_map(move |len| texts(len).into_iter().chain([vec![Value::from(1); len].into()]))
+}
+
+/// The numbers among which the variants of an enum are looked for, and two years.
+fn all_numbers() -> impl Iterator<Item = i64> {
+    (-128..=MAX_NUMBER).chain([2000, 2001])
 }
 
 fn takes_numbers(test: Test) -> bool {
@@ -168,10 +192,11 @@ fn full_sample(test: Test, inside: &[Option<String>]) -> Option<Value> {
         Err(_) => {}
     }
     let is_accepted = |it: &Value| test(it.clone()).is_ok();
-    let numbers = || NUMBERS.map(Value::from).find(is_accepted);
+    let numbers = || all_numbers().map(Value::from).find(is_accepted);
     (scalars().find(is_accepted).or_else(|| list_sample(test, inside)))
         .or_else(|| Some(vec![0u8; 16].into()).filter(is_accepted))
         .or_else(|| takes_numbers(test).then(numbers)?)
+        .or_else(|| repetitions().find(is_accepted))
 }
 
 fn variant_sample(test: Test, name: &str, inside: &[Option<String>]) -> Option<Value> {
@@ -506,7 +531,7 @@ impl Observer {
                 let empty = [Value::Nil, Value::Array(Vec::new()), Value::Map(Vec::new())];
                 let names = variants(&part.test()).into_iter().map(Value::from);
                 let others = names.chain(scalars()).chain([true.into()]);
-                let mut all = empty.into_iter().chain(others).chain(NUMBERS.map(Value::from));
+                let mut all = empty.into_iter().chain(others).chain(all_numbers().map(Value::from));
                 let is_default = |it: Reading| it.written.is_nil() && it.printed == reading.printed;
                 let default = all.find(|it| part.read(it.clone()).is_ok_and(is_default))?;
                 (member["default"], member["is_omitted"]) = (encode(&default).into(), true.into());
@@ -587,7 +612,7 @@ fn code(member: &Place) -> Option<String> {
 /// An enum with `#[serde(other)]` reports no names. It also reads its variants by their index, which
 /// shows those without content.
 fn with_catch_all(place: &Place) -> Json {
-    let readings = (0..=*NUMBERS.end()).filter_map(|index| place.read(index.into()).ok());
+    let readings = (0..=MAX_NUMBER).filter_map(|index| place.read(index.into()).ok());
     let mut printed = Vec::from_iter(
         readings.filter_map(|it| Some((it.written.as_str()?.to_owned(), it.printed))),
     );
@@ -615,11 +640,17 @@ fn numbers(place: &Place) -> Option<Json> {
     if few.len() == 5 && !few.iter().any(is_name) || few.is_empty() && is_other_type {
         return Some(json!({}));
     }
-    let all = read(&mut { NUMBERS });
+    let all = read(&mut all_numbers());
     let names = Vec::from_iter(all.iter().filter(|it| is_name(it)));
     // Unless some text shows a number, every value is a variant, and one without a name here is unknown.
     let is_opaque = all.iter().all(|it| is_name(it) || !it.0.contains(|it: char| it.is_numeric()))
         && all.iter().filter(|(_, number)| (1..=127).contains(number)).count() < 127;
+    // Ten flags have a thousand sums, and every checkpoint has the shapes.
+    let is_sum = |(text, _): &(String, i64)| text.contains(" | ");
+    if names.iter().any(|it| is_sum(it)) {
+        let flags = Vec::from_iter(names.into_iter().filter(|it| !is_sum(it)));
+        return Some(json!({"names": flags, "is_flag": true}));
+    }
     Some(match names.is_empty() && !is_opaque {
         true => json!({}),
         false => json!({"names": names, "is_opaque": is_opaque}),

@@ -13,16 +13,16 @@ use serde_json::{Map, Value, json};
 use super::outline::Notes;
 
 /// The result is [`Shape::PLAIN`] if the type has none of those.
-pub fn shape(outline: impl FnOnce(&mut SchemaGenerator) -> Value) -> String {
-    describe(outline, false)
+pub fn shape(outline: impl Fn(&mut SchemaGenerator) -> Value) -> String {
+    describe(&outline, false)
 }
 
 /// The same for a function's arguments. Their own names are no reason for a shape.
 pub(crate) fn arguments_shape(outline: fn(&mut SchemaGenerator) -> Value) -> String {
-    describe(outline, true)
+    describe(&outline, true)
 }
 
-fn describe(outline: impl FnOnce(&mut SchemaGenerator) -> Value, is_arguments: bool) -> String {
+fn describe(outline: &dyn Fn(&mut SchemaGenerator) -> Value, is_arguments: bool) -> String {
     let mut generator = SchemaSettings::default()
         .with(|it| it.untagged_enum_variant_titles = true)
         .into_generator();
