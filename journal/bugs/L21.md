@@ -8,7 +8,7 @@
 
 The check also used to refuse every upgrade that stored a map with tuples or records as keys, because a library could not track such a key. Those maps are now compared like any other.
 
-**Test.** `a_map_whose_keys_are_not_text_is_compared_like_any_other`, `an_enum_keeps_its_numbers_wherever_it_is`, `wrapped_types_and_members_that_read_a_list_keep_their_places` and `a_stored_name_stays_with_its_variant_or_member`, in `crates/epochwright/tests/upgrades.rs`.
+**Test.** `a_map_whose_keys_are_not_text_is_compared_like_any_other`, `an_enum_keeps_its_numbers_wherever_it_is`, `wrapped_types_and_members_that_read_a_list_keep_their_places` and `a_stored_name_stays_with_its_variant_or_member`, in `testing/apps/chains/tests/upgrades.rs`.
 
 **Cost.** Every record and enum now has a shape, of about 20 to 40 bytes for each member or variant, in each cut that announces a checkpoint. The format is unchanged.
 

@@ -6,7 +6,7 @@
 
 **Fix.** They have both ([L21](L21.md)). For each stored name, the check finds what reads it in either version. If those differ in the code, that must be a rename: the old name has left the code, and the new one has only now entered it.
 
-**Test.** `a_stored_name_stays_with_its_variant_or_member` in `crates/epochwright/tests/upgrades.rs`, and a case in `python/tests/test_upgraded_values.py`.
+**Test.** `a_stored_name_stays_with_its_variant_or_member` in `testing/apps/chains/tests/upgrades.rs`, and a case in `python/tests/test_upgraded_values.py`.
 
 **Cost.** Merging two variants through an alias needs a conversion. So does giving a member a new name while another member takes its old one, unless that is done in two upgrades.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The history also records the shape of each function's arguments, in both languages, and keeps it while the function is absent. An upgrade reads each pending timer's arguments by both shapes, and is refused if they would mean something else, or lose a member, a digit or a repeated item. Arguments that no longer fit at all still fail when the timer falls due.
 
-**Test.** `the_arguments_of_a_pending_timer_keep_their_meaning`, in `crates/epochwright/tests/upgrades.rs` and in `python/tests/test_upgraded_values.py`.
+**Test.** `the_arguments_of_a_pending_timer_keep_their_meaning`, in `testing/apps/chains/tests/upgrades.rs` and in `python/tests/test_upgraded_values.py`.
 
 **Cost.** A cut that announces a checkpoint grows by the shapes of the functions that take records, enums, floats or sets. The format is unchanged. Earlier checkpoints have none, so a timer whose arguments need one is refused as a field is in [L6](L6.md), with the same remedies.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `#[value]` notes every default in its stored form. The macros take the standard containers apart as they are written, so a part without a schema hides only itself.
 
-**Test.** `every_kind_of_default_is_kept` and `an_enum_keeps_its_numbers_wherever_it_is`, in `crates/epochwright/tests/upgrades.rs`.
+**Test.** `every_kind_of_default_is_kept` and `an_enum_keeps_its_numbers_wherever_it_is`, in `testing/apps/chains/tests/upgrades.rs`.
 
 **Cost.** That of [L21](L21.md).
 
@@ -34,3 +34,9 @@ Such types now have shapes, so their cuts grow as in [L21](L21.md). An opaque pa
 
 **Attacked.** See [L21](L21.md). For the second fix, 160 pairs of types were generated: nine changes inside up to three of 18 containers, with and without `#[value]` and `JsonSchema`.
 That found the variants with content and a default under `flatten`, which are mended, and the untagged enum above. It refused harmless changes only inside untagged enums without a schema.
+
+An independent check observed 67 types, alone and as a member: those of `chrono`, `time`, `jiff`, `uuid`, `url`, `rust_decimal`, `semver` and `bitflags`, validators, and recursive ones. None crashed, hung or printed, and the slowest took 0.5 s without optimization.
+But a plain struct was opaque, so that every upgrade needed a declaration, if it required a `time::OffsetDateTime`, a `chrono::Weekday`, a currency code or a year. More values are tried now (`a_member_that_checks_its_value_hides_nothing`).
+A struct that checks one member against another is still opaque. Flags had a name for each of their sums, and now have one for each bit (`plain_flags_keep_their_bits_and_have_a_short_shape`).
+A default that reads the clock, or a random one in a skipped member, gives each process another shape. Nodes never compare shapes with each other, so at worst an upgrade is refused.
+Five of the fix's tests were run on the code before it, and failed. The file of tests took 17 minutes of CPU time to compile, so it has moved to a package that is not optimized, where it takes about 1.5.

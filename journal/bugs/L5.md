@@ -6,7 +6,7 @@
 
 **Fix.** One comparison, `crates/epochwright/src/stored/loss.rs`, serves both languages. It finds every stored part again in what the new type has read, with exactly the same value, and refuses whatever it cannot find. It also checks the old type of a conversion. For members that are left out, each version records its defaults in the schema history, as [L6](L6.md) describes, in both languages.
 
-**Test.** `crates/epochwright/tests/upgrades.rs`, from `a_part_of_a_tagged_enum_is_not_lost_either` on, and `python/tests/test_upgraded_values.py`, which also generates 3,000 pairs of types and compares each verdict with a model.
+**Test.** `testing/apps/chains/tests/upgrades.rs`, from `a_part_of_a_tagged_enum_is_not_lost_either` on, and `python/tests/test_upgraded_values.py`, which also generates 3,000 pairs of types and compares each verdict with a model.
 
 **Cost.** A value whose encoding changes is parsed twice more during the check. Some harmless changes now need a conversion, because they cannot be told from harmful ones: in Rust, an `alias` on a flattened member or on the tag of an internally tagged enum, and a new `skip_serializing_if` on a flattened member; in both languages, text that the new type writes in another way. A `#[value]` now shows the default of a member with `skip_serializing_if`, and the variants of an enum with `into`, in its JSON Schema, which changes the version of such an application.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A timer is data of the type that set it, so that type must be kept, renamed or dropped by declaration. The same holds for the type that it calls. A timer of a dropped type could not be cancelled either, so it now fails with `unknown_function`, also if it calls another type.
 
-**Test.** `a_timer_is_data_of_its_type_and_needs_the_type_that_it_calls` and `the_timers_of_a_dropped_type_call_nothing` in `crates/epochwright/tests/upgrades.rs`.
+**Test.** `a_timer_is_data_of_its_type_and_needs_the_type_that_it_calls` and `the_timers_of_a_dropped_type_call_nothing` in `testing/apps/chains/tests/upgrades.rs`.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The check looks that number up in the history's list of conversions, and then applies the rule for plain fields: the new version must have those same conversions. The history is right for every entry, because each earlier upgrade has passed the same check.
 
-**Test.** `an_entry_is_not_read_as_if_it_had_been_through_another_conversion` in `crates/epochwright/tests/upgrades.rs`.
+**Test.** `an_entry_is_not_read_as_if_it_had_been_through_another_conversion` in `testing/apps/chains/tests/upgrades.rs`.
 
 **Cost.** None. Entries keep their format.
 

@@ -11,3 +11,5 @@
 **Cost.** A client can no longer pass a value whose type drops a part on purpose, such as a skipped member that is not at its default. A call by name that has a `null` is encoded twice.
 
 **Limits.** A call by name sends the JSON that serde writes, which has `null` for `Some(None)`. `serde_json::json!` turns a NaN into `null` before the client sees it.
+
+**Attacked.** An independent check found that a call by name was refused if its type writes an infinity as text in JSON, and as a number otherwise. It now looks at the form for JSON (`a_client_sends_an_infinity_that_its_type_writes_as_text`).

@@ -51,3 +51,6 @@ A copy is now recorded before it starts (`test_a_copy_is_recorded_before_it_can_
 Commit 161bbe7 already gave nodes different versions for an unused member of a class `Config`, or for a `POD_NAME` that is only logged. Under the Helm chart, no such cluster could form.
 The members of a class that only holds settings now count one by one (`test_a_member_of_a_class_of_settings_is_in_the_version_only_if_it_may_be_used`). `POD_NAME` and `POD_IP` are left out as `HOSTNAME` is, so nothing notices a result that depends on them.
 That check also took a package in an editable install through an edit, a crash and an upgrade, on data of commit 161bbe7. Each reply came from the right code.
+For Rust, an independent check built a small workspace. Its hash followed a changed dependency, from a path and from a registry, in incremental builds. It stayed the same in another folder, in a release build, with vendoring, with a new lock file, and with an unrelated member changed.
+It missed a library whose root is not in `src`, and took a member's leftover `Cargo.lock` for the workspace's. Both are mended, and are in the test. It still misses a dependency's file that only an edition before 2021 can split into tokens, as with `#a#b`.
+Another member of the workspace changes the hash if it turns on an optional dependency of a crate that counts.
