@@ -32,11 +32,15 @@ which took about 0.1 s for each partition on a busy machine, and gets 503 if Kaf
 **A fifth fix.** Kafka forgets such an offset after `offsets.retention.minutes`, a week by default. So the worker that drops old events commits them again every hour.
 In a topic with an operator's own `retention.ms`, it notes each partition's newest record every minute, if that has changed. The same test covers both. Each note takes one or two short-lived clients.
 
+**A sixth fix.** A cursor had no hash for a partition whose events had all been dropped before its reader came, and the `end` of `/v1/topics` had none for an empty partition. After a return to an older copy, such a cursor skipped events.
+Now both take the hash of the last dropped record. The test is `a_cursor_expires_with_an_older_copy_although_its_reader_came_after_all_were_dropped`.
+A request without a cursor asks for that hash in each partition that has dropped events, four at a time. On Kafka that takes about 0.1 s, or some seconds if the group's broker does not answer.
+
 **Still open.** Kafka does not sync these offsets, and forgets them if no worker runs for a week. There is none for a record that could not be noted.
 An operator's own `retention.ms` also leaves none if it drops only some of a partition's segments, or drops the newest record within a minute.
 A cursor is then believed if all brokers went back to an older copy, and each partition in which it is ahead of that copy has since been dropped exactly up to it.
 Its reader gets 200 in place of 410, and is not told of events that it has missed. Refusing all such cursors would expire every reader of a quiet topic.
-A cursor also has no hash for a partition from which its reader has read nothing, so only its other partitions are checked.
+A new reader's cursor also has no hash for dropped records if the log did not answer when it was made.
 On the embedded log, a cursor is believed for a record that was dropped by an earlier build, while it was damaged, or while the disk was full.
 `a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events` shows it, and is expected to fail.
 
@@ -44,3 +48,4 @@ On the embedded log, a cursor is believed for a record that was dropped by an ea
 `purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.
 A webhook whose cursor was made before these fixes posts all kept events again, logs why, and counts a gap. It skips none. That was only read.
 Another put a whole replicated cluster back from a copy, let all four partitions grow to the offsets of a lost cursor, and purged them. The lost cursor got 410 and the new one 200. While a broker froze, the lost one got 503 or 410.
+A third read the fifth fix, and found no way in which a renewed or early note expires a good cursor: a note is the hash of the record that the cursor's reader had there. It found the gap that the sixth fix closes.

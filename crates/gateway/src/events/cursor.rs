@@ -102,7 +102,7 @@ impl Cursor {
         }
     }
 
-    fn mark(&self, partition: usize) -> Option<Mark> {
+    pub(super) fn mark(&self, partition: usize) -> Option<Mark> {
         self.marks.get(partition).copied().flatten()
     }
 

@@ -20,7 +20,7 @@ use std::time::Duration;
 use epochwright_cluster::{ControlLog, Cut};
 use epochwright_engine::{Action, BatchWriter, GatewayId, Request, check_topic};
 use epochwright_log::{Log, LogError, Offset, Stream, Topics};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use percent_encoding::percent_decode_str;
 use prometheus_client::metrics::counter::Counter;
@@ -97,7 +97,9 @@ impl Events {
         let (events, mut end) = (cursor.distance_to(&ends(&bounds)), Vec::new());
         if events > 0 {
             let lasts = Vec::from_iter(bounds.iter().map(|kept| kept.clone().next_back()));
-            cursor.marks = read_marks(&*log.topics(), topic, &bounds, lasts).await?;
+            let marks = read_marks(&*log.topics(), topic, &bounds, lasts).await?;
+            let mark = |at: usize| if bounds[at].is_empty() { cursor.mark(at) } else { marks[at] };
+            cursor.marks = (0..bounds.len()).map(mark).collect();
         }
         cursor.next = ends(&bounds);
         cursor.write(&mut end);
@@ -169,6 +171,11 @@ impl Events {
         cursor.next.truncate(bounds.len());
         cursor.check(&bounds)?;
         check_marks(&*topics, topic, &cursor, &bounds).await?;
+        if is_new {
+            // A reader without a cursor needs no check, so it is not refused for want of marks.
+            let marks = dropped_marks(&*topics, topic, &bounds, |at| bounds[at].start > 0);
+            cursor.marks = marks.await.unwrap_or_default();
+        }
         Ok((cursor, bounds))
     }
 
@@ -229,14 +236,26 @@ async fn check_dropped_marks(
     cursor: &Cursor,
     bounds: &[Range<Offset>],
 ) -> Result<(), Refusal> {
-    for (partition, kept) in bounds.iter().enumerate() {
-        if cursor.marks_last_dropped(partition, kept) {
-            let digest = topics.last_dropped(topic, partition, kept.start).await;
-            cursor
-                .check_mark(partition, digest.map_err(|_| UNAVAILABLE)?.map(Mark::from_digest))?;
+    let is_marked = |at| cursor.marks_last_dropped(at, &bounds[at]);
+    let found = dropped_marks(topics, topic, bounds, is_marked).await.map_err(|_| UNAVAILABLE)?;
+    (0..).zip(found).try_for_each(|(partition, found)| cursor.check_mark(partition, found))
+}
+
+/// For each partition that is wanted, the mark of its last dropped record, if the log remembers it.
+async fn dropped_marks(
+    topics: &dyn Topics,
+    topic: &str,
+    bounds: &[Range<Offset>],
+    is_wanted: impl Fn(usize) -> bool,
+) -> Result<Vec<Option<Mark>>, LogError> {
+    let find = |(at, is_wanted): (usize, bool)| async move {
+        if !is_wanted {
+            return Ok(None);
         }
-    }
-    Ok(())
+        Ok(topics.last_dropped(topic, at, bounds[at].start).await?.map(Mark::from_digest))
+    };
+    let wanted = Vec::from_iter((0..bounds.len()).map(|at| (at, is_wanted(at))));
+    stream::iter(wanted).map(find).buffered(TUNING.events.dropped_marks_at_once).try_collect().await
 }
 
 /// For each partition, the mark of the record at its `wanted` offset, unless damage hides it.

@@ -242,6 +242,21 @@ async fn drop_the_place_of_a_lost_event(is_forgotten: bool) {
 }
 
 #[tokio::test]
+async fn a_cursor_expires_with_an_older_copy_although_its_reader_came_after_all_were_dropped() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    cluster.change(|state| state.first_event = 4);
+    let topic = client.get("/v1/topics/tickets").await.lines().remove(0);
+    let after = format!("{ALL}&after={}", topic["end"].as_str().unwrap());
+    assert_eq!(client.get(&after).await.status, 200);
+
+    cluster.change(|state| (_, state.first_event) = (state.events.truncate(2), 0));
+    publish(&cluster, 10..15);
+    assert_eq!(client.get(&after).await.status, 410, "it skips two events");
+}
+
+#[tokio::test]
 async fn a_cursor_is_not_believed_while_damage_hides_its_last_event() {
     let (cluster, gateway) = Cluster::start().await;
     let client = Client::new(gateway);
