@@ -32,3 +32,6 @@ Our connection knows the mechanisms PLAIN and SCRAM, and no OpenSSL engines or p
 
 **Attacked.** An independent check tried two nodes that are cut off from different brokers, by reading. They handed a partition between those two brokers for ever, and never tried the third. That is mended.
 A second check ran the test of TLS with SCRAM-SHA-256 and with SCRAM-SHA-512 against Kafka, and both passed. It read the checks of certificates and names, and found none weaker than librdkafka's.
+A third found that late topics were moved one after another, with three requests each. Many topics of events could so keep the input topic waiting until its leader had dropped its followers, and after a timeout the next topic took a late answer for its own. One election now moves them all.
+It then cut each broker's two ports, for clients and for controllers, twice under load and without the watchdog. A call that was sent 1 s after the cut committed within 6 s each time.
+A broker of the bundled Kafka that stalls for 1 s can now lose its place in the order of replicas. Kafka replaces it after the same time, and never moves leaders back, so that adds no failover.

@@ -71,9 +71,7 @@ fn replace_unreachable(brokers: &Brokers) -> anyhow::Result<()> {
         if topics.is_empty() {
             return Ok(());
         } else if began.elapsed() >= wait {
-            let elect = |topic| kafka.elect(topic, "cannot be reached", |_, id| is_silent(id));
-            // A topic that cannot be moved must not hold up the others.
-            return Vec::from_iter(topics.into_iter().map(elect)).into_iter().collect();
+            return kafka.elect(topics, "cannot be reached", |_, id| is_silent(id));
         }
         thread::sleep(TUNING.kafka.late);
     }
@@ -147,7 +145,7 @@ impl TriedLeaders {
         failed.retain(|it| self.tried.contains(&(it.partition_index, it.leader_id)));
         if !failed.is_empty() {
             let was_tried = |partition, broker| self.tried.contains(&(partition, broker));
-            kafka.elect(described, "does not serve a record intact", was_tried)?;
+            kafka.elect(vec![described], "does not serve a record intact", was_tried)?;
         }
         // Every broker must have heard of the last election, or the old leader would be asked again.
         thread::sleep(TUNING.kafka.request_timeout);
@@ -176,40 +174,46 @@ impl Kafka {
     }
 
     /// Has each of the listed partitions led by an in-sync replica for which `is_bad` does not hold.
+    /// All go in one request, since their leader may be about to drop its followers.
     fn elect(
         &mut self,
-        MetadataResponseTopic { name, partitions, .. }: MetadataResponseTopic,
+        topics: Vec<MetadataResponseTopic>,
         fault: &str,
         is_bad: impl Fn(i32, BrokerId) -> bool,
     ) -> anyhow::Result<()> {
         let (mut orders, mut leaders) = (Vec::new(), BTreeSet::new());
-        for mut partition in partitions {
-            let index = partition.partition_index;
-            let can_lead = |id: &BrokerId| partition.isr_nodes.contains(id) && !is_bad(index, *id);
-            if put_first(&mut partition.replica_nodes, can_lead) {
-                let order = ReassignablePartition::default().with_partition_index(index);
-                orders.push(order.with_replicas(Some(partition.replica_nodes)));
-                leaders.insert(partition.leader_id.0);
+        for topic in topics {
+            let mut moved = ReassignableTopic::default().with_name(topic.name.unwrap_or_default());
+            for mut it in topic.partitions {
+                let index = it.partition_index;
+                let can_lead = |id: &BrokerId| it.isr_nodes.contains(id) && !is_bad(index, *id);
+                if put_first(&mut it.replica_nodes, can_lead) {
+                    let order = ReassignablePartition::default().with_partition_index(index);
+                    moved.partitions.push(order.with_replicas(Some(it.replica_nodes)));
+                    leaders.insert(it.leader_id.0);
+                }
             }
+            orders.extend(Some(moved).filter(|it| !it.partitions.is_empty()));
         }
         ensure!(!orders.is_empty(), "no other replica is in sync");
-        let topic = &name.unwrap_or_default();
         let timeout = TUNING.kafka.request_timeout.as_millis() as i32;
         // A new order would replace the goal of an operator's reassignment.
         let moving = ListPartitionReassignmentsRequest::default().with_topics(None);
         let moving = self.0.call(0, moving.with_timeout_ms(timeout))?;
         ensure!(moving.error_code == 0, "Kafka refuses with code {}", moving.error_code);
-        ensure!(moving.topics.iter().all(|it| it.name != *topic), "its replicas are being moved");
+        orders.retain(|topic| moving.topics.iter().all(|it| it.name != topic.name));
+        ensure!(!orders.is_empty(), "its replicas are being moved");
 
-        tracing::warn!(topic = %topic.0, ?leaders, "a leader {fault}; having others take over");
-        let moved = TopicPartitions::default()
-            .with_topic(topic.clone())
-            .with_partitions(orders.iter().map(|it| it.partition_index).collect());
-        let orders = ReassignableTopic::default().with_name(topic.clone()).with_partitions(orders);
-        let reorder = AlterPartitionReassignmentsRequest::default().with_topics(vec![orders]);
+        let topics = Vec::from_iter(orders.iter().map(|topic| topic.name.as_str()));
+        tracing::warn!(?topics, ?leaders, "a leader {fault}; having others take over");
+        let moved = Vec::from_iter(orders.iter().map(|topic| {
+            let partitions = topic.partitions.iter().map(|it| it.partition_index).collect();
+            TopicPartitions::default().with_topic(topic.name.clone()).with_partitions(partitions)
+        }));
+        let reorder = AlterPartitionReassignmentsRequest::default().with_topics(orders);
         let code = self.0.call(0, reorder.with_timeout_ms(timeout))?.error_code;
         ensure!(code == 0, "Kafka refuses with code {code}");
-        let elect = ElectLeadersRequest::default().with_topic_partitions(Some(vec![moved]));
+        let elect = ElectLeadersRequest::default().with_topic_partitions(Some(moved));
         let code = self.0.call(2, elect.with_timeout_ms(timeout))?.error_code;
         ensure!(code == 0, "Kafka refuses with code {code}");
         Ok(())
@@ -245,10 +249,12 @@ mod tests {
         };
         let both = vec![BrokerId(0), BrokerId(1)];
         let partition = MetadataResponsePartition::default().with_replica_nodes(both.clone());
-        let topic = MetadataResponseTopic::default().with_name(Some(TopicName("a".into())));
+        let partitions = vec![partition.with_isr_nodes(both)];
+        let topic = MetadataResponseTopic::default().with_partitions(partitions);
+        let topics = ["a", "b"].map(|name| topic.clone().with_name(Some(TopicName(name.into()))));
         let metadata = MetadataResponse::default()
             .with_brokers(vec![broker(0), broker(1)])
-            .with_topics(vec![topic.with_partitions(vec![partition.with_isr_nodes(both)])]);
+            .with_topics(topics.into());
         let lag = DescribeConfigsResourceResult::default().with_value(Some("0".into()));
         let configs = DescribeConfigsResponse::default()
             .with_results(vec![DescribeConfigsResult::default().with_configs(vec![lag])]);
@@ -288,9 +294,10 @@ mod tests {
             }
         });
         let brokers = Brokers::new(&[format!("127.0.0.1:{}", ports[1])], None).unwrap();
-        *brokers.doubts.0.lock() = Some(["a".into()].into());
+        *brokers.doubts.0.lock() = Some(["a".into(), "b".into()].into());
         replace_unreachable(&brokers).unwrap();
-        assert_eq!(requests.try_iter().last(), Some(ApiKey::ElectLeaders));
+        let from_election = requests.try_iter().skip_while(|key| *key != ApiKey::ElectLeaders);
+        assert_eq!(Vec::from_iter(from_election), [ApiKey::ElectLeaders], "one for all topics");
         assert!(refusals.try_iter().count() <= 1);
     }
 
