@@ -23,6 +23,8 @@ The runner of the known bugs took a script that could not be compiled for a brok
 `conforms_over_tls_and_sasl_and_says_why_it_is_refused` failed now and then, for two reasons. It listened for a warning with a logger for its own task. While that is a process's only logger, `tracing` turns a message off for good if another thread reaches it first,
 as a test does that waits for its own Kafka. It failed beside such a test, and passed with a logger for the whole process.
 It also allows no append to fail, although its Kafka fails over after a stall of 1 s, and a new JVM once took over 5 s for its first appends on starved cores. So most tests that stop no broker now give Kafka its default timeouts, and first wait until every broker is in sync and has served traffic. Their assertions are unchanged.
+An independent check confirmed the cause in `tracing`'s source, and gave the launcher's timeouts back to the one of these tests that injects a fault, a damaged record. The tests that stop brokers still start their traffic on a cold Kafka with those timeouts.
+It also found that two listeners of one broker could draw the same port on different hosts, which Kafka refuses. No port is now given twice.
 
 All 174 planted bugs were run, at or just after commit 161bbe7c, and two were not found. A report that is never sent again now only costs an eviction, which the simulator allows. That bug has moved to the transcripts, which find it. Nothing noticed that a worker was blamed for an outage of the log. `a_worker_that_cannot_append_is_blamed_only_for_the_time_in_which_others_could` now does.
 

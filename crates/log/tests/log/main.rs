@@ -14,12 +14,17 @@ mod topics;
 mod traffic;
 
 /// An address whose port, and the next two, stay free across a restart, because no other test uses
-/// its host.
+/// its host. No port is given twice, since Kafka refuses two listeners with one port on any hosts.
 fn free_address() -> String {
-    let [a, b] = rand::random::<[u8; 2]>();
-    std::net::TcpListener::bind(format!("127.{a}.{b}.2:0"))
-        .unwrap()
-        .local_addr()
-        .unwrap()
-        .to_string()
+    static GIVEN: parking_lot::Mutex<Vec<u16>> = parking_lot::Mutex::new(Vec::new());
+    let mut given = GIVEN.lock();
+    loop {
+        let [a, b] = rand::random::<[u8; 2]>();
+        let listener = std::net::TcpListener::bind(format!("127.{a}.{b}.2:0")).unwrap();
+        let address = listener.local_addr().unwrap();
+        if given.iter().all(|port| port.abs_diff(address.port()) > 2) {
+            given.push(address.port());
+            return address.to_string();
+        }
+    }
 }
