@@ -21,6 +21,8 @@ and a message that only closes the segment would reach other consumers. To erase
 One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.
 Three more ways were weighed and not built. A transaction's marker would close the segment unseen, but it takes an offset, so every waiting reader's cursor would expire.
 Removing each replica and adding it again leaves the partition with two copies meanwhile. A short loan of a busy topic brings back the loss that this bug was about.
+One way worked when tried by hand on the bundled Kafka, and is not built in yet. A leader closes its segment before it checks a batch's producer, so a batch with a late timestamp and the producer epoch -2 closes it and is then refused, without taking an offset.
+After each replica had been elected in turn and sent one, no byte was left. It costs three elections for each such partition, and rests on an order of checks that Kafka does not promise.
 An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
 
 **Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.
