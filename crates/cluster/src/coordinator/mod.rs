@@ -157,7 +157,7 @@ impl Coordinator {
             ControlRecord::Upgrade(upgrade) => {
                 return self.upgrade = is_live.then_some((*upgrade, now));
             }
-            ControlRecord::Intent(intent) => return self.moves.read(now, intent),
+            ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.log.view()),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();
                 self.balance.imbalance = None;

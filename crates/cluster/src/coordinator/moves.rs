@@ -13,6 +13,7 @@
 //! drops out and tries again later. A member that is stuck still commits, and the rest may have no room
 //! for its partitions. So it is not evicted. The move is planned again, and gives it nothing new.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochwright_engine::WorkerIndex;
@@ -26,7 +27,7 @@ pub(super) struct Moves {
     current: Option<SeenIntent>,
     /// Until then, the last record that this coordinator proposed may be on its way.
     quiet_until: Duration,
-    /// The fingerprint of the last intent that it proposed in order to avoid stuck members.
+    /// The fingerprint of the last intent that avoids stuck members, whoever has proposed it.
     detour: Option<u64>,
 }
 
@@ -42,8 +43,13 @@ struct SeenIntent {
 }
 
 impl Moves {
-    pub(super) fn read(&mut self, now: Duration, intent: &Intent) {
+    pub(super) fn read(&mut self, now: Duration, intent: &Intent, view: Option<&View>) {
         let fingerprint = intent.fingerprint();
+        if let Some((before, view)) = self.current.as_ref().zip(view)
+            && is_detour(view, &before.intent.view, &intent.view)
+        {
+            self.detour = Some(fingerprint);
+        }
         let same = self.seen(now).filter(|seen| seen.fingerprint == fingerprint);
         let ready_since = same.and_then(|it| it.ready_since).or(intent.ready.then_some(now));
         let first_read = same.map_or(now, |seen| seen.first_read);
@@ -83,13 +89,8 @@ impl Moves {
                 if includes_changes(health, &seen.intent.view.members, members)
                     && !(lacks_memory && self.detour == Some(seen.fingerprint)) =>
             {
-                match seen.around_stuck_members(now, health) {
-                    Some(intent) => {
-                        self.detour = Some(intent.fingerprint());
-                        Some(ControlRecord::Intent(intent))
-                    }
-                    None => seen.follow_up(now, health),
-                }
+                let detour = seen.around_stuck_members(now, health);
+                detour.map(ControlRecord::Intent).or_else(|| seen.follow_up(now, health))
             }
             _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
         }?;
@@ -218,6 +219,19 @@ impl SeenIntent {
         (ready != self.intent.ready || now - self.last_read >= TUNING.views.intent_interval)
             .then(|| ControlRecord::Intent(Intent { view: view.clone(), ready }))
     }
+}
+
+/// Whether `new` differs from the plan `before` only in that some members of `view` lose all their gains.
+fn is_detour(view: &View, before: &View, new: &View) -> bool {
+    let gains = |worker: WorkerIndex| {
+        let old = view.index_of(&new.members[usize::from(worker)]);
+        new.placement
+            .owned_by(worker)
+            .any(|id| view.placement.owners.get(id as usize) != old.as_ref())
+    };
+    let owners = before.placement.owners.iter().zip(&new.placement.owners);
+    let losers = BTreeSet::from_iter(owners.filter(|(a, b)| a != b).map(|(before, _)| *before));
+    before.members == new.members && !losers.is_empty() && !losers.into_iter().any(gains)
 }
 
 /// Whether `these` admit everyone whom `those` admit, and release everyone whom `those` release.

@@ -643,6 +643,31 @@ fn a_stuck_member_is_asked_again_if_the_others_have_no_room_for_its_gains() {
 }
 
 #[test]
+fn either_coordinator_asks_a_stuck_member_again() {
+    for lost in 0..2 {
+        let mut rig = Rig::running(3);
+        (rig.workers[0].reads_hang, rig.workers[2].leaving) = (true, true);
+        rig.run(1000);
+        let planned = |rig: &Rig| rig.owned(&rig.intent.as_ref().unwrap().view, 1);
+        assert!((0..3000).any(|_| rig.run(10) == 0 && planned(&rig) > 512));
+        rig.frozen.push(Coordinator(lost));
+        (rig.workers[1].preloads, rig.workers[1].lacks_memory) = (false, true);
+        assert_eq!((rig.run(2000), planned(&rig)), (0, 512), "without coordinator {lost}");
+    }
+}
+
+#[test]
+fn a_member_that_was_stuck_gets_its_share_once_its_reads_work() {
+    let mut rig = Rig::running(3);
+    (rig.workers[0].reads_hang, rig.workers[2].leaving) = (true, true);
+    assert!((0..300).any(|_| rig.run(100) == 1));
+    rig.kill(2);
+    assert_eq!((rig.run(130_000), rig.members()), (0, vec![0, 1]));
+    rig.workers[0].reads_hang = false;
+    assert_eq!((rig.run(5000), rig.owned(rig.view(), 0)), (1, 512));
+}
+
+#[test]
 fn a_newcomer_whose_preload_advances_is_waited_for() {
     let mut rig = Rig::running(2);
     rig.start(2);
