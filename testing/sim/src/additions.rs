@@ -36,7 +36,7 @@ pub(crate) struct Clocks {
     /// They have made up half of the cluster, or of its first view, so its time may be anything.
     may_have_misled: bool,
     /// When the last worker began each epoch that has no cut yet.
-    pub(crate) began: BTreeMap<(ViewNumber, Epoch), Duration>,
+    began: BTreeMap<(ViewNumber, Epoch), Duration>,
 }
 
 /// Runs one seed. `trace` prints what happens.
@@ -53,11 +53,11 @@ pub(crate) async fn nudge_clocks(world: &World) {
     while world.is_fault_period() && !is_steady {
         world.sleep_random(0..2000).await;
         let host = world.below(world.size.get()) % world.config.hosts;
-        let clock = TRUE_CLOCK + world.below(6_000_000) as u64 - 3_000_000;
+        let error = world.below(6_000_000) as i64 - 3_000_000;
         let workers = (0..world.size.get()).filter(|index| index % world.config.hosts == host);
         for worker in workers.filter_map(|index| world.live_worker(index)) {
-            world.trace(format_args!("host {host}: its clock is set wrong"));
-            worker.clock.set(clock);
+            world.trace(format_args!("host {host}: its clock is set wrong, by {error} us"));
+            worker.clock.set(TRUE_CLOCK.saturating_add_signed(error));
             world.clocks.borrow_mut().wrong.insert(worker.member.machine().into());
         }
     }
@@ -75,6 +75,18 @@ impl World {
     /// The time of the last accepted cut.
     pub(crate) fn cluster_time(&self) -> u64 {
         self.log.borrow().control.last_cut().map_or(0, |cut| cut.stamp.time)
+    }
+
+    /// Workers learn the time from an epoch's clocks before it has a cut, and it may never get one.
+    pub(crate) fn note_beginning(&self, view: ViewNumber, epoch: Epoch, at: Duration) {
+        let (log, mut clocks) = (self.log.borrow(), self.clocks.borrow_mut());
+        clocks.began.insert((view, epoch), at);
+        let is_new = !log.cuts.contains_key(&epoch);
+        if let Some(view) = log.control.view().filter(|it| is_new && it.number == view) {
+            let hosts = BTreeSet::from_iter(view.members.iter().map(|member| member.machine()));
+            let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
+            clocks.may_have_misled |= 2 * wrong > hosts.len().max(log.control.machines().into());
+        }
     }
 
     /// While most clocks are right, an epoch's time is one at which it may really have begun.

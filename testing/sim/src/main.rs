@@ -82,6 +82,9 @@ struct Kind {
     /// Erase data that an upgrade has dropped, as a purge does. `--mixed` leaves this out too
     #[arg(long)]
     erasures: bool,
+    /// Spill redo logs in small pieces, and lose all workers meanwhile. `--mixed` leaves this out too
+    #[arg(long)]
+    pieces: bool,
 }
 
 impl Kind {
@@ -98,6 +101,7 @@ impl Kind {
             Self { shared_reads: true, .. } => epochwright_sim::shared_reads,
             Self { stalls: true, .. } => epochwright_sim::stalls,
             Self { erasures: true, .. } => epochwright_sim::erasures,
+            Self { pieces: true, .. } => epochwright_sim::pieces,
             _ => epochwright_sim::run,
         }
     }

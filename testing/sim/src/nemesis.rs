@@ -296,7 +296,7 @@ async fn pause(world: &World, scope: &Scope) {
     scope.resume();
 }
 
-async fn trouble(world: &World, troubles: Vec<NetworkFault>) {
+pub(crate) async fn trouble(world: &World, troubles: Vec<NetworkFault>) {
     world.trace(format_args!("begins: {troubles:?}"));
     world.network.borrow_mut().troubles.extend(&troubles);
     last(world).await;

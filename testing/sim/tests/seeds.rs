@@ -310,3 +310,16 @@ fn a_minority_that_keeps_failing_waits_only_once_for_absent_clocks() {
 fn an_epoch_has_a_time_at_which_it_may_have_begun() {
     assert_eq!(events(17_181_669_964, false).failure, None);
 }
+
+/// Two clocks of three are wrong in an epoch that gets no cut, and the third worker carries its time on.
+#[test]
+fn most_clocks_may_move_the_time_in_an_epoch_without_a_cut() {
+    assert_eq!(additions(17_179_869_327, false).failure, None);
+}
+
+#[test]
+fn a_few_seeds_redo_what_was_spilled_in_pieces() {
+    let survey = survey_of(epochwright_sim::pieces, 0..16, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    assert!(survey.counts["redos from the log"] >= 8, "{:#?}", survey.counts);
+}

@@ -51,6 +51,7 @@ impl Runner for World {
             ("start", names) => {
                 let version = arguments.lookup_parse("version")?.unwrap_or("1".to_owned());
                 let stride = arguments.lookup_parse("stride")?.unwrap_or(1);
+                let record_bytes = arguments.lookup_parse("record")?.unwrap_or(usize::MAX);
                 let settings = Settings {
                     idle_epoch_gap: Duration::from_secs(10),
                     unconfirmed_epochs: 3,
@@ -59,7 +60,8 @@ impl Runner for World {
                     screening: Duration::from_millis(
                         arguments.lookup_parse("screening-ms")?.unwrap_or(0),
                     ),
-                    record_bytes: arguments.lookup_parse("record")?.unwrap_or(usize::MAX),
+                    record_bytes,
+                    shard_record_bytes: record_bytes,
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
                     redo_log_bytes: arguments.lookup_parse("redo")?.unwrap_or(usize::MAX),

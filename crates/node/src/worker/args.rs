@@ -77,6 +77,7 @@ impl WorkerArgs {
         let mut settings =
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
         settings.record_bytes = epochwright_log::MAX_RECORD_BYTES;
+        settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
         self.memory.divide(&mut settings);
         settings.checkpoint_gap = self.checkpoint_gap.unwrap_or(settings.checkpoint_gap);
         settings.compaction_rate =

@@ -157,6 +157,7 @@ impl Driver {
                 host.spawn(&self.shard_readers, |host| read_shard(host, view, shard, from, paused));
             }
             Effect::Spill { view, shard, record } => {
+                assert!(record.len() <= world.config.settings.shard_record_bytes, "a long spill");
                 host.spawn(&self.shard_readers, async move |host| {
                     let append = || host.world.append(node, Stream::Shard(shard), record.clone());
                     while append().await.is_none() {
@@ -248,7 +249,7 @@ impl Driver {
             }
             Effect::Observe(Observation::Began { epoch, at }) => {
                 let view = self.worker.condition().view;
-                world.clocks.borrow_mut().began.insert((view, epoch), at);
+                world.note_beginning(view, epoch, at);
             }
             Effect::Observe(Observation::Checkpoint(_)) if world.config.shares_reads => {
                 self.store_tasks.update_mirrors(host);

@@ -88,7 +88,7 @@ impl Spiller {
         let entries = cx.redo_logs.take_unspilled(author, last, long, room);
         let record = encode(&(author, Some(&entries).filter(|it| !it.is_empty())?));
         if let [entry] = entries[..]
-            && record.len() > cx.settings.record_bytes
+            && record.len() > cx.settings.shard_record_bytes
         {
             drop(record);
             let encoded = postcard::to_stdvec(entry).expect("a vector takes any write");
@@ -155,7 +155,7 @@ pub(crate) fn shard_of(cx: &Context, author: WorkerIndex) -> u16 {
 }
 
 fn piece_bytes(cx: &Context) -> usize {
-    TUNING.worker.spill_bytes.min(cx.settings.record_bytes / 2)
+    TUNING.worker.spill_bytes.min(cx.settings.shard_record_bytes / 2)
 }
 
 fn encode(body: &impl Serialize) -> Bytes {
@@ -206,5 +206,61 @@ impl SpillReader {
         encoded.extend_from_slice(bytes);
         let whole = is_last.then(|| std::mem::take(encoded))?;
         Some((author, vec![postcard::from_bytes(&whole).ok()?]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AUTHORS: [Author; 3] = [(1, 0), (1, 1), (2, 0)];
+
+    fn pieces(author: Author, epoch: Epoch) -> Vec<Bytes> {
+        let digest = xxh3_64(format!("{author:?} {epoch}").as_bytes());
+        let entry = RedoEntry { epoch, writes: Default::default(), digest, took: Duration::ZERO };
+        let encoded = postcard::to_stdvec(&entry).unwrap();
+        let size = encoded.len().div_ceil(3);
+        Vec::from_iter(encoded.chunks(size).enumerate().map(|(n, bytes)| {
+            let piece = Piece { epoch, start: n * size, is_last: n == 2, bytes };
+            encode(&(author, Vec::<RedoEntry>::new(), piece))
+        }))
+    }
+
+    fn read<'a>(records: impl IntoIterator<Item = &'a Bytes>) -> Vec<(Author, Epoch)> {
+        let (mut reader, mut found) = (SpillReader::default(), Vec::new());
+        for (author, entries) in records.into_iter().filter_map(|it| reader.read(it, &AUTHORS)) {
+            for RedoEntry { epoch, digest, .. } in entries {
+                assert_eq!(digest, xxh3_64(format!("{author:?} {epoch}").as_bytes()));
+                found.push((author, epoch));
+            }
+        }
+        found.dedup();
+        found
+    }
+
+    #[test]
+    fn a_copy_of_a_piece_changes_nothing_at_any_later_place() {
+        let all = [pieces(AUTHORS[0], 5), pieces(AUTHORS[0], 6)].concat();
+        for (copied, place) in (0..6).flat_map(|n| (n + 1..=6).map(move |place| (n, place))) {
+            let mut records = all.clone();
+            records.insert(place, all[copied].clone());
+            assert_eq!(read(&records), [(AUTHORS[0], 5), (AUTHORS[0], 6)]);
+        }
+    }
+
+    #[test]
+    fn a_missing_piece_loses_only_its_entry() {
+        for missing in 0..3 {
+            let mut records = [pieces(AUTHORS[0], 5), pieces(AUTHORS[0], 6)].concat();
+            records.remove(missing);
+            assert_eq!(read(&records), [(AUTHORS[0], 6)]);
+        }
+    }
+
+    #[test]
+    fn the_pieces_of_other_workers_and_views_may_lie_between() {
+        let all = [AUTHORS[0], AUTHORS[1], (3, 0), AUTHORS[2]].map(|author| pieces(author, 5));
+        let records = (0..3).flat_map(|n| all.iter().map(move |pieces| &pieces[n]));
+        assert_eq!(read(records), AUTHORS.map(|author| (author, 5)));
     }
 }

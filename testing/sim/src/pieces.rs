@@ -1,0 +1,48 @@
+//! The usual run, with redo logs that are spilled in small pieces.
+//!
+//! Checkpoints are late and appends are lost, so pieces are repeated. All workers die now and then,
+//! often between two pieces. A redo that gets wrong writes from the log is refused, which fails the run.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochwright_cluster::worker::Settings;
+use futures::future::join;
+
+use crate::network::{NetworkFault, Node};
+use crate::world::World;
+use crate::{Run, nemesis, scenario};
+
+/// Runs one seed. `trace` prints what happens.
+pub fn pieces(seed: u64, trace: bool) -> Run {
+    let configure = |world: &mut World| {
+        world.config.settings = Settings {
+            shard_record_bytes: 80 << world.below(3),
+            // With much less, every epoch would wait a second for such small pieces.
+            unsaved_time: Duration::from_secs(2),
+            redo_log_bytes: Settings::default().redo_log_bytes,
+            ..world.config.settings.clone()
+        };
+        world.config.damages_redos = false;
+    };
+    let play = async |world: Rc<World>| {
+        join(scenario::play(Rc::clone(&world)), lose_all_workers(&world)).await;
+    };
+    crate::simulate(seed, trace, configure, play)
+}
+
+async fn lose_all_workers(world: &Rc<World>) {
+    while world.is_fault_period() {
+        world.sleep_random(500..1500).await;
+        if !world.is_fault_period() {
+            break;
+        }
+        world.checkpoint_delay.set(Duration::from_secs(2));
+        let loss = nemesis::trouble(world, vec![NetworkFault::Loss(Node::Log, world.below(20))]);
+        join(loss, world.sleep_random(200..2000)).await;
+        world.checkpoint_delay.take();
+        if world.is_fault_period() {
+            nemesis::restart_all(world).await;
+        }
+    }
+}
