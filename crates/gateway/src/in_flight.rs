@@ -291,6 +291,9 @@ impl InFlight {
         let (number, index) = split_ticket(reply.ticket);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
         if reply.answer == Answer::SendAgain {
+            if pending.abandoned {
+                return false;
+            }
             self.metrics.resent("asked", 1);
             pending.entered = now;
             if pending.resend == Resend::Unasked {

@@ -277,6 +277,21 @@ fn a_call_whose_id_was_checked_is_sent_again_at_once() {
 }
 
 #[test]
+fn a_call_that_its_client_has_given_up_is_not_sent_again() {
+    let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut in_flight = in_flight(start);
+    submit(&mut in_flight, 1, &client, start);
+    let (shard, _) = in_flight.next_record(start).unwrap();
+    in_flight.appended(shard, Some(0), start);
+    let now = start + TUNING.replies.deadline;
+    in_flight.advance(None, now);
+    in_flight.replied([Reply { ticket: 0, answer: Answer::SendAgain }].into_iter(), now);
+    assert!(in_flight.next_record(now).is_none());
+    in_flight.advance(Some(&cut([1; SHARDS as usize])), now + TUNING.replies.sweep_interval);
+    assert!(in_flight.pending.is_empty());
+}
+
+#[test]
 fn however_often_workers_ask_for_a_submission_again_one_copy_is_in_the_log() {
     let (mut now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = in_flight(now);
