@@ -16,13 +16,15 @@ use crate::{Run, nemesis, scenario};
 /// Runs one seed. `trace` prints what happens.
 pub fn pieces(seed: u64, trace: bool) -> Run {
     let configure = |world: &mut World| {
+        // Such small pieces are slow. With a shorter unsaved time, or with bursts of slow calls, every
+        // epoch would wait a second for them.
         world.config.settings = Settings {
             shard_record_bytes: 80 << world.below(3),
-            // With much less, every epoch would wait a second for such small pieces.
             unsaved_time: Duration::from_secs(2),
             redo_log_bytes: Settings::default().redo_log_bytes,
             ..world.config.settings.clone()
         };
+        world.config.has_cheap_calls = true;
         world.config.damages_redos = false;
     };
     let play = async |world: Rc<World>| {
