@@ -27,3 +27,6 @@ A final reply cannot change there: a lookup is answered from the stored reply, a
 
 **Attacked.** An independent check read the change and ran its scenario. It also tried long epochs on sixteen workers, with the result
 that [H38](H38.md) gives.
+A second check followed the calls that waited through a recovery. Only a shard's reader decides, on its monotonic clock, and the cut's plan records each refusal, so all workers and replays agree. A purge's erasures are not refused.
+But a gateway appended every such call again, also one that it had already answered with `retry`. After a recovery of 9 s with real processes, all 20 abandoned calls ran. Now none does, and the 20 that still had a client commit.
+The test is `a_call_that_its_client_has_given_up_is_not_sent_again`. A call's age counts only from when its reader has it, so one that waited while no worker ran is still run after a short recovery.

@@ -34,3 +34,8 @@ workers are replaced by one, and their redo logs are full or their spills lag, t
 
 **Attacked.** An independent check tried sixteen workers with calls of 1.5 s, a store that was down and a gap in a redo log. The one
 worker that returned had not resumed commits after 32 s. Without the outage and the gap it resumed after 17 s.
+A second check ran that case again: a new call committed after 6 s. It had entries of 9 and 15 MB, and of just under 8 MiB, redone from the embedded log and from Kafka.
+With twelve Python workers, slow calls, writes of 2 or 9 MB and a store that took 2 s to create an object, nothing was refused. Nor was it during a `scale` from eight workers to ten.
+It added the simulator's `--pieces` run, and the tests in `spill.rs` of repeated, missing and interleaved pieces. No run gave a wrong answer or a refused redo.
+That run showed a cost. If the log takes spills far more slowly than slow functions cause them, most epochs wait their full second, also while the store is healthy. With pieces of 40 to 160 bytes, some backlogs then took
+over 30 s to clear. So the run has an unsaved time of 2 s, and cheap bursts. With real processes and writes of 9 MB, the rate of calls was between 13% lower and 7% higher than before.

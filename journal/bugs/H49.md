@@ -9,3 +9,5 @@
 **Test.** `a_worker_that_has_long_waited_for_a_view_does_not_wait_again_for_absent_machines`.
 
 **Cost.** After such a late view, the store's and the coordinators' clocks decide the time up to 10 s sooner.
+
+**Attacked.** An independent check read the change, and ran mixed seeds of the simulator. It found nothing.

@@ -29,3 +29,5 @@ A second check found that a newcomer whose preload was stuck now kept every othe
 With real processes, it killed the leaving worker during `scale`, once and over and over, also with `--no-restart`, and paused the log for 14 s. Each `scale` ended within 23 s, with the right processes.
 A third check only read that mend, and found nothing.
 A recorded check on a starved machine then saw two returning workers preload for 145 s without getting ready, since no move was forced any more. So one that only adds workers is forced again after two minutes, unless a newcomer's preload is stuck: `a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck`. An independent check read that mend. It found that such a move could stop commits if a newcomer was too small and loaded at under 32 MB/s, which is mended above.
+A later check lost one of two coordinators just after a move had been planned around a stuck member. If the others then had no room, that member was never asked again, since only the proposer knew of the detour.
+Every coordinator now recognizes it in the log: `either_coordinator_asks_a_stuck_member_again`. One that starts later may miss it, and the leaving worker then stays. The placement evens out once the member's reads work: `a_member_that_was_stuck_gets_its_share_once_its_reads_work`.

@@ -63,3 +63,6 @@ held the time back after a full stop, if its clock was behind. So did one that h
 rule of two machines mends both: `of_two_coordinators_neither_moves_the_time_after_a_full_stop` and
 `a_coordinator_that_was_suspended_does_not_hold_the_time_back`. These ran only on the model of the clocks.
 A third check only read that rule. It tells machines apart by their addresses, so containers on one machine count as several, and their clock can then outvote a coordinator that has carried the time.
+A fourth check judged two seeds in which the time was ahead, 17179869327 of `--additions` and 62000121 of `--restores`. In both, most clocks were wrong in an epoch that got no cut, and a worker carried that epoch's time on.
+A cut would have had the same time, so no promise was broken. The simulator had counted wrong clocks only at cuts. It now also counts them when a new epoch begins, and excuses only a true majority there. It still finds the planted bug of the absent votes.
+That check also read the rule for catching up. A coordinator that falls silent keeps its last reading, so its loss does not let a wrong clock through.
