@@ -39,4 +39,4 @@ An independent check observed 67 types, alone and as a member: those of `chrono`
 But a plain struct was opaque, so that every upgrade needed a declaration, if it required a `time::OffsetDateTime`, a `chrono::Weekday`, a currency code or a year. More values are tried now (`a_member_that_checks_its_value_hides_nothing`).
 A struct that checks one member against another is still opaque. Flags had a name for each of their sums, and now have one for each bit (`plain_flags_keep_their_bits_and_have_a_short_shape`).
 A default that reads the clock, or a random one in a skipped member, gives each process another shape. Nodes never compare shapes with each other, so at worst an upgrade is refused.
-Five of the fix's tests were run on the code before it, and failed. The file of tests took 17 minutes of CPU time to compile, so it has moved to a package that is not optimized, where it takes about 1.5.
+Five of the fix's tests were run on the code before it, and failed. On a busy machine the file of tests took 17 minutes of CPU time to compile, and 11 before the fix. It has moved to a package that is not optimized, where it takes about 1.5.

@@ -9,3 +9,5 @@
 **Test.** The tests in `crates/epochwright/src/export.rs`, and `python/tests/test_export.py`.
 
 **Cost.** None that we measured.
+
+**Attacked.** An independent check wrote 18 Rust values in this way, with tags, flattened members, unusual keys and other crates' types. Each looked as it does in a result, or was valid JSON where a result has none. The two new tests in `export.rs` fail without the fix.

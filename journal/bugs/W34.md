@@ -12,4 +12,4 @@
 
 **Limits.** A call by name sends the JSON that serde writes, which has `null` for `Some(None)`. `serde_json::json!` turns a NaN into `null` before the client sees it.
 
-**Attacked.** An independent check found that a call by name was refused if its type writes an infinity as text in JSON, and as a number otherwise. It now looks at the form for JSON (`a_client_sends_an_infinity_that_its_type_writes_as_text`).
+**Attacked.** An independent check found that a call by name was refused if its type writes an infinity as text in JSON, and as a number otherwise. It now looks at the form for JSON (`a_client_sends_an_infinity_that_its_type_writes_as_text`). All three tests fail without their fix.
