@@ -31,6 +31,9 @@ pub(crate) struct Worker {
     /// Slow functions get only the second of those limits. Once they have passed it, the next epoch waits
     /// this long for the log or the store to take their writes.
     pub(crate) cover_timeout: Duration,
+    /// Input waits at most this long for compactions that are behind, since their store may be slow or
+    /// hang. The store then grows instead, and input waits again only for one that falls behind anew.
+    pub(crate) compaction_timeout: Duration,
     /// A worker spends about this share of an epoch's time on its timers, and of the time for which
     /// they had waited for it. Calls then wait about a third longer while timers have a backlog.
     pub(crate) timer_share: f64,
@@ -137,6 +140,7 @@ pub(super) const WORKER: Worker = Worker {
     unspilled_divisor: 6,
     replay_divisor: 3,
     cover_timeout: Duration::from_secs(1),
+    compaction_timeout: Duration::from_secs(10),
     timer_share: 0.25,
     min_timer_budget: Duration::from_millis(2),
     max_timer_budget: Duration::from_millis(20),

@@ -5,8 +5,8 @@
 //!
 //! So while over half of what a worker stores is garbage, each checkpoint adds to a *backlog* of
 //! bytes that compaction must read. Compaction does not rest while there is one. If it is still
-//! large at the next checkpoint, the cluster takes no input until it is small again. Checkpoints go
-//! on, since only they free what has been merged.
+//! large at the next checkpoint, the cluster takes no input until it is small again, or it has
+//! waited too long. Checkpoints go on, since only they free what has been merged.
 
 use crate::tuning::TUNING;
 
