@@ -51,6 +51,9 @@ proxy hides the store's. Refusing calls until another machine returns would be r
 commit, although enough of the cluster is left. We take the earlier clock, since a time that is behind catches up when
 that clock is set or more machines return, and one that is ahead has expired IDs for good. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
 original fault. It is not followed until more machines return, or the workers and coordinators restart.
+A worker whose clock stood still during a full stop agrees with the last cut, and takes the stop for a short one. The absent machines then vote with it, so the time can stay behind until that clock is set
+or they return. Seed 17242002608 of `--additions` shows it, and `a_clock_that_stood_still_during_a_full_stop_cannot_hold_the_time_back` is expected to fail. No fix has been tried. The store's and the
+coordinators' clocks could decide when the present machines differ.
 Hosts are told apart by their addresses. So containers on one machine count as several, and their clock can outvote a coordinator that has carried the time.
 
 **Attacked.** An independent check tried a stop of 12 hours, with right clocks, after which one machine of three came back. The

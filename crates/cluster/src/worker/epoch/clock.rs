@@ -618,6 +618,17 @@ mod tests {
         assert_eq!(cluster.run(15, |_| vec![0]), Some(0), "one clock held the time back");
     }
 
+    /// A known issue: see journal/bugs/W9.md. That worker takes the stop for a short one.
+    #[test]
+    #[should_panic = "one clock held the time back"]
+    fn a_clock_that_stood_still_during_a_full_stop_cannot_hold_the_time_back() {
+        const STOP: i64 = 12 * 3600;
+        let mut cluster = Cluster::new();
+        cluster.restart(STOP as u64, -STOP);
+        cluster.coordinators = vec![(Clock::default(), 0)];
+        assert_eq!(cluster.run(15, |_| vec![-STOP, 0]), Some(0), "one clock held the time back");
+    }
+
     /// A known issue: see journal/bugs/W9.md. The only coordinator shares that clock too.
     #[test]
     #[should_panic = "one machine moved the time"]
