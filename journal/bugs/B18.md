@@ -1,15 +1,16 @@
-# B18: A signal to the process group of `up` left no last checkpoint
+# B18: A signal to the process group of `up` leaves no last checkpoint
 
 **How it showed.** Without a terminal on its input, `up` was stopped by a signal to its process group, as `timeout` or `kill %1` in a script sends. It took no last checkpoint, so the next `up` refused an edited application.
 
-**Cause.** Only with a terminal did the nodes get process groups of their own. Otherwise the signal ended the log at once. They were left in the group so that killing it would kill them too.
+**Cause.** Only with a terminal do the nodes get process groups of their own. Otherwise the signal ends the log at once. They are left in the group so that killing or freezing it does the same to them.
 
-**Fix.** Without a terminal the nodes now share a group of their own (`crates/local/src/node_group.rs`). A shell stays in the group of `up` and ignores SIGTERM and SIGINT. If anything else ends it, a second shell kills the nodes' group. Killing only `up` leaves the nodes running, as before.
+**Still open.** The cluster stops as in a crash, and nothing is lost. A Python cluster now recovers with a copy of its old code (W5). A changed Rust application is refused until the old one has run once more.
+Signal only `up`: with `timeout --foreground`, or `KillMode=mixed` in a systemd unit. `testing/known-bugs/group-signal-leaves-no-checkpoint.py` shows it.
 
-**Test.** `a_signal_to_the_process_group_stops_the_nodes_in_order_unless_it_kills` in `examples/larkspur/tests/cluster/up.rs`.
+**Tried and undone.** The nodes got a process group of their own. A shell stayed in the group of `up`, and if that one was killed, a second shell killed the nodes' group.
 
-**Cost.** Two idle shells for each cluster. After SIGKILL to the group, the nodes end a moment later than `up`. SIGSTOP to the group freezes only `up`.
+**Attacked.** An independent check found that this broke cases which had worked, and which are worse than the bug:
 
-**Limits.** A signal that is sent to each node still ends it at once. systemd does that unless the unit has `KillMode=mixed`, which the guide now says. Without `/bin/sh`, `up` warns and leaves the nodes in its group.
-
-**Attacked.** No independent check has tried the fix.
+- SIGSTOP to the group of `up` froze only `up`, and calls went on committing. A script that freezes the group to copy the folder would get a torn copy, with no error. No process can pass on SIGSTOP.
+- Killing only `up` while a node was frozen ended that node. The kernel sends SIGHUP to a group with a stopped member when it loses its parent.
+- `up` had two children that were no nodes, and SIGKILL to its group reached the nodes only by way of those.

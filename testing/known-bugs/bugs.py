@@ -24,6 +24,7 @@ BUGS = [
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("H23", "repeat-runs-after-restart.py"),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
+    Bug("B18", "group-signal-leaves-no-checkpoint.py"),
     Bug("H38", "one-worker-replays-for-many.py"),
     Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
     Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),

@@ -23,7 +23,6 @@ mod gateway_args;
 mod interrupt;
 pub mod launcher;
 mod manifest;
-mod node_group;
 pub mod ports;
 pub mod processes;
 mod program;

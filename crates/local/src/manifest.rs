@@ -1,6 +1,7 @@
 //! `cluster.json`, which describes a running cluster to other programs.
 
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -8,7 +9,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{read_json, write_json};
-use crate::node_group;
+use crate::interrupt;
 
 const FILE_NAME: &str = "cluster.json";
 
@@ -109,7 +110,10 @@ impl Process {
         let log = std::fs::File::options().create(true).append(true).open(&self.log_file);
         let log = log.with_context(|| format!("cannot open {}", self.log_file.display()))?;
         let mut command = Command::new(program);
-        node_group::shield(&mut command);
+        if interrupt::is_interactive() {
+            // Only `up` should get Ctrl-C. It then stops the nodes in order.
+            command.process_group(0);
+        }
         command
             .args(words)
             .stdin(Stdio::null())

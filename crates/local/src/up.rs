@@ -13,10 +13,9 @@ use tracing::{info, warn};
 use crate::Program;
 use crate::autoscaler::{Autoscaler, WorkerRange};
 use crate::folder::{self, Folder};
-use crate::interrupt::{self, Interrupt};
+use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
-use crate::node_group::NodeGroup;
 use crate::readiness::Check;
 use crate::requests::Requests;
 use crate::restore::{self, FinishRestore};
@@ -137,10 +136,6 @@ fn run_once(
 ) -> anyhow::Result<()> {
     let dir = folder.path();
     Manifest::withdraw(dir)?;
-    let group = (!interrupt::is_interactive()).then(NodeGroup::create);
-    if let Some(Err(error)) = &group {
-        warn!("cannot run /bin/sh ({error}); stop the cluster by signalling this process alone");
-    }
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
     let restored = restore::waiting_partitions(dir, args.partitions)?;
     let known = folder.read_layout(args.partitions, args.replicated)?;

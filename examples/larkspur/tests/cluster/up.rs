@@ -2,13 +2,10 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::process::Command;
 
-use epochwright_infra::Lease;
-use epochwright_local::{Manifest, Process, Role, http_client};
+use epochwright_local::{Manifest, Process, Role};
 
 use crate::client::{Client, eventually};
 use crate::{LARKSPUR, TOOLS, start};
@@ -102,42 +99,6 @@ fn a_later_run_carries_on_with_any_workers_and_ports() {
     assert_eq!(client.shares_of(4, &moved), [3; 4]);
     assert_eq!(client.call("first", DEPOSIT, FIVE), first);
     assert_eq!(client.commit("third", DEPOSIT, FIVE)["balance"], 15);
-}
-
-/// As from `timeout`, or from `kill %1` in a script.
-#[test]
-fn a_signal_to_the_process_group_stops_the_nodes_in_order_unless_it_kills() {
-    let (dir, ports) = (tempfile::tempdir().unwrap(), Lease::acquire().unwrap());
-    for signal in ["TERM", "KILL"] {
-        let mut command = Command::new(LARKSPUR);
-        command.args(["up", "--workers", "1", "--gateways", "1", "--dir"]).arg(dir.path());
-        command.args(["--port", &ports.first.to_string()]).process_group(0);
-        let mut up = command
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap();
-        let manifest = eventually("a cluster", || Manifest::read(dir.path()).unwrap());
-        let send = |signal, target: String| {
-            let script = format!("kill -{signal} {target}");
-            assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
-        };
-        // While `up` is frozen, no node has a reason to stop but the signal itself.
-        send("STOP", up.id().to_string());
-        send(signal, format!("-{}", up.id()));
-        let is_served = signal == "TERM" && {
-            let url = format!("{}/readyz", manifest.gateways[0]);
-            http_client(Duration::from_secs(90)).get(url).send().is_ok()
-                && manifest.processes.iter().all(is_running)
-        };
-        send("CONT", up.id().to_string());
-        assert_eq!(up.wait().unwrap().success(), signal == "TERM");
-        assert_eq!(is_served, signal == "TERM");
-        eventually("the nodes to end", || {
-            (!manifest.processes.iter().any(is_running)).then_some(())
-        });
-    }
 }
 
 #[test]
