@@ -289,6 +289,9 @@ pub(crate) struct PacingTuning {
     pub(crate) backlog_factor: u64,
     /// This much garbage, or this much of a backlog, is not worth delaying calls for.
     pub(crate) backlog_slack: u64,
+    /// A backlog that has stopped input for this long is forgotten. Input has gone on by then, and
+    /// waits again only for a new backlog.
+    pub(crate) backlog_timeout: Duration,
 }
 
 /// The commands that reach a cluster through its log and its store.
@@ -518,6 +521,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_slowdown: 2.0,
         backlog_factor: 3,
         backlog_slack: 64 << 20,
+        backlog_timeout: Duration::from_secs(10),
     },
     remote: RemoteTuning {
         threads: 4,

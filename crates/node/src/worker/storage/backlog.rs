@@ -8,6 +8,8 @@
 //! large at the next checkpoint, the cluster takes no input until it is small again, or it has
 //! waited too long. Checkpoints go on, since only they free what has been merged.
 
+use tokio::time::Instant;
+
 use crate::tuning::TUNING;
 
 #[derive(Default)]
@@ -15,7 +17,7 @@ pub(super) struct Backlog {
     bytes: u64,
     /// The worker's live state at the last checkpoint.
     live_bytes: u64,
-    is_overdue: bool,
+    overdue_since: Option<Instant>,
     /// The jobs whose last step failed. Calls do not wait for those, since they may fail for long.
     pub(super) failing_jobs: usize,
 }
@@ -23,7 +25,12 @@ pub(super) struct Backlog {
 impl Backlog {
     /// A checkpoint has written `bytes`. The store now has `stored` bytes for `live` ones.
     pub(super) fn add(&mut self, bytes: u64, stored: u64, live: u64) {
-        self.is_overdue = self.bytes > TUNING.pacing.backlog_slack;
+        if self.overdue_since.is_some_and(|it| it.elapsed() > TUNING.pacing.backlog_timeout) {
+            self.clear();
+        }
+        if self.bytes > TUNING.pacing.backlog_slack {
+            self.overdue_since.get_or_insert_with(Instant::now);
+        }
         (self.bytes, self.live_bytes) = (self.bytes + bytes * TUNING.pacing.backlog_factor, live);
         self.remove(0, stored);
     }
@@ -32,12 +39,12 @@ impl Backlog {
     pub(super) fn remove(&mut self, bytes: u64, stored: u64) {
         let is_mostly_garbage = stored > 2 * self.live_bytes + TUNING.pacing.backlog_slack;
         self.bytes = if is_mostly_garbage { self.bytes.saturating_sub(bytes) } else { 0 };
-        self.is_overdue &= self.bytes > TUNING.pacing.backlog_slack;
+        self.overdue_since.take_if(|_| self.bytes <= TUNING.pacing.backlog_slack);
     }
 
     /// Compaction has nothing to do, or cannot do it.
     pub(super) fn clear(&mut self) {
-        (self.bytes, self.is_overdue) = (0, false);
+        (self.bytes, self.overdue_since) = (0, None);
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -45,7 +52,7 @@ impl Backlog {
     }
 
     pub(super) fn stops_input(&self) -> bool {
-        self.is_overdue && self.failing_jobs == 0
+        self.overdue_since.is_some() && self.failing_jobs == 0
     }
 }
 
@@ -86,6 +93,17 @@ mod tests {
             bulk_load.add(1 << 30, live, live);
             assert!(bulk_load.is_empty() && !bulk_load.stops_input());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_that_takes_too_long_is_forgotten_and_only_new_writes_stop_input_again() {
+        let mut backlog = Backlog::default();
+        (0..2).for_each(|_| backlog.add(LIVE, 5 * LIVE, LIVE));
+        tokio::time::sleep(TUNING.pacing.backlog_timeout * 2).await;
+        (0..2).for_each(|_| backlog.add(0, 5 * LIVE, LIVE));
+        assert!(!backlog.stops_input());
+        (0..2).for_each(|_| backlog.add(LIVE, 5 * LIVE, LIVE));
+        assert!(backlog.stops_input());
     }
 
     #[test]
