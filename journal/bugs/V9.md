@@ -13,4 +13,4 @@ Three more things went by the total, and now go by the token's share: large repl
 
 **Limits.** Clients with the same token share its fate, and so do all on a port without tokens. Junk still takes CPU time to reject.
 
-**Attacked.** No independent check has tried the fix.
+**Attacked.** An independent check sent the junk with four tokens at once, and none of another token's 132 calls got `retry`. It also ran the ordinary loads that [V8](V8.md) lists.
