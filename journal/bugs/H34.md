@@ -12,9 +12,10 @@ Overwritten large values no longer count towards compaction's pace, but only tow
 
 Nothing yet held calls back, so a load that outran compaction filled the reserve too. Now each worker compares what it stores with its live state. While that is over twice as much, plus 64 MiB, compaction must read three times what checkpoints write, and does not rest until it has.
 If it is over 64 MiB behind at the next checkpoint, the cluster takes no input until it has caught up (`crates/node/src/worker/storage/backlog.rs`). Calls do not wait for a compaction that is failing, or that `--compaction-rate` limits.
+Nor do they wait for over 10 s. The backlog is then forgotten, and they wait again only for a new one.
 Delaying the checkpoint instead would free nothing, and the coordinators would evict the worker as stuck.
-We rewrote 75 MB on a folder store whose syncs took 200 ms. Before, the store grew steadily, to 921 MiB after 45 s. Now it stayed under 440 MiB for 75 s. The longest pause in commits was 8 s, and 6% of the calls did not commit.
-With 150 MB in a Ceph of 1 GiB, an OSD's file stopped growing at 782 MiB, and no checkpoint took over 3 s.
+We rewrote 75 MB on a folder store whose syncs took 200 ms. Before, the store grew steadily, to 921 MiB after 45 s. Now it reached 739 MiB after 75 s, and was still growing. The longest pause in commits was 10.3 s, and 3% of the calls did not commit.
+Without the limit of 10 s it had stayed under 440 MiB. With 150 MB in a Ceph of 1 GiB, no checkpoint took over 3 s, with the limit or without.
 
 **Test.** `a_full_store_collects_its_garbage`, in `testing/infra/src/ceph/test_store.rs`. `the_reserve_is_open_for_as_long_as_it_is_needed` and `overwritten_values_delay_a_compaction_only_if_the_operator_limits_it` are beside the code.
 The backlog has its tests beside the code, the scenario `compaction_is_behind`, and `a_writer_counts_its_garbage_until_the_objects_are_free`.
@@ -26,9 +27,13 @@ Sustained rewriting is slower once the store is mostly garbage, and some calls g
 
 **Still open.** Ceph cannot tell new data from the writes that free space, and the workers do not know its size. Space is freed only some seconds after a merge has ended, so the bound on the store is about five times the live data.
 `--store-gib` and its reserve hold 3.6 times the live data if the option is twice that. So heavy rewriting can still fill such a store, and it may then stay full. To avoid it, give `--store-gib` five times the data that is rewritten.
+A store so slow that compaction cannot catch up in 10 s has no bound at all.
 `testing/known-bugs/rewriting-leaves-ceph-full.py` shows it with 450 MB in 1 GiB. Checkpoints stopped for 30 s, where the script ends, with 1,617 MiB in an OSD. With its earlier 150 MB, the longest wait is now 7 s.
 The next thing to try is to tell the workers the store's size, so that they stop input before Ceph is full.
 
 **Attacked.** An independent check tried to find a live object that would be removed by force, only by reading. Ceph shares parts only between copies of an object, and Epochwright has it make none.
 A second check read the reserve's steps and the new pacing, and found nothing.
-The backlog has not been attacked. We did not run the benchmarks with it.
+A third check found that input could wait for ever. A request to the store that hangs is not a failure, and a worker whose checkpoint is not being stored never says that it has caught up. A large backlog on a slow store had no limit either.
+So the wait now ends after 10 s, whichever workers are behind. The end of the scenario `compaction_is_behind` fails without that.
+The check then made a folder store's syncs hang during such a wait, on two workers. Commits resumed within 9 s, went on while the store hung, and nobody was evicted.
+It did not run mass deletions, exports, moves, drains or workers that are short of memory during a wait. The limit depends on none of them. We did not run the benchmarks with the backlog.
