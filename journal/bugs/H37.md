@@ -30,3 +30,5 @@ that [H38](H38.md) gives.
 A second check followed the calls that waited through a recovery. Only a shard's reader decides, on its monotonic clock, and the cut's plan records each refusal, so all workers and replays agree. A purge's erasures are not refused.
 But a gateway appended every such call again, also one that it had already answered with `retry`. After a recovery of 9 s with real processes, all 20 abandoned calls ran. Now none does, and the 20 that still had a client commit.
 The test is `a_call_that_its_client_has_given_up_is_not_sent_again`. A call's age counts only from when its reader has it, so one that waited while no worker ran is still run after a short recovery.
+A third check read that change, and found no way to drop a call that a client waits for. Each submission has its own tickets, so one with the same ID is resent by itself. A submission is abandoned only once all its
+open calls have been answered with `retry`, or its client is gone.

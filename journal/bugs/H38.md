@@ -38,4 +38,9 @@ A second check ran that case again: a new call committed after 6 s. It had entri
 With twelve Python workers, slow calls, writes of 2 or 9 MB and a store that took 2 s to create an object, nothing was refused. Nor was it during a `scale` from eight workers to ten.
 It added the simulator's `--pieces` run, and the tests in `spill.rs` of repeated, missing and interleaved pieces. No run gave a wrong answer or a refused redo.
 That run showed a cost. If the log takes spills far more slowly than slow functions cause them, most epochs wait their full second, also while the store is healthy. With pieces of 40 to 160 bytes, some backlogs then took
-over 30 s to clear. So the run has an unsaved time of 2 s, and cheap bursts. With real processes and writes of 9 MB, the rate of calls was between 13% lower and 7% higher than before.
+over 30 s to clear. With real processes and writes of 9 MB, the rate of calls was between 13% lower and 7% higher than before.
+The run was eased twice after such failures. With an unsaved time of 200 ms, 13 of 1,500 seeds missed the simulator's limits. With 2 s, 3 of 5,000 did, and its bursts were then made cheap.
+A third check restored both settings, and found no broken promise. Seeds 113, 172, 532 and 833 still failed with the first, and 835, 1817 and 1963 with the second. In all of them calls kept committing, with pauses of
+at most 7.5 s, so spills and input do not deadlock. What failed is the simulator's own demand that a whole backlog, or the audit, is done in 30 or 60 s.
+That takes both tiny pieces and a short unsaved time. With 200 ms, slow bursts and records 10,000 times as large, 1,500 seeds passed. With tiny pieces, slow bursts and the real 20 s, 1,900 passed.
+Real pieces have 512 KiB. So the easing stays, and the run no longer covers slow bursts. The cost is real: a log that is slow enough can hold slow functions to about one epoch a second. That was not tried with real processes.

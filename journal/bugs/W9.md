@@ -69,3 +69,5 @@ A third check only read that rule. It tells machines apart by their addresses, s
 A fourth check judged two seeds in which the time was ahead, 17179869327 of `--additions` and 62000121 of `--restores`. In both, most clocks were wrong in an epoch that got no cut, and a worker carried that epoch's time on.
 A cut would have had the same time, so no promise was broken. The simulator had counted wrong clocks only at cuts. It now also counts them when a new epoch begins, and excuses only a true majority there. It still finds the planted bug of the absent votes.
 That check also read the rule for catching up. A coordinator that falls silent keeps its last reading, so its loss does not let a wrong clock through.
+A fifth check read that change of the simulator, and ran both seeds. The new excuse needs more than half of all machines, absent ones included, and replays do not count. In the first seed, two clocks of three were 2.9 s and 1.6 s ahead.
+As before, a machine counts as wrong from its first jump on, and a majority excuses the rest of the run.

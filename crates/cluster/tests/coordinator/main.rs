@@ -656,6 +656,44 @@ fn either_coordinator_asks_a_stuck_member_again() {
     }
 }
 
+/// A move avoids a stuck member, and the coordinators are restarted one by one. Then that member's
+/// reads work again, and the other has room for only its own share.
+///
+/// Returns the members of the next view, or those after five minutes.
+fn members_after_restarts(coordinators: &[usize]) -> Vec<usize> {
+    let mut rig = Rig::running(3);
+    (rig.workers[0].reads_hang, rig.workers[2].leaving) = (true, true);
+    rig.run(1000);
+    let planned = |rig: &Rig| rig.owned(&rig.intent.as_ref().unwrap().view, 1);
+    assert!((0..3000).any(|_| rig.run(10) == 0 && planned(&rig) > 512));
+    rig.workers[1].preloads = false;
+    for &coordinator in coordinators {
+        rig.restart_coordinator(coordinator);
+        assert!(rig.run(2000) == 0 && planned(&rig) > 512);
+    }
+    rig.workers[0].reads_hang = false;
+    for _ in 0..3000 {
+        let fits = planned(&rig) <= 512;
+        (rig.workers[1].preloads, rig.workers[1].lacks_memory) = (fits, !fits);
+        if rig.run(100) > 0 {
+            break;
+        }
+    }
+    rig.members()
+}
+
+#[test]
+fn a_stuck_member_is_asked_again_after_one_coordinator_has_restarted() {
+    assert_eq!([members_after_restarts(&[0]), members_after_restarts(&[1])], [[0, 1]; 2]);
+}
+
+/// A known issue: see journal/bugs/H7.md.
+#[test]
+#[should_panic = "the leaving worker stays"]
+fn a_stuck_member_is_asked_again_after_both_coordinators_have_restarted() {
+    assert_eq!(members_after_restarts(&[0, 1]), [0, 1], "the leaving worker stays");
+}
+
 #[test]
 fn a_member_that_was_stuck_gets_its_share_once_its_reads_work() {
     let mut rig = Rig::running(3);

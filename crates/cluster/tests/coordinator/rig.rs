@@ -66,6 +66,7 @@ pub(crate) struct Rig {
     pub(crate) is_log_read_only: bool,
     /// Each with the number of records that it has read.
     coordinators: Vec<(Coordinator, usize)>,
+    settings: Settings,
     records: Vec<ControlRecord>,
     log: ControlLog,
     view_began: Duration,
@@ -102,6 +103,7 @@ impl Rig {
             cuts: Vec::new(),
             is_log_read_only: false,
             coordinators: (0..2).map(coordinator).collect(),
+            settings,
             records: Vec::new(),
             log: ControlLog::default(),
             view_began: Duration::ZERO,
@@ -179,6 +181,18 @@ impl Rig {
         for (coordinator, _) in &mut self.coordinators {
             coordinator.disconnected(worker.member.incarnation, worker.beat);
         }
+    }
+
+    /// It starts afresh, once the log has been trimmed up to a new checkpoint.
+    pub(crate) fn restart_coordinator(&mut self, index: usize) {
+        let start = self.records.len();
+        // A reader begins at a checkpoint that a later one names.
+        self.announce_checkpoint();
+        self.run(2000);
+        self.announce_checkpoint();
+        let mut coordinator = Coordinator::new(self.settings);
+        coordinator.open(start as u64..self.records.len() as u64);
+        self.coordinators[index] = (coordinator, start);
     }
 
     pub(crate) fn advance_recovery(&self, index: usize) {
@@ -375,6 +389,7 @@ impl Rig {
 
     fn cut(&mut self, checkpoint: Option<Checkpoint>) {
         let view = self.view();
+        let metadata = checkpoint.as_ref().map(|_| self.log.metadata(self.records.len() as u64));
         if self.now >= self.view_began + RECOVERY {
             self.append(ControlRecord::Cut(Cut {
                 view: view.number,
@@ -392,7 +407,7 @@ impl Rig {
                 quiesced: false,
                 events: Default::default(),
                 checkpoint,
-                metadata: Default::default(),
+                metadata: metadata.unwrap_or_default(),
             }));
         }
     }
