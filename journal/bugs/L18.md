@@ -16,14 +16,20 @@ No trim deletes a partition's newest segment. So a topic that has been empty for
 **Cost.** Events do not age while the embedded log is stopped, and those that an earlier build stored start their retention again. On Kafka they are dropped only while workers run, which need the right to delete records.
 Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wrong clock from refusing events. Workers also need the right to configure these topics, and the first event after 30 idle seconds waits for a few more requests.
 
-**Still open.** A partition that gets no more events keeps the bytes of its last hour on disk, unserved, for as long as another partition of its topic has events. Kafka's retention is set for a whole topic, where it would expose the fresh events again,
-and a message that only closes the segment would reach other consumers. To erase those bytes, set the topic's `retention.ms` to its retention for ten minutes, and then to -1 again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` shows it, and is expected to fail.
+**A second fix.** A partition that got no more events kept its last segment for as long as another partition of its topic had events. A leader closes its segment before it checks a batch's producer, so a batch with a late timestamp and the producer epoch -2 closes it and is then refused, without taking an offset.
+Followers never see that batch. So when a partition of a busy topic is empty and still has bytes, worker 0 offers one to its leader. If that is refused for the right reason, it has each follower elected and offers it one, and then has the old leader elected again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` tests it.
+That costs three elections, which are logged as warnings, and the rights to describe and alter the cluster. The old leader ends up as the preferred replica. A failed attempt is logged, and repeated after an hour.
+
+**Limits.** It rests on an order of checks that Kafka does not promise. A broker that took the batch would store an empty record, which gateways skip but other consumers would see.
+A topic made by an operator must accept timestamps that are `segment.ms` ahead, which Kafka 4's defaults do not. Otherwise the bytes stay, and the log names the setting.
 One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.
 Three more ways were weighed and not built. A transaction's marker would close the segment unseen, but it takes an offset, so every waiting reader's cursor would expire.
 Removing each replica and adding it again leaves the partition with two copies meanwhile. A short loan of a busy topic brings back the loss that this bug was about.
-One way worked when tried by hand on the bundled Kafka, and is not built in yet. A leader closes its segment before it checks a batch's producer, so a batch with a late timestamp and the producer epoch -2 closes it and is then refused, without taking an offset.
-After each replica had been elected in turn and sent one, no byte was left. It costs three elections for each such partition, and rests on an order of checks that Kafka does not promise.
 An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
 
 **Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.
 Another ran the first case again with four partitions, and no event was lost.
+A third attacked the second fix on three brokers. It emptied a partition 30 times beside a publisher, a reader and requests for the bounds. In some rounds an event came during the elections, or two workers acted at once.
+Without a fault none of those requests failed, no event was missed or repeated, the leader was the same afterwards, and the slowest event took 0.14 s. The bytes also went over TLS with SASL, and by the next attempt after a broker was killed or frozen during the elections. Once they were gone, there was no further election.
+By reading, it found that a failed attempt left a follower as the leader, that a topic which refuses the timestamp would have had an election every hour, and that a worker which may not see a partition's size would have done nothing, and said nothing. All three were mended before those runs, and have no test.
+It tried such a topic by hand. Missing rights and a broker that takes the batch were not tried.

@@ -156,10 +156,10 @@ impl TriedLeaders {
 }
 
 /// The cluster, through one of its brokers.
-struct Kafka(Connection);
+pub(super) struct Kafka(pub(super) Connection);
 
 impl Kafka {
-    fn describe(
+    pub(super) fn describe(
         &mut self,
         topics: impl IntoIterator<Item = String>,
     ) -> anyhow::Result<MetadataResponse> {
@@ -175,7 +175,7 @@ impl Kafka {
 
     /// Has each of the listed partitions led by an in-sync replica for which `is_bad` does not hold.
     /// All go in one request, since their leader may be about to drop its followers.
-    fn elect(
+    pub(super) fn elect(
         &mut self,
         topics: Vec<MetadataResponseTopic>,
         fault: &str,

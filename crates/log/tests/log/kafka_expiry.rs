@@ -172,10 +172,8 @@ async fn a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event() 
     assert_eq!(other.bounds("a").await.unwrap()[0], 1..2);
 }
 
-/// A known issue: see journal/bugs/L18.md.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
-#[should_panic = "the bytes are still there"]
 async fn a_quiet_partition_of_a_busy_topic_keeps_no_bytes() {
     let cluster = KafkaCluster::start_steady().await;
     let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
@@ -184,7 +182,8 @@ async fn a_quiet_partition_of_a_busy_topic_keeps_no_bytes() {
         topics.set_time(time);
         publish(topics, "a", &[message(partition, 1)]).await;
     }
-    let is_erased = is_erased(&cluster, topics, Duration::from_secs(12)).await;
-    drop(cluster);
+    let is_erased = is_erased(&cluster, topics, Duration::from_secs(60)).await;
     assert!(is_erased, "the bytes are still there");
+    assert_eq!(topics.confirmed_bounds("a").await.unwrap()[..2], [1..1, 0..1]);
+    assert_eq!(publish(topics, "a", &[message(0, 2)]).await[0], 2);
 }

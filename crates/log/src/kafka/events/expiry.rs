@@ -16,9 +16,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rdkafka::admin::{AlterConfig, ConfigResource, ConfigSource, ResourceSpecifier};
+use tokio::task::spawn_blocking;
 
 use super::requests::BrokerId;
-use super::{KafkaTopics, leaders};
+use super::{KafkaTopics, last_segment, leaders};
 use crate::kafka::roll::{describe, millis, text};
 use crate::kafka::{ask_until_answered, settings};
 use crate::tuning::TUNING;
@@ -64,7 +65,7 @@ impl KafkaTopics {
         } else if is_lent(&config) && all_bounds.iter().any(|bounds| !bounds.is_empty()) {
             self.take_back(&name).await?;
         }
-        for (partition, bounds) in all_bounds.into_iter().enumerate() {
+        for (partition, bounds) in all_bounds.iter().enumerate() {
             if bounds.is_empty() {
                 continue;
             }
@@ -80,7 +81,33 @@ impl KafkaTopics {
                 self.erase(topic, partition, first).await?;
             }
         }
+        if !all_bounds.iter().all(Range::is_empty) {
+            let late = now + millis(&config, "segment.ms").unwrap_or_default();
+            self.close_empty_partitions(topic, &all_bounds, late).await;
+        }
         Ok(true)
+    }
+
+    /// Frees the newest segment of each empty partition, in a topic that is too busy to be lent.
+    async fn close_empty_partitions(&self, topic: &str, bounds: &[Range<Offset>], late: Duration) {
+        for (partition, kept) in bounds.iter().enumerate() {
+            let key = (topic.to_owned(), partition);
+            let is_recent = |(end, at): &(Offset, Duration)| {
+                *end == kept.end && late.abs_diff(*at) < TUNING.kafka.segment_check
+            };
+            if kept.end == 0
+                || !kept.is_empty()
+                || self.closed.lock().get(&key).is_some_and(is_recent)
+            {
+                continue;
+            }
+            self.closed.lock().insert(key, (kept.end, late));
+            let place = self.place(topic, partition);
+            let closing = spawn_blocking(move || last_segment::close(&place, late));
+            if let Err(error) = closing.await.map_err(anyhow::Error::from).flatten() {
+                tracing::warn!(topic, partition, %error, "cannot erase dropped events");
+            }
+        }
     }
 
     /// Whether the topic has had no event for so long that every publisher would look for a loan.

@@ -6,6 +6,7 @@
 
 pub(super) mod expiry;
 mod last_dropped;
+mod last_segment;
 mod leaders;
 pub(super) mod partitions;
 mod publisher;
@@ -49,6 +50,8 @@ pub(super) struct KafkaTopics {
     /// By empty topic, its bounds and the cluster's time when they were first seen.
     empty: Mutex<BTreeMap<String, (Bounds, Duration)>>,
     renewals: Mutex<BTreeMap<String, last_dropped::Renewal>>,
+    /// By topic and partition, the end and the time of the last attempt to close its newest segment.
+    closed: Mutex<BTreeMap<(String, usize), last_segment::Attempt>>,
 }
 
 impl KafkaTopics {
@@ -62,6 +65,7 @@ impl KafkaTopics {
             time: Mutex::default(),
             empty: Mutex::default(),
             renewals: Mutex::default(),
+            closed: Mutex::default(),
         }
     }
 
