@@ -52,8 +52,14 @@ commit, although enough of the cluster is left. We take the earlier clock, since
 that clock is set or more machines return, and one that is ahead has expired IDs for good. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
 original fault. It is not followed until more machines return, or the workers and coordinators restart.
 A worker whose clock stood still during a full stop agrees with the last cut, and takes the stop for a short one. The absent machines then vote with it, so the time can stay behind until that clock is set
-or they return. Seed 17242002608 of `--additions` shows it, and `a_clock_that_stood_still_during_a_full_stop_cannot_hold_the_time_back` is expected to fail. No fix has been tried. The store's and the
-coordinators' clocks could decide when the present machines differ.
+or they return. Seed 17242002608 of `--additions` shows it, and `a_clock_that_stood_still_during_a_full_stop_cannot_hold_the_time_back` is expected to fail.
+The rule at fault is `Clock::check`: a worker is sure as soon as its clock agrees with the last cut, which is only a lower bound. A clock that is behind by less than the stop does the same harm, since it
+sets the next cut's time and then agrees with that.
+One fix has been tried, and is not in the code. A worker that has just started first hears the other machines in its view. If the epoch's time rests on no majority and another clock is later, input waits, and a worker
+with a later clock decides. Its clock counts if a coordinator has carried that time, or if the store and at least half of all machines agree with it, the coordinators' hosts included. No format changes.
+That mended the seed, and the model's test if the coordinator has a host of its own. It did not help if the wrong machine resumes alone first. The cluster's tests, the simulator's quick tests and 2,000 new mixed seeds passed.
+But `two_thousand_seeds_keep_every_promise` failed. Its seeds kept every promise, but had only 98 "epochs with 100 checks on one worker", and it demands 100. Without the fix they have exactly 100, so any change of
+timing can fail that test. The fix did not run with real processes.
 Hosts are told apart by their addresses. So containers on one machine count as several, and their clock can outvote a coordinator that has carried the time.
 
 **Attacked.** An independent check tried a stop of 12 hours, with right clocks, after which one machine of three came back. The
