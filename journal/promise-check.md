@@ -366,3 +366,16 @@ The check itself was wrong twice, and was corrected by its author. It first gave
 
 It did not reach the containers (P132), for lack of a Docker engine. Nor did it reach power cuts on XFS or on Kafka and Ceph, wrong clocks on Kafka's and Ceph's own machines, variations of [W6](bugs/W6.md) and [W12](bugs/W12.md),
 or P62 to P64, P70, P111, P117, P131, P137, P138 and P142. The runs with a model used only Python.
+
+## Faults under load again, at commit 2e997abc
+
+The independent recorder ran its 23 scenarios with seed 2030: 9.7 million requests and 1,164 faults. **No reply was wrong, and nothing that had committed was lost.** It caught all 30 errors that it plants in its own record.
+
+Two scenarios missed the 30 s, while builds and other tests kept the machine's load average at 160 to 190, on 32 cores.
+
+| fault | pause | where the time went |
+|---|---|---|
+| A restart of all nodes on Kafka and Ceph | 34.7 s | The brokers took 18 s to start, and their controller then timed out their heartbeats. |
+| A busy outage of the store, and the loss of all workers | 60.1 s | The first view came after 34 s, and the replay took 22 s. |
+
+The longest pause in the other scenarios was 28.0 s, at a load average of 150. With the embedded log it was 10.7 s.

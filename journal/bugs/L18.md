@@ -20,8 +20,9 @@ Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wro
 Followers never see that batch. So when a partition of a busy topic is empty and still has bytes, worker 0 offers one to its leader. If that is refused for the right reason, it has each follower elected and offers it one, and then has the old leader elected again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` tests it.
 That costs three elections, which are logged as warnings, and the rights to describe and alter the cluster. The old leader ends up as the preferred replica. A failed attempt is logged, and repeated after an hour.
 
+**Still open.** A topic made by an operator must accept timestamps that are `segment.ms` ahead, which Kafka 4's defaults do not. Otherwise the bytes stay, and the log names the setting. No test shows this.
+
 **Limits.** It rests on an order of checks that Kafka does not promise. A broker that took the batch would store an empty record, which gateways skip but other consumers would see.
-A topic made by an operator must accept timestamps that are `segment.ms` ahead, which Kafka 4's defaults do not. Otherwise the bytes stay, and the log names the setting.
 One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.
 Three more ways were weighed and not built. A transaction's marker would close the segment unseen, but it takes an offset, so every waiting reader's cursor would expire.
 Removing each replica and adding it again leaves the partition with two copies meanwhile. A short loan of a busy topic brings back the loss that this bug was about.

@@ -69,6 +69,12 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W27](W27.md) | The TypeScript client sent other arguments than it was given | fixed |
 | [W28](W28.md) | An old copy of one topic of the embedded log skipped events silently | fixed |
 | [W29](W29.md) | Another cluster's snapshot object passed for this one's | fixed |
+| [W30](W30.md) | Python gave an event another ID | fixed |
+| [W31](W31.md) | A closed Python client ended its events as if they were complete | fixed |
+| [W32](W32.md) | `export` printed `null` for a Python infinity | fixed |
+| [W33](W33.md) | `export` printed values in their binary form | fixed |
+| [W34](W34.md) | The Rust client changed arguments on their way | fixed |
+| [W35](W35.md) | A cache answered for an argument that was only equal | fixed |
 
 ## Security
 
@@ -81,6 +87,10 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V5](V5.md) | Unread rejections locked a gateway for everyone | fixed |
 | [V6](V6.md) | A colliding set passed the gateway's check | fixed |
 | [V7](V7.md) | A revoked token kept all places for readers of events | fixed |
+| [V8](V8.md) | A stranger could fill a gateway's memory with HTTP/2 streams | fixed |
+| [V9](V9.md) | One token's unread rejections got other tokens refused | fixed |
+| [V10](V10.md) | One argument stopped a Python gateway | partly fixed |
+| [V11](V11.md) | Unknown flags filled a Python node's memory | fixed |
 
 ## Halts, hangs and crashes
 
@@ -107,7 +117,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H19](H19.md) | A callee saw its caller's exception | fixed |
 | [H20](H20.md) | `gather` and `all` ran on past the transaction's limits | fixed |
 | [H21](H21.md) | A legal call of 60 MB never finished | fixed |
-| [H22](H22.md) | With full memory even the deletion that would free it was refused | partly fixed |
+| [H22](H22.md) | With full memory even the deletion that would free it was refused | fixed |
 | [H23](H23.md) | A repeated ID ran before it was checked | partly fixed |
 | [H24](H24.md) | The engine panicked if a transaction passed 64 MiB after its abort | fixed |
 | [H25](H25.md) | One slow OSD disk stopped all commits | fixed |
@@ -122,7 +132,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H34](H34.md) | A Ceph that was full of garbage stayed full | partly fixed |
 | [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
 | [H36](H36.md) | A power cut emptied new certificates | fixed |
-| [H37](H37.md) | Long epochs escaped the bound on a replay | partly fixed |
+| [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |
 | [H38](H38.md) | A gap in the redo logs made a recovery take over 30 s | partly fixed |
 | [H39](H39.md) | Calls that kept getting `retry` stalled a whole client | fixed |
 | [H40](H40.md) | Each slow reader on Kafka took 60 MiB of a gateway | fixed |
@@ -131,6 +141,10 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H43](H43.md) | One write error ruined a monitor's database | fixed |
 | [H44](H44.md) | A minority of machines waited for the others' clocks again after each crash | fixed |
 | [H45](H45.md) | An evicted worker stayed out on a crowded machine | fixed |
+| [H46](H46.md) | One odd value blocked a TypeScript client | fixed |
+| [H47](H47.md) | Asking an OSD whether it had caught up could crash it | fixed |
+| [H48](H48.md) | Calls that kept getting `retry` filled a Python client | fixed |
+| [H49](H49.md) | The wait for absent clocks came on top of a late view | fixed |
 
 ## Other broken promises
 
@@ -152,7 +166,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B14](B14.md) | `Integer` refused a number of over 309 digits | fixed |
 | [B15](B15.md) | A flood of a slow function got other functions' calls refused | fixed |
 | [B16](B16.md) | An upload that arrived after a purge stayed until the next checkpoint | fixed |
-| [B17](B17.md) | A memory limit below 256 MiB is neither kept nor refused | open |
+| [B17](B17.md) | A memory limit below 256 MiB was neither kept nor refused | fixed |
+| [B18](B18.md) | A signal to the process group of `up` leaves no last checkpoint | open |
 
 ## Suspicions that had not been confirmed
 
@@ -174,9 +189,9 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | | cost |
 |---|---|
 | Formats | Snapshots and backups have format 11, and 10 is still read ([W29](W29.md)). The embedded log is upgraded to format 2 ([L7](L7.md)). Neither can be undone. Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [L21](L21.md), [L23](L23.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [W5](W5.md), [L5](L5.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [W23](W23.md), [H10](H10.md), [H11](H11.md), [H22](H22.md)). |
-| Protocol | Its number is 3, so all nodes must be replaced together ([H1](H1.md), [H12](H12.md), [H21](H21.md), [L25](L25.md), [W1](W1.md), [W6](W6.md) and others). Nodes need more rights on Kafka ([L18](L18.md), [W7](W7.md), [W24](W24.md), [H30](H30.md)), and version 3.6 of it ([L18](L18.md)). |
-| Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache with 10,000 results took 0.13 s instead of 0.005 s ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md) was no slower with the first fixes, except when the store returned from an outage, which [U10](U10.md) has since fixed. |
+| Protocol | Its number is 4, so all nodes must be replaced together ([H1](H1.md), [H12](H12.md), [H21](H21.md), [L25](L25.md), [W1](W1.md), [W6](W6.md) and others). Nodes need more rights on Kafka ([L18](L18.md), [W7](W7.md), [W24](W24.md), [H30](H30.md)), and version 3.6 of it ([L18](L18.md)). |
+| Speed | Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache takes about twice as long ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md#all-the-fixes-together) takes about 10% more CPU time, at about the same latency. |
 | The store | Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |
-| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). |
-| Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md), [W23](W23.md)). So do a removal of over a million entries ([H10](H10.md)), an entity's timers beyond 1,024,000 ([H22](H22.md)), and a Python function's read of an environment variable ([W5](W5.md)). Some harmless upgrades need a conversion or a declaration ([L5](L5.md), [L6](L6.md), [L20](L20.md), [L22](L22.md), [L23](L23.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). The TypeScript client refuses arguments that JSON would change ([W27](W27.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |
-| Dependencies | `reed-solomon-simd` ([H33](H33.md)), `serde_derive_internals` for the macros, and `openssl` with the feature `kafka` ([H30](H30.md)). |
+| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). Calls can wait up to 10 s for compaction ([H34](H34.md)). Kafka's leaders are replaced more readily ([H30](H30.md)), and three times for each emptied partition of events ([L18](L18.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). |
+| Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md), [W23](W23.md)). So do a removal of over a million entries ([H10](H10.md)), an entity's timers beyond 1,024,000 ([H22](H22.md)), and a Python function's read of an environment variable ([W5](W5.md)). A memory limit under 256 MiB is refused ([B17](B17.md)). Some harmless upgrades need a conversion or a declaration ([L5](L5.md), [L6](L6.md), [L20](L20.md), [L22](L22.md), [L23](L23.md), [L24](L24.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). The TypeScript and Rust clients refuse arguments that JSON would change ([W27](W27.md), [W34](W34.md)). A token's open streams and unread replies are limited ([V8](V8.md), [V9](V9.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |
+| Dependencies | `reed-solomon-simd` ([H33](H33.md)), `serde_derive_internals` and `toml_edit` for the macros, and `openssl` with the feature `kafka` ([H30](H30.md)). |

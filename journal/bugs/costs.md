@@ -1,6 +1,6 @@
 # What the fixes cost under load
 
-We measured commit 3d6868b, before the fixes, and commit 4561f66, which has most of them. [A later one](#the-second-landing) was measured in part.
+We measured commit 3d6868b, before the fixes, and commit 4561f66, which has most of them. [Two](#the-second-landing) [later ones](#all-the-fixes-together) were measured in part.
 The sale, a frozen worker and the Python application are as fast as before. **The return of the store after an outage was worse**, until [U10](U10.md) was fixed.
 
 One virtual machine with 32 cores ran everything: Kafka, Ceph, 8 workers, two gateways and the load. It ran nothing else, but its host had other tenants, and was busiest during the third run of 3d6868b in the first three tables.
@@ -79,3 +79,19 @@ Commit de1c71ba added parity, the scrub and more checks of values. It took turns
 | Time that the machine waited for its host's CPUs | 23, 3, 1 s | 71, 19, 31 s |
 
 **The newer commit measured slower**, and took 8% more CPU time. Its runs also waited more for the host, so we cannot say how much of that the fixes cost.
+
+## All the fixes together
+
+Commit 85837a83 took turns with 3d6868b, three times each, with the commands for the sale and for Python. Every check passed, and no call was refused.
+
+| | 3d6868b | 85837a83 |
+|---|---|---|
+| Sale at 250k, p99 during the round without a fault | 62, 47, 136 ms | 57, 50, 49 ms |
+| Pause with a frozen worker | 225, 232, 228 ms | 227, 229, 229 ms |
+| p99 while the worker was frozen | 230, 232, 216 ms | 245, 231, 232 ms |
+| Python sale, p50 | 31, 25, 27 ms | 32, 29, 28 ms |
+| Python sale, p99 | 57, 44, 47 ms | 58, 51, 49 ms |
+| CPU time of both, with Kafka, Ceph and the load | 1,503, 1,327, 1,326 s | **1,613, 1,446, 1,468 s** |
+| Time that the machine waited for its host's CPUs | 39, 10, 6 s | 55, 2, 2 s |
+
+**The fixes cost about 10% more CPU time.** The sale's latency is within the spread of the runs, and Python's was 1 to 7 ms higher in each pair.
