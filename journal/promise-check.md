@@ -379,3 +379,5 @@ Two scenarios missed the 30 s, while builds and other tests kept the machine's l
 | A busy outage of the store, and the loss of all workers | 60.1 s | The first view came after 34 s, and the replay took 22 s. |
 
 The longest pause in the other scenarios was 28.0 s, at a load average of 150. With the embedded log it was 10.7 s.
+
+Both were repeated once with the same seed at commit d99d4fe2, with nothing else running, and held: the pauses were 12.3 s and 15.8 s. At that commit, all 110 scripts of the original bugs passed in one run.
