@@ -14,6 +14,7 @@
 //! bookkeeping), the internals of Kafka and S3, and damaged data other than the writes for a redo.
 
 mod additions;
+mod bursts;
 mod census;
 mod checker;
 mod clients;
@@ -56,6 +57,7 @@ use futures::executor::LocalPool;
 use parking_lot::Mutex;
 
 pub use crate::additions::additions;
+pub use crate::bursts::bursts;
 pub use crate::census::{Census, census};
 pub use crate::deletions::deletions;
 pub use crate::erasures::erasures;

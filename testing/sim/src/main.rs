@@ -85,6 +85,9 @@ struct Kind {
     /// Spill redo logs in small pieces, and lose all workers meanwhile. `--mixed` leaves this out too
     #[arg(long)]
     pieces: bool,
+    /// Always send large bursts of cheap calls at hot keys. `--mixed` leaves this out too
+    #[arg(long)]
+    bursts: bool,
 }
 
 impl Kind {
@@ -102,6 +105,7 @@ impl Kind {
             Self { stalls: true, .. } => epochwright_sim::stalls,
             Self { erasures: true, .. } => epochwright_sim::erasures,
             Self { pieces: true, .. } => epochwright_sim::pieces,
+            Self { bursts: true, .. } => epochwright_sim::bursts,
             _ => epochwright_sim::run,
         }
     }
