@@ -160,6 +160,7 @@ async fn all_nodes_crash_and_two_go_on_without_the_leader() {
 #[ignore = "slow: starts Kafka"]
 async fn a_record_that_is_damaged_on_its_leader_is_read_from_another_replica() {
     let cluster = KafkaCluster::start().await;
+    cluster.warm_up().await;
     let log = connect(&cluster.address("test")).await.unwrap();
     let leader = cluster.await_health().await;
     for number in 0..3 {
