@@ -101,6 +101,8 @@ pub(crate) struct KafkaTuning {
     pub(crate) quiet_topic: Duration,
     /// How often the notes of dropped events are committed again. Kafka keeps them a week by default.
     pub(crate) note_renewal: Duration,
+    /// How many of a partition's notes are kept in advance. Kafka takes 4 KiB of them by default.
+    pub(crate) max_notes: usize,
     /// How often an empty partition of a busy topic is checked for bytes that are still on disk.
     pub(crate) segment_check: Duration,
     /// How often a producer whose events are late is told to look for their leaders.
@@ -158,6 +160,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_publisher: Duration::from_secs(300),
         quiet_topic: Duration::from_secs(30),
         note_renewal: Duration::from_secs(3600),
+        max_notes: 100,
         segment_check: Duration::from_secs(3600),
         publisher_search_interval: Duration::from_millis(100),
         topic_idle_poll: Duration::from_secs(1),

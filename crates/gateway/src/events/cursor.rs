@@ -30,6 +30,10 @@ pub(super) struct Cursor {
 pub(super) struct Mark(NonZeroU32);
 
 impl Mark {
+    /// Stands for a record that was dropped before the reader came, and that the log had no note of. A
+    /// log that has a record there again has gone back.
+    pub(super) const UNSEEN: Self = Self(NonZeroU32::MAX);
+
     pub(super) fn of(record: &[u8]) -> Self {
         Self::from_digest(digest(record))
     }
@@ -115,9 +119,9 @@ impl Cursor {
         bounds.iter().enumerate().map(marked).collect()
     }
 
-    /// Whether its marked record is the last that this partition has dropped.
+    /// Whether its marked record is the last that this partition has dropped, and can be compared.
     pub(super) fn marks_last_dropped(&self, partition: usize, kept: &Range<Offset>) -> bool {
-        self.mark(partition).is_some() && self.at(partition) == kept.start
+        self.mark(partition).is_some_and(|it| it != Mark::UNSEEN) && self.at(partition) == kept.start
     }
 
     /// Fails if the log has another record in the place of the marked one.
@@ -160,6 +164,14 @@ pub(super) fn falls_short(bounds: &[Range<Offset>], offsets: &[Offset]) -> bool 
 
 pub(super) fn deleted() -> Refusal {
     expired("the topic was deleted since this cursor was made")
+}
+
+pub(super) fn unverifiable() -> Refusal {
+    expired(
+        "this cursor cannot be checked, because the log has dropped its event and has no note of it. \
+         Unless the log was put back from an older copy, no event after it is lost, and you may remove \
+         each `.` and its eight digits from the cursor to go on unchecked",
+    )
 }
 
 fn expired(cause: &str) -> Refusal {

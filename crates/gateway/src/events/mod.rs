@@ -174,7 +174,9 @@ impl Events {
         if is_new {
             // A reader without a cursor needs no check, so it is not refused for want of marks.
             let marks = dropped_marks(&*topics, topic, &bounds, |at| bounds[at].start > 0);
-            cursor.marks = marks.await.unwrap_or_default();
+            let marks = marks.await.unwrap_or_else(|_| vec![None; bounds.len()]);
+            let unseen = bounds.iter().map(|kept| (kept.start > 0).then_some(Mark::UNSEEN));
+            cursor.marks = marks.into_iter().zip(unseen).map(|(it, unseen)| it.or(unseen)).collect();
         }
         Ok((cursor, bounds))
     }
@@ -229,7 +231,7 @@ async fn check_marks(
     if is_unread { Err(DAMAGED) } else { Ok(()) }
 }
 
-/// The same for those records that have been dropped, as far as the log remembers them.
+/// The same for those records that have been dropped. The log must have a note of them.
 async fn check_dropped_marks(
     topics: &dyn Topics,
     topic: &str,
@@ -238,7 +240,9 @@ async fn check_dropped_marks(
 ) -> Result<(), Refusal> {
     let is_marked = |at| cursor.marks_last_dropped(at, &bounds[at]);
     let found = dropped_marks(topics, topic, bounds, is_marked).await.map_err(|_| UNAVAILABLE)?;
-    (0..).zip(found).try_for_each(|(partition, found)| cursor.check_mark(partition, found))
+    (0..).zip(&found).try_for_each(|(partition, found)| cursor.check_mark(partition, *found))?;
+    let is_forgotten = (0..).zip(found).any(|(at, found)| is_marked(at) && found.is_none());
+    if is_forgotten { Err(cursor::unverifiable()) } else { Ok(()) }
 }
 
 /// For each partition that is wanted, the mark of its last dropped record, if the log remembers it.

@@ -219,9 +219,7 @@ async fn a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped(
     drop_the_place_of_a_lost_event(false).await;
 }
 
-/// A known issue: see journal/bugs/W7.md.
 #[tokio::test]
-#[should_panic = "a cursor of the lost events was accepted"]
 async fn a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events() {
     drop_the_place_of_a_lost_event(true).await;
 }
@@ -243,7 +241,22 @@ async fn drop_the_place_of_a_lost_event(is_forgotten: bool) {
 
 #[tokio::test]
 async fn a_cursor_expires_with_an_older_copy_although_its_reader_came_after_all_were_dropped() {
+    come_after_all_were_dropped(false, 0).await;
+    come_after_all_were_dropped(false, 4).await;
+    come_after_all_were_dropped(true, 0).await;
+}
+
+/// A known issue: see journal/bugs/W7.md.
+#[tokio::test]
+#[should_panic = "it skips two events"]
+async fn a_cursor_expires_with_an_older_copy_although_nobody_ever_knew_its_last_event() {
+    come_after_all_were_dropped(true, 4).await;
+}
+
+/// The older copy grows again, and is dropped up to `first_event`.
+async fn come_after_all_were_dropped(is_forgotten: bool, first_event: u64) {
     let (cluster, gateway) = Cluster::start().await;
+    cluster.change(|state| state.forgets_dropped_events = is_forgotten);
     let client = Client::new(gateway);
     publish(&cluster, 0..4);
     cluster.change(|state| state.first_event = 4);
@@ -253,6 +266,7 @@ async fn a_cursor_expires_with_an_older_copy_although_its_reader_came_after_all_
 
     cluster.change(|state| (_, state.first_event) = (state.events.truncate(2), 0));
     publish(&cluster, 10..15);
+    cluster.change(|state| state.first_event = first_event);
     assert_eq!(client.get(&after).await.status, 410, "it skips two events");
 }
 

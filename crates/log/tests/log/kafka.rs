@@ -35,6 +35,7 @@ async fn conforms_and_refuses_unsafe_topics() {
     let careless = NewTopic::new("careless-input", 4, TopicReplication::Fixed(2))
         .set("unclean.leader.election.enable", "true")
         .set("min.insync.replicas", "1")
+        .set("flush.messages", "1000")
         .set("retention.bytes", "1000000000")
         .set("cleanup.policy", "compact");
     cluster.admin().create_topics([&wide, &careless], &AdminOptions::new()).await.unwrap();

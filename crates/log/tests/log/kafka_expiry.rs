@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use epochwright_log::{Topics, connect, digest};
-use rdkafka::admin::{AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::admin::{AdminOptions, AlterConfig, NewTopic, ResourceSpecifier, TopicReplication};
 use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::{ALL, KafkaCluster};
@@ -128,6 +128,30 @@ async fn each_partition_remembers_the_last_event_that_it_has_dropped() {
         };
         timeout(wait, noting).await.expect("the newest event is not noted");
     }
+    // Kafka may drop only the older segments.
+    assert_eq!(last_dropped_of("theirs", 0, 1).await, expected[0]);
+
+    // The last event stays for as long as Kafka takes no note of it.
+    publish(topics, "a", &[message(0, 4), message(0, 5)]).await;
+    let too_small = AlterConfig::new(ResourceSpecifier::Topic("__consumer_offsets"));
+    let too_small = too_small.set("max.message.bytes", "1");
+    admin.alter_configs([&too_small], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    let failure = async {
+        // A broker may learn of that setting late.
+        let mut end = 4;
+        loop {
+            let is_trimmed = topics.trim("a", &[end]).await.is_ok();
+            match topics.confirmed_bounds("a").await.unwrap()[0].start {
+                start if start == end - 1 && !is_trimmed => return,
+                start if start == end => {
+                    assert!(last_dropped(0, end).await.is_some(), "it was dropped without a note");
+                    end = publish(topics, "a", &[message(0, 4), message(0, 5)]).await[0];
+                }
+                _ => {}
+            }
+        }
+    };
+    timeout(wait, failure).await.expect("the earlier events are not dropped");
 }
 
 /// The bytes of a partition's segments, on all nodes.

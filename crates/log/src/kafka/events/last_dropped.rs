@@ -1,5 +1,5 @@
 //! Remembers the digest of the newest record that each partition has dropped, for readers that had
-//! reached it.
+//! reached it. Without that note their cursors expire.
 //!
 //! The note must go back with the brokers if they return to an older copy. So it is the metadata of an
 //! offset that is committed for a consumer group without members. Kafka deletes it with its topic, or
@@ -13,9 +13,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use rdkafka::TopicPartitionList;
 use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
-use rdkafka::error::{KafkaResult, RDKafkaErrorCode};
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Bounds, KafkaTopics};
 use crate::kafka::background_drop::BackgroundDrop;
@@ -24,7 +24,7 @@ use crate::tuning::TUNING;
 use crate::{Digest, LogError, Offset, Topics, digest};
 
 /// Each has an offset, and the digest of the record before it. There are several, since a note is stored
-/// before its trim, which may then fail.
+/// before its trim, which may then fail, or be left to Kafka.
 type Notes = Vec<(Offset, Digest)>;
 
 /// When a topic's notes were last renewed, by the cluster's time, and what the topic held then.
@@ -42,18 +42,33 @@ impl KafkaTopics {
         Ok(notes.into_iter().find(|(at, _)| *at == first).map(|(_, digest)| digest))
     }
 
-    /// Drops a partition's records before `first`. That matters more than their note.
+    /// Drops a partition's records before `first`. The last of them stays for as long as its note fails,
+    /// unless damage or missing rights rule a note out.
     pub(super) async fn erase(
         &self,
         topic: &str,
         partition: usize,
         first: Offset,
     ) -> Result<(), LogError> {
-        let noted = timeout(2 * TUNING.timeout, self.note_dropped(topic, partition, first)).await;
-        if let Err(error) = noted.map_err(LogError::unavailable).flatten() {
+        let mut noted = Err(LogError::unavailable("the last event to drop cannot be read or noted"));
+        let insist = async {
+            loop {
+                noted = self.note_dropped(topic, partition, first).await;
+                if !matches!(noted, Err(LogError::Unavailable(_))) {
+                    break;
+                }
+                sleep(TUNING.kafka.late).await;
+            }
+        };
+        let _ = timeout(2 * TUNING.timeout, insist).await;
+        let place = self.place(topic, partition);
+        if let Err(error) = &noted {
             tracing::warn!(topic, %error, "cannot note the last event that is dropped");
+            if matches!(error, LogError::Unavailable(_)) {
+                return self.admin.trim(&place, first.saturating_sub(1)).await.and(noted);
+            }
         }
-        self.admin.trim(&self.place(topic, partition), first).await
+        self.admin.trim(&place, first).await
     }
 
     /// Keeps a note for each partition's next reader, whether or not we trim the topic.
@@ -106,8 +121,11 @@ impl KafkaTopics {
             }
         };
         let add = move |group: &Group| {
-            let mut notes = group.load()?;
-            notes.retain(|(at, _)| *at == start || *at > first);
+            let notes = group.load()?;
+            let oldest = notes.len().saturating_sub(TUNING.kafka.max_notes);
+            let is_needed = |index, at| at == start || (index >= oldest && at > start && at != first);
+            let needed = (0..).zip(notes).filter(|(index, (at, _))| is_needed(*index, *at));
+            let mut notes = Notes::from_iter(needed.map(|(_, note)| note));
             notes.push((first, last));
             group.save(first, &notes)
         };
@@ -150,8 +168,7 @@ impl Group {
             entry.error().map(|()| entry.metadata().split(' ').filter_map(parse).collect())
         });
         // Nodes that have no right to the group must still serve their readers.
-        let refused = Some(RDKafkaErrorCode::GroupAuthorizationFailed);
-        found.or_else(|it| if it.rdkafka_error_code() == refused { Ok(vec![]) } else { Err(it) })
+        found.or_else(|error| if is_refusal(&error) { Ok(vec![]) } else { Err(error) })
     }
 
     fn renew(&self, first: Offset) -> KafkaResult<()> {
@@ -165,6 +182,16 @@ impl Group {
         let mut entry = list.add_partition(&self.topic, self.partition);
         entry.set_offset(rdkafka::Offset::Offset(first as i64))?;
         entry.set_metadata(notes.join(" "));
-        self.client.commit(&list, CommitMode::Sync)
+        match self.client.commit(&list, CommitMode::Sync) {
+            Err(error) if is_refusal(&error) => {
+                tracing::warn!(self.topic, %error, "may not note the last event that is dropped");
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
+}
+
+fn is_refusal(error: &KafkaError) -> bool {
+    error.rdkafka_error_code() == Some(RDKafkaErrorCode::GroupAuthorizationFailed)
 }
