@@ -121,7 +121,8 @@ impl Cursor {
 
     /// Whether its marked record is the last that this partition has dropped, and can be compared.
     pub(super) fn marks_last_dropped(&self, partition: usize, kept: &Range<Offset>) -> bool {
-        self.mark(partition).is_some_and(|it| it != Mark::UNSEEN) && self.at(partition) == kept.start
+        self.mark(partition).is_some_and(|it| it != Mark::UNSEEN)
+            && self.at(partition) == kept.start
     }
 
     /// Fails if the log has another record in the place of the marked one.

@@ -176,7 +176,8 @@ impl Events {
             let marks = dropped_marks(&*topics, topic, &bounds, |at| bounds[at].start > 0);
             let marks = marks.await.unwrap_or_else(|_| vec![None; bounds.len()]);
             let unseen = bounds.iter().map(|kept| (kept.start > 0).then_some(Mark::UNSEEN));
-            cursor.marks = marks.into_iter().zip(unseen).map(|(it, unseen)| it.or(unseen)).collect();
+            cursor.marks =
+                marks.into_iter().zip(unseen).map(|(it, unseen)| it.or(unseen)).collect();
         }
         Ok((cursor, bounds))
     }

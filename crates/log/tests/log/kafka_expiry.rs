@@ -162,20 +162,20 @@ fn stored_bytes(cluster: &KafkaCluster, partition: &str) -> u64 {
     segments.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
 }
 
-/// Runs passes, each an hour after the last, until the first partition of `a` has no bytes.
-async fn is_erased(cluster: &KafkaCluster, topics: &dyn Topics, limit: Duration) -> bool {
+/// Runs passes, each an hour after the last, until the topic's first partition has no bytes.
+async fn is_erased(cluster: &KafkaCluster, topics: &dyn Topics, topic: &str) -> bool {
     let mut now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
     let erasure = async {
         for pass in 0.. {
-            kept_after_expiry(topics, "a", now).await;
-            if stored_bytes(cluster, "new-events-a-0") == 0 {
+            kept_after_expiry(topics, topic, now).await;
+            if stored_bytes(cluster, &format!("new-events-{topic}-0")) == 0 {
                 return;
             }
             now += Duration::from_secs(if pass < 10 { 3600 } else { 0 });
             sleep(Duration::from_millis(200)).await;
         }
     };
-    timeout(limit, erasure).await.is_ok()
+    timeout(Duration::from_secs(60), erasure).await.is_ok()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -186,7 +186,7 @@ async fn a_quiet_topic_keeps_no_bytes_and_is_safe_again_before_its_next_event() 
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
     topics.set_time(now - 2 * DAY);
     publish(topics, "a", &[message(0, 1)]).await;
-    assert!(is_erased(&cluster, topics, Duration::from_secs(60)).await);
+    assert!(is_erased(&cluster, topics, "a").await);
 
     // To this event the brokers' clocks are far ahead. No pass runs any more.
     let other = &*connect(&cluster.address("new")).await.unwrap().topics();
@@ -206,8 +206,38 @@ async fn a_quiet_partition_of_a_busy_topic_keeps_no_bytes() {
         topics.set_time(time);
         publish(topics, "a", &[message(partition, 1)]).await;
     }
-    let is_erased = is_erased(&cluster, topics, Duration::from_secs(60)).await;
-    assert!(is_erased, "the bytes are still there");
+    assert!(is_erased(&cluster, topics, "a").await, "the bytes are still there");
     assert_eq!(topics.confirmed_bounds("a").await.unwrap()[..2], [1..1, 0..1]);
     assert_eq!(publish(topics, "a", &[message(0, 2)]).await[0], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_purged_partition_of_an_operators_topic_keeps_no_bytes() {
+    let cluster = KafkaCluster::start_steady().await;
+    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
+    // The rest are Kafka's defaults, such as segments of a week and timestamps up to an hour ahead.
+    let settings = [
+        ("expiring", ("delete.retention.ms", "86400000")),
+        ("lasting", ("cleanup.policy", "delete")),
+        ("stamped", ("message.timestamp.type", "LogAppendTime")),
+    ];
+    for (topic, setting) in settings {
+        let name = format!("new-events-{topic}");
+        let mut theirs = NewTopic::new(&name, 2, TopicReplication::Fixed(3));
+        theirs.config = vec![
+            ("min.insync.replicas", "2"),
+            ("flush.messages", "1"),
+            ("retention.ms", "-1"),
+            setting,
+        ];
+        let created = cluster.admin().create_topics([&theirs], &AdminOptions::new()).await;
+        created.unwrap().remove(0).unwrap();
+        publish(topics, topic, &[message(0, 1), message(1, 1)]).await;
+        while topics.trim(topic, &[1, 0]).await.is_err() {}
+    }
+    for (topic, _) in settings {
+        assert!(is_erased(&cluster, topics, topic).await, "{topic} still has the bytes");
+        assert_eq!(topics.confirmed_bounds(topic).await.unwrap(), [1..1, 0..1]);
+    }
 }

@@ -5,7 +5,8 @@
 //! trims the topic to the first that is young enough.
 //!
 //! The retention is kept in the topic's `delete.retention.ms`, which Kafka ignores unless it compacts
-//! the topic. A topic without that setting, or with a `retention.ms`, is left to its operator.
+//! the topic. A topic without that setting, or with a `retention.ms`, keeps the retention that its
+//! operator gave it.
 //!
 //! No trim deletes a partition's newest segment, but `retention.ms` does. So a topic that has no event
 //! left to lose is *lent* to Kafka's retention, and is taken back before its next event. A publisher
@@ -31,10 +32,14 @@ const KAFKAS_RETENTION: &str = "retention.ms";
 const LOAN: &str = "min.compaction.lag.ms";
 const TIMESTAMP_TYPE: &str = "message.timestamp.type";
 
-pub(in crate::kafka) fn topic_settings(retention: Duration) -> [(&'static str, String); 5] {
+pub(in crate::kafka) fn topic_settings(retention: Duration) -> Vec<(&'static str, String)> {
+    [&clock_free()[..], &[(RETENTION, retention.as_millis().to_string())]].concat()
+}
+
+/// With these, the brokers' clocks have no say in a topic.
+fn clock_free() -> [(&'static str, String); 4] {
     [
         (KAFKAS_RETENTION, "-1".into()),
-        (RETENTION, retention.as_millis().to_string()),
         (TIMESTAMP_TYPE, "CreateTime".into()),
         // Or a broker whose clock is wrong would refuse the events.
         ("message.timestamp.before.max.ms", i64::MAX.to_string()),
@@ -47,16 +52,21 @@ impl KafkaTopics {
     pub(super) async fn expire_topic(&self, topic: &str, now: Duration) -> Result<bool, LogError> {
         let name = self.kafka_name(topic);
         let config = self.config(&name).await?;
-        if !own_settings(&config).any(|(name, _)| name == RETENTION) {
-            return self.adopt(&name, &config).await.map(|()| false);
+        let has_retention = own_settings(&config).any(|(name, _)| name == RETENTION);
+        if text(&config, KAFKAS_RETENTION) != Some("-1") && !(has_retention && is_lent(&config)) {
+            if !has_retention {
+                self.adopt(&name, &config).await?;
+            }
+            return Ok(false);
         }
-        let retention = millis(&config, RETENTION);
-        let is_ours = text(&config, KAFKAS_RETENTION) == Some("-1") || is_lent(&config);
-        let Some(oldest) = retention.filter(|_| is_ours).and_then(|it| now.checked_sub(it)) else {
-            return Ok(is_ours);
-        };
         // The ends are read first, since an event that comes after the search is young.
         let all_bounds = self.confirmed_bounds(topic).await?;
+        let retention = millis(&config, RETENTION).filter(|_| has_retention);
+        let Some(oldest) = retention.and_then(|it| now.checked_sub(it)) else {
+            // It keeps its events for good, but a purge may have dropped some.
+            self.close_empty_partitions(topic, &config, &all_bounds, now).await;
+            return Ok(has_retention);
+        };
         let is_quiet = self.is_quiet(topic, &all_bounds, now);
         if is_quiet && !is_lent(&config) {
             let millis = (now - oldest).as_millis().to_string();
@@ -82,14 +92,22 @@ impl KafkaTopics {
             }
         }
         if !all_bounds.iter().all(Range::is_empty) {
-            let late = now + millis(&config, "segment.ms").unwrap_or_default();
-            self.close_empty_partitions(topic, &all_bounds, late).await;
+            self.close_empty_partitions(topic, &config, &all_bounds, now).await;
         }
         Ok(true)
     }
 
-    /// Frees the newest segment of each empty partition, in a topic that is too busy to be lent.
-    async fn close_empty_partitions(&self, topic: &str, bounds: &[Range<Offset>], late: Duration) {
+    /// Frees the newest segment of each empty partition, in a topic that cannot be lent.
+    async fn close_empty_partitions(
+        &self,
+        topic: &str,
+        config: &ConfigResource,
+        bounds: &[Range<Offset>],
+        now: Duration,
+    ) {
+        let late = now + millis(config, "segment.ms").unwrap_or_default();
+        let takes_any_time =
+            clock_free().iter().all(|(name, ours)| text(config, name) == Some(ours));
         for (partition, kept) in bounds.iter().enumerate() {
             let key = (topic.to_owned(), partition);
             let is_recent = |(end, at): &(Offset, Duration)| {
@@ -100,6 +118,12 @@ impl KafkaTopics {
                 || self.closed.lock().get(&key).is_some_and(is_recent)
             {
                 continue;
+            }
+            // The next pass goes on, when every broker has learned of the change.
+            if !takes_any_time
+                && self.alter(&self.kafka_name(topic), config, &clock_free()).await.is_ok()
+            {
+                return;
             }
             self.closed.lock().insert(key, (kept.end, late));
             let place = self.place(topic, partition);

@@ -50,7 +50,8 @@ impl KafkaTopics {
         partition: usize,
         first: Offset,
     ) -> Result<(), LogError> {
-        let mut noted = Err(LogError::unavailable("the last event to drop cannot be read or noted"));
+        let mut noted =
+            Err(LogError::unavailable("the last event to drop cannot be read or noted"));
         let insist = async {
             loop {
                 noted = self.note_dropped(topic, partition, first).await;
@@ -123,7 +124,8 @@ impl KafkaTopics {
         let add = move |group: &Group| {
             let notes = group.load()?;
             let oldest = notes.len().saturating_sub(TUNING.kafka.max_notes);
-            let is_needed = |index, at| at == start || (index >= oldest && at > start && at != first);
+            let is_needed =
+                |index, at| at == start || (index >= oldest && at > start && at != first);
             let needed = (0..).zip(notes).filter(|(index, (at, _))| is_needed(*index, *at));
             let mut notes = Notes::from_iter(needed.map(|(_, note)| note));
             notes.push((first, last));
