@@ -20,7 +20,9 @@ Creating a topic needs Kafka 3.6, for the settings that keep a broker with a wro
 Followers never see that batch. So when a partition of a busy topic is empty and still has bytes, worker 0 offers one to its leader. If that is refused for the right reason, it has each follower elected and offers it one, and then has the old leader elected again. `a_quiet_partition_of_a_busy_topic_keeps_no_bytes` tests it.
 That costs three elections, which are logged as warnings, and the rights to describe and alter the cluster. The old leader ends up as the preferred replica. A failed attempt is logged, and repeated after an hour.
 
-**Still open.** A topic made by an operator must accept timestamps that are `segment.ms` ahead, which Kafka 4's defaults do not. Otherwise the bytes stay, and the log names the setting. No test shows this.
+**A third fix.** An operator's topic refused that batch, because Kafka 4 takes timestamps only an hour ahead by default. One with `LogAppendTime` ignored its timestamp, and one without a `delete.retention.ms` was never tried after a purge.
+Now every topic with `retention.ms=-1` has its empty partitions closed. If its settings for timestamps are not ours, worker 0 first makes them so, and goes on in the next pass.
+`a_purged_partition_of_an_operators_topic_keeps_no_bytes` tests all three kinds. The cost is that workers change those three settings in an operator's topic. Without the documented right to configure it, the bytes stay, and the log names the setting.
 
 **Limits.** It rests on an order of checks that Kafka does not promise. A broker that took the batch would store an empty record, which gateways skip but other consumers would see.
 One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.
@@ -34,3 +36,4 @@ A third attacked the second fix on three brokers. It emptied a partition 30 time
 Without a fault none of those requests failed, no event was missed or repeated, the leader was the same afterwards, and the slowest event took 0.14 s. The bytes also went over TLS with SASL, and by the next attempt after a broker was killed or frozen during the elections. Once they were gone, there was no further election.
 By reading, it found that a failed attempt left a follower as the leader, that a topic which refuses the timestamp would have had an election every hour, and that a worker which may not see a partition's size would have done nothing, and said nothing. All three were mended before those runs, and have no test.
 It tried such a topic by hand. Missing rights and a broker that takes the batch were not tried.
+A fourth read the second fix, and found the two kinds of topic that kept their bytes without even a warning. The third fix covers them.

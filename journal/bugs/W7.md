@@ -36,16 +36,25 @@ In a topic with an operator's own `retention.ms`, it notes each partition's newe
 Now both take the hash of the last dropped record. The test is `a_cursor_expires_with_an_older_copy_although_its_reader_came_after_all_were_dropped`.
 A request without a cursor asks for that hash in each partition that has dropped events, four at a time. On Kafka that takes about 0.1 s, or some seconds if the group's broker does not answer.
 
-**Still open.** Kafka does not sync these offsets, and forgets them if no worker runs for a week. There is none for a record that could not be noted.
-An operator's own `retention.ms` also leaves none if it drops only some of a partition's segments, or drops the newest record within a minute.
-A cursor is then believed if all brokers went back to an older copy, and each partition in which it is ahead of that copy has since been dropped exactly up to it.
-Its reader gets 200 in place of 410, and is not told of events that it has missed. Refusing all such cursors would expire every reader of a quiet topic.
-A new reader's cursor also has no hash for dropped records if the log did not answer when it was made.
-On the embedded log, a cursor is believed for a record that was dropped by an earlier build, while it was damaged, or while the disk was full.
-`a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events` shows it, and is expected to fail.
+**A seventh fix.** A cursor was still believed if the log had no note of its dropped record. It now gets 410, with a message that says why and how to go on unchecked. So that a reader that is up to date is not refused, notes are made in more cases:
+
+- A trim on Kafka keeps its last record, and fails, until that record's note is stored. Only damage or a missing right to the group lets it go on without.
+- A topic with an operator's own `retention.ms` keeps its last 100 notes, since Kafka may drop only the older segments.
+- The bundled Kafka syncs the offsets of groups.
+
+A new reader's cursor says where a record was dropped without a note, with the mark `ffffffff`. It gets 410 if the log has a record there again.
+The tests are `a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events`, which was expected to fail, and new cases in the tests of the fourth and sixth fixes.
+
+The cost is a 410 for a reader that has missed nothing, if its last event is gone without a note. That takes missing rights, records that an operator deletes, a `retention.ms` that drops an event within a minute, a week without workers, or a power cut of an operator's brokers just after a trim.
+On the embedded log it takes a record that was dropped while it was damaged or the disk was full. `purge --events` refuses such a cursor, and waits while Kafka takes no note.
+
+**Still open.** A cursor with the mark `ffffffff` is believed if the whole log went back to an older copy, and that partition has since grown and been dropped to exactly the same offset.
+Neither the cursor nor the log then knows anything of the record before it, so nothing tells this from a partition in which nothing has happened. Refusing it would refuse every cursor that a new reader of such a partition is given.
+`a_cursor_expires_with_an_older_copy_although_nobody_ever_knew_its_last_event` shows it, and is expected to fail.
 
 **Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
 `purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.
 A webhook whose cursor was made before these fixes posts all kept events again, logs why, and counts a gap. It skips none. That was only read.
 Another put a whole replicated cluster back from a copy, let all four partitions grow to the offsets of a lost cursor, and purged them. The lost cursor got 410 and the new one 200. While a broker froze, the lost one got 503 or 410.
 A third read the fifth fix, and found no way in which a renewed or early note expires a good cursor: a note is the hash of the record that the cursor's reader had there. It found the gap that the sixth fix closes.
+A fourth read the sixth fix. A new reader's cursor still had no mark if there was no note, or if the log did not answer for one partition, and then skipped events that the older copy still kept. The seventh fix closes that.
