@@ -10,6 +10,11 @@
 
 **Cost.** A client may hold 20,000 calls for each function.
 
-**Limits.** The next call of the same function still waits for room, as the [guide](../../docs/guide/clients.md#batching-and-failover) says. Any bound on memory has to make some caller wait.
+**A second fix.** The next call of the same function still waited until the others had timed out. Now a blocking call never waits, since each thread has only one. Nor does a call from a future's callback, which could wait for its own thread.
+For `queue` and the async client, a full room lets one more call in every 0.1 s, and that call passes its place on (`_rooms.py`). So memory grows by at most ten calls a second for each thread, until their timeouts end them.
+The tests are `test_stuck_calls_hold_up_no_other_call_of_their_function` and the two after it, in `python/tests/test_client_processes.py`.
+Behind 20,000 stuck calls, the next one waited 0.06 to 0.15 s, instead of their whole timeout. The Rust and TypeScript clients have no such bound, and a call behind 50,000 stuck ones waited up to 0.16 s.
+
+**Still open.** A burst of further calls of that function goes a few at a time, and from one thread's `queue` one at a time. The client cannot know which of them will be stuck too, so any bound on memory has to slow some. `test_a_burst_behind_stuck_calls_is_sent_at_once` is expected to fail.
 
 **Attacked.** An independent check saw the test fail without the fix, and reran the first case. The other call waited 0.1 s.

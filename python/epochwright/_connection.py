@@ -14,17 +14,13 @@ import msgspec
 
 from . import _native
 from ._errors import OutcomeUnknown, Rejected, Unavailable
+from ._rooms import Room
 
 T = TypeVar("T")
 
-#: Beyond this many of one lane, asking another waits.
-MAX_IN_FLIGHT = 20_000
 _FAILURES = {"unknown": OutcomeUnknown, "id_expired": OutcomeUnknown, "unavailable": Unavailable}
 
-#: A call's entity type and function, or `None` for all other requests.
-Lane = tuple[str, str] | None
-
-_Open = dict[int, tuple[Future[Any], Callable[[str], Any], threading.Semaphore]]
+_Open = dict[int, tuple[Future[Any], Callable[[str], Any], Room | None]]
 
 
 class Connection:
@@ -46,7 +42,6 @@ class Connection:
         self._is_closed = False
         self._tickets = itertools.count()
         self._open: _Open = {}
-        self._rooms: dict[Lane, threading.Semaphore] = {}
         # The thread does not hold `self`, so that a client that is forgotten gets closed.
         self._thread = threading.Thread(
             target=_deliver, args=(self.native, self._open), daemon=True
@@ -55,7 +50,11 @@ class Connection:
         weakref.finalize(self, self.native.close).atexit = False
 
     def ask(
-        self, read: Callable[[str], T], question: Callable[..., None], *args: Any, lane: Lane = None
+        self,
+        read: Callable[[str], T],
+        question: Callable[..., None],
+        *args: Any,
+        room: Room | None = None,
     ) -> Future[T]:
         """Calls a method of `native` with a new ticket. `read` gets the JSON of its answer."""
         if os.getpid() != self._process:
@@ -63,16 +62,17 @@ class Connection:
         future: Future[T] = Future()
         # A call that was sent cannot be taken back.
         future.set_running_or_notify_cancel()
-        rooms = self._rooms
-        room = rooms.get(lane) or rooms.setdefault(lane, threading.Semaphore(MAX_IN_FLIGHT))
-        room.acquire()
+        if room:
+            # A future's callback runs on the one thread that could make room.
+            room.enter(may_wait=threading.current_thread() is not self._thread)
         ticket = next(self._tickets)
         self._open[ticket] = (future, read, room)
         try:
             question(ticket, *args)
         except Exception:
             del self._open[ticket]
-            room.release()
+            if room:
+                room.leave()
             raise
         return future
 
@@ -90,11 +90,10 @@ class Connection:
 
 def _deliver(native: _native.Connection, questions: _Open) -> None:
     while answers := native.answers():
-        # First, since a future's callback may make more calls.
-        for ticket, _, _ in answers:
-            questions[ticket][2].release()
         for ticket, succeeded, text in answers:
-            future, read, _ = questions.pop(ticket)
+            future, read, room = questions.pop(ticket)
+            if room:
+                room.leave()
             # A future runs its callbacks, and lets their `SystemExit` and the like through.
             with contextlib.suppress(BaseException):
                 try:

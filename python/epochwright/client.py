@@ -10,15 +10,18 @@ from typing import Any, Literal, Self, TypeVar, overload
 
 import msgspec
 
-from ._connection import MAX_IN_FLIGHT, Connection, Lane
+from ._connection import Connection
 from ._entity import Entity
 from ._errors import Aborted, Rejected
 from ._remote import Call, Remote
+from ._rooms import AsyncRoom, Room
 
 E = TypeVar("E", bound=Entity)
 T = TypeVar("T")
 
 _LOCAL_GATEWAY = "http://127.0.0.1:7400"
+#: A call's entity type and function, or `None` for all other requests.
+_Lane = tuple[str, str] | None
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -87,7 +90,13 @@ def _read_value(text: str) -> Any:
         return msgspec.Raw(text)
 
 
-def _send(connection: Connection, call: Call, id: str | None, as_read: bool = False) -> Future[Any]:
+def _send(
+    connection: Connection,
+    call: Call,
+    id: str | None,
+    as_read: bool = False,
+    room: Room | None = None,
+) -> Future[Any]:
     def read(text: str) -> Any:
         reply = _read_undecoded(text)
         if reply.error:
@@ -99,7 +108,7 @@ def _send(connection: Connection, call: Call, id: str | None, as_read: bool = Fa
     is_read = as_read or (call.read_only and id is None)
     parent = connection.traceparent()
     request = (target, call.arguments, id, is_read, parent)
-    return connection.ask(read, connection.native.call, *request, lane=(call.entity, call.function))
+    return connection.ask(read, connection.native.call, *request, room=room)
 
 
 class Client:
@@ -123,6 +132,8 @@ class Client:
         traceparent: Callable[[], str | None] | None = None,
     ) -> None:
         self._connection = Connection(gateways, token, ca, timeout, id_lifetime, traceparent)
+        # Only `queue` needs these. Otherwise a thread has one open call at most.
+        self._rooms: dict[_Lane, Room] = {}
 
     @overload
     def entity(self, entity: type[E], key: str, *, id: str | None = None) -> E: ...
@@ -146,7 +157,13 @@ class Client:
 
     def queue(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """Like `entity`, but its methods return a `concurrent.futures.Future` at once."""
-        return Remote(entity, key, lambda call: _send(self._connection, call, id))
+
+        def send(call: Call) -> Future[Any]:
+            lane = (call.entity, call.function)
+            room = self._rooms.get(lane) or self._rooms.setdefault(lane, Room())
+            return _send(self._connection, call, id, room=room)
+
+        return Remote(entity, key, send)
 
     def request(self, id: str) -> Reply | None:
         """The final reply to a request, or `None` if none with this ID has been run so far."""
@@ -202,8 +219,7 @@ class AsyncClient:
         traceparent: Callable[[], str | None] | None = None,
     ) -> None:
         self._connection = Connection(gateways, token, ca, timeout, id_lifetime, traceparent)
-        # Waiting here keeps the connection from ever blocking the event loop.
-        self._rooms = defaultdict[Lane, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_IN_FLIGHT))
+        self._rooms = defaultdict[_Lane, AsyncRoom](AsyncRoom)
 
     def entity(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """A reference whose methods are awaited. A call that is cancelled may still take effect."""
@@ -248,14 +264,14 @@ class AsyncClient:
         lane = (call.entity, call.function)
         return await self._ask(lambda: _send(self._connection, call, id, as_read), lane)
 
-    async def _ask(self, start: Callable[[], Future[T]], lane: Lane = None) -> T:
+    async def _ask(self, start: Callable[[], Future[T]], lane: _Lane = None) -> T:
         room = self._rooms[lane]
-        await room.acquire()
+        is_extra = await room.enter()
         try:
             answer = asyncio.wrap_future(start())
         except BaseException:
-            room.release()
+            room.leave(is_extra)
             raise
         # A request keeps its slot until it is answered, even if its task is cancelled first.
-        answer.add_done_callback(lambda _: room.release())
+        answer.add_done_callback(lambda _: room.leave(is_extra))
         return await asyncio.shield(answer)

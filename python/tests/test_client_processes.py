@@ -1,28 +1,34 @@
 """What a client sends and survives, whichever process it is in. The gateway is scripted."""
 
+import asyncio
 import json
 import os
 import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 
 import msgspec
 import pytest
 
-from epochwright import Abort, Client, Entity
+from epochwright import Abort, AsyncClient, Client, Entity
 
 
 class Echo(BaseHTTPRequestHandler):
-    """Commits each call, with its whole line as the result."""
+    """Commits each call, with its whole line as the result. Those to `held` get no reply."""
+
+    held: str | None = None
 
     def do_POST(self) -> None:
         lines = map(json.loads, self.rfile.read(int(self.headers["content-length"])).splitlines())
-        replies = ({"id": it["id"], "outcome": "committed", "result": it} for it in lines)
+        lines_to_answer = (it for it in lines if it["key"] != self.held)
+        replies = ({"id": it["id"], "outcome": "committed", "result": it} for it in lines_to_answer)
         self.send_response(200)
         self.end_headers()
         self.wfile.write("".join(json.dumps(reply) + "\n" for reply in replies).encode())
@@ -128,6 +134,69 @@ def test_whatever_decoding_a_result_raises_fails_only_that_call(gateway: str, ke
             lambda _: threading.current_thread() is threading.main_thread() or sys.exit()
         )
     assert client.queue("a", "after").f().result(20)["key"] == "after"
+
+
+@pytest.fixture
+def small_rooms(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("epochwright._rooms.MAX_IN_FLIGHT", 2)
+    monkeypatch.setattr(Echo, "held", "held")
+
+
+@pytest.mark.usefixtures("small_rooms")
+def test_stuck_calls_hold_up_no_other_call_of_their_function(gateway: str) -> None:
+    with Client(gateway, timeout=60) as client:
+        stuck = [client.queue("a", "held").f() for _ in range(4)]
+        client.entity("a", "k").f()
+        for call in [client.queue("a", "k").f() for _ in range(5)]:
+            call.result()
+        from_a_callback: Future[Any] = Future()
+        client.queue("a", "k").f().add_done_callback(
+            lambda _: from_a_callback.set_result([client.queue("a", "k").f() for _ in range(2)])
+        )
+        assert [call.result()["key"] for call in from_a_callback.result()] == ["k", "k"]
+        assert not any(call.done() for call in stuck)
+        Echo.held = None
+
+
+@pytest.mark.usefixtures("small_rooms")
+def test_nor_do_stuck_tasks_or_those_that_wait_behind_them(gateway: str) -> None:
+    async def scenario() -> None:
+        async with AsyncClient(gateway, timeout=60) as client:
+            stuck = [asyncio.create_task(client.entity("a", "held").f()) for _ in range(20)]
+            await asyncio.gather(*(client.entity("a", "k").f() for _ in range(5)))
+            assert not any(call.done() for call in stuck)
+            for call in stuck[1::2]:
+                call.cancel()
+            Echo.held = None
+            await asyncio.gather(*stuck[::2])
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.usefixtures("small_rooms")
+def test_a_full_room_still_paces_its_caller(gateway: str) -> None:
+    with Client(gateway, timeout=60) as client:
+        began = time.monotonic()
+        for _ in range(5):
+            client.queue("a", "held").f()
+        Echo.held = None
+        assert time.monotonic() - began > 0.25
+
+
+@pytest.mark.xfail(strict=True, reason="H48: a full room lets them in one at a time")
+@pytest.mark.usefixtures("small_rooms")
+def test_a_burst_behind_stuck_calls_is_sent_at_once(gateway: str) -> None:
+    async def scenario() -> None:
+        async with AsyncClient(gateway, timeout=60, traceparent=lambda: sent.append(1)) as client:
+            calls = [asyncio.create_task(client.entity("a", "held").f()) for _ in range(2)]
+            calls += [asyncio.create_task(client.entity("a", "k").f()) for _ in range(5)]
+            await asyncio.sleep(0)
+            at_once, Echo.held = len(sent), None
+            await asyncio.gather(*calls)
+            assert at_once == len(calls)
+
+    sent: list[int] = []
+    asyncio.run(scenario())
 
 
 def test_events_that_are_cut_short_by_closing_do_not_pass_for_all() -> None:

@@ -123,7 +123,7 @@ def test_a_call_joins_its_callers_trace(tmp_path: Path, monkeypatch: pytest.Monk
 def test_a_function_whose_calls_fill_the_client_holds_up_no_other(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr("epochwright._connection.MAX_IN_FLIGHT", 1)
+    monkeypatch.setattr("epochwright._rooms.MAX_IN_FLIGHT", 1)
     with Client(NOBODY, timeout=2) as client:
         stuck = client.queue(Wallet, "ada").deposit(1)
         client.queue("wallet", "ada").other()
