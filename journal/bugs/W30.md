@@ -9,3 +9,5 @@
 **Test.** `test_an_event_has_the_id_that_other_clients_give_it` in `python/tests/test_events.py`.
 
 **Cost.** Python's IDs change once more, back to what they were.
+
+**Attacked.** An independent check worked the ID out from the gateway's own lines, for values with spaces, escapes, `1e999` and 50 digits, and a key with a slash and an accent. Python's was the same each time.

@@ -9,3 +9,6 @@
 **Test.** `test_events_that_are_cut_short_by_closing_do_not_pass_for_all` in `python/tests/test_client_processes.py`.
 
 **Cost.** None.
+
+**Attacked.** An independent check closed the async client during a stream, and closed a client before a stream and between two of its batches. No stream passed for complete.
+One that follows ends quietly only if it is waiting when the client closes. Otherwise it raises `ValueError` too.

@@ -1,14 +1,20 @@
 """JSON for arguments, results and events."""
 
+import enum
 import math
+import operator
 import re
+from collections.abc import Collection
 from typing import Any
 
 import msgspec
 
+from ._stored import with_members
+
 _encode = msgspec.json.Encoder().encode
 #: How an infinity or a NaN begins in MessagePack. Other values may contain these bytes too.
 _NOT_FINITE = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
+_NAMES = {"inf": "Infinity", "-inf": "-Infinity", "nan": "NaN"}
 
 
 def to_json(value: Any) -> bytes:
@@ -20,29 +26,45 @@ def to_json(value: Any) -> bytes:
 
 
 def for_export(value: Any) -> bytes:
-    """What JSON lacks becomes text: an infinity, a NaN, or a key such as a tuple."""
+    """What JSON lacks becomes text: an infinity, a NaN, or a key such as a tuple or a record."""
     try:
-        # A field's `Raw` is MessagePack, which would break the line.
+        return _encode(_with_text(value))
+    except RecursionError:
+        # The encoder takes fewer frames for each level. It would copy a `Raw` unchecked.
         return bytes(msgspec.json.decode(to_json(value), type=msgspec.Raw))
-    except (TypeError, ValueError, msgspec.DecodeError):
-        return _encode(_with_text(msgspec.to_builtins(value, enc_hook=_unpack)))
-
-
-def _unpack(value: msgspec.Raw | msgspec.msgpack.Ext) -> Any:
-    return msgspec.msgpack.decode(value) if isinstance(value, msgspec.Raw) else bytes(value.data)
 
 
 def _with_text(value: Any) -> Any:
-    if isinstance(value, float) and not math.isfinite(value):
-        return str(value).replace("inf", "Infinity").replace("nan", "NaN")
+    if value is None or isinstance(value, str | int):
+        return value
+    if isinstance(value, enum.Enum):
+        return _with_text(value.value)
+    if isinstance(value, float):
+        return value if math.isfinite(value) else _NAMES[str(value)]
+    if isinstance(value, msgspec.Raw):
+        # A field's `Raw` is MessagePack.
+        return _with_text(msgspec.msgpack.decode(value))
+    if isinstance(value, msgspec.msgpack.Ext):
+        return bytes(value.data)
+    # What needs no change stays the same object, since a record may leave that out as its default.
+    if isinstance(value, list | tuple | set | frozenset):
+        items = [*map(_with_text, value)]
+        return value if all(map(operator.is_, items, value)) else items
     if isinstance(value, dict):
-        keys = [*map(_with_text, value)]
-        names = [it if isinstance(it, str) else _encode(it).decode() for it in keys]
-        # Such as `None` and "null".
-        if len(set(names)) < len(names):
-            names = [_encode(it).decode() for it in keys]
-        return dict(zip(names, map(_with_text, value.values()), strict=True))
-    return [*map(_with_text, value)] if isinstance(value, list | tuple) else value
+        # Two NaNs are different keys with one name, so no dict can hold the result.
+        items = [*map(_encode, map(_with_text, value.values()))]
+        pairs = (_encode(name) + b":" + it for name, it in zip(_names(value), items, strict=True))
+        return msgspec.Raw(b"{%b}" % b",".join(pairs)) if value else value
+    return with_members(value, _with_text)
+
+
+def _names(keys: Collection[Any]) -> Collection[str]:
+    if all(type(it) is str for it in keys):
+        return keys
+    texts = [_encode(_with_text(it)).decode() for it in keys]
+    names = [msgspec.json.decode(it) if it[0] == '"' else it for it in texts]
+    # Such as `None` and "null".
+    return names if len(set(names)) == len(names) else texts
 
 
 def _may_not_be_finite(value: Any) -> bool:

@@ -79,10 +79,15 @@ def _with_offsets(value: Any) -> Any:
         keys, values = [*map(_with_offsets, value)], [*map(_with_offsets, value.values())]
         is_same = _are_same(keys, value) and _are_same(values, value.values())
         return value if is_same else dict(zip(keys, values, strict=True))
+    return with_members(value, _with_offsets)
+
+
+def with_members(value: Any, change: Callable[[Any], Any]) -> Any:
+    """A copy of a record with each member changed, or the value itself if none is."""
     copied = value
     for name in member_names(type(value)):
         part = getattr(value, name, None)
-        if (new := _with_offsets(part)) is not part:
+        if (new := change(part)) is not part:
             copied = copy.copy(value) if copied is value else copied
             is_struct = isinstance(value, msgspec.Struct)
             (msgspec.structs.force_setattr if is_struct else object.__setattr__)(copied, name, new)
