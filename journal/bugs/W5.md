@@ -29,9 +29,13 @@ The walk does not enter Epochwright, or each release would change every version.
 The test is `covers_just_the_crates_that_functions_may_use`, in that file. An application with other dependencies gets a new version once, and again with each `cargo update` that touches them.
 Its unchanged code is still recognized in a checkpoint without shapes ([L6](L6.md)). The application's crate is built again whenever `Cargo.lock` changes.
 
+**A fifth fix.** The members of a class of settings now also count one by one if it has base classes or ordinary methods, as long as those only pick members by name.
+A log level that was set through `logging.config` counted if the application had its own `config`, or a variable named like a key of that dictionary, such as `handlers`. Neither is taken for a variable any more.
+The tests are `test_a_log_level_is_not_in_the_version_although_its_setup_has_names_that_functions_use`, and the one before it. Such an application gets a new version once.
+
 **Still open.** A Rust application's version does not cover Cargo features, the compiler, or files that are included from outside `src` or are not Rust. The compiler must stay out, or two machines would disagree. The others have not been tried, and `covers_an_included_file` is expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
 In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a file that is opened for writing too, and a member of a library's settings that is only used as part of the whole.
-It takes in too much where one statement reads several settings, as a class `Config` with methods or a base class does. Then all of them count, and must be the same on every node. It also takes in a log level that is set through `logging.config`.
+It takes in too much where one statement reads several settings, as a class `Config` with an `__init__` does. Then all of them count, and must be the same on every node. It also takes a function's local variable for a global one of the same name, which can bring in a log level. Both are expected failures in `test_sources.py`.
 Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
 A log record's time and a thread's name are not refused (`test_what_is_meant_for_a_log_cannot_become_a_result`). Nothing stops IO in Rust or in a C extension.
 Whether a file exists is neither in the version nor in the copy, unless the file is then read.
@@ -51,6 +55,8 @@ A copy is now recorded before it starts (`test_a_copy_is_recorded_before_it_can_
 Commit 161bbe7 already gave nodes different versions for an unused member of a class `Config`, or for a `POD_NAME` that is only logged. Under the Helm chart, no such cluster could form.
 The members of a class that only holds settings now count one by one (`test_a_member_of_a_class_of_settings_is_in_the_version_only_if_it_may_be_used`). `POD_NAME` and `POD_IP` are left out as `HOSTNAME` is, so nothing notices a result that depends on them.
 That check also took a package in an editable install through an edit, a crash and an upgrade, on data of commit 161bbe7. Each reply came from the right code.
+A sixth ran 44 small applications against that change, and three hid a setting from the version: through a function that was assigned as a method, through `mro()`, and in a lazy property that a top-level log line read first. These are mended, with the fifth fix, which only its author has attacked.
+A lazy setting that is first read by a log line inside a function is still missed. So is the log level, if a result depends on `isEnabledFor`. The record of copies was only read.
 For Rust, an independent check built a small workspace. Its hash followed a changed dependency, from a path and from a registry, in incremental builds. It stayed the same in another folder, in a release build, with vendoring, with a new lock file, and with an unrelated member changed.
 It missed a library whose root is not in `src`, and took a member's leftover `Cargo.lock` for the workspace's. Both are mended, and are in the test. It still misses a dependency's file that only an edition before 2021 can split into tokens, as with `#a#b`.
 Another member of the workspace changes the hash if it turns on an optional dependency of a crate that counts.

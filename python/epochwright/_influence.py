@@ -12,10 +12,10 @@ import copy
 import os
 import re
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from logging import Logger
 from pathlib import PurePath
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
 from ._environment import Words
@@ -43,6 +43,9 @@ _LOGGING_LIBRARIES = ("loguru", "structlog")
 #: Using one of these in one statement changes nothing for another.
 _INERT = (str, bytes, int, float, type(None), PurePath, type(os.environ))
 
+#: A name and its value.
+_Variable = tuple[str, Any]
+
 
 class Influence:
     def __init__(self, sources: Sources, entities: Iterable[type]) -> None:
@@ -51,27 +54,30 @@ class Influence:
         live = reachable([it for body in self._bodies.values() for it in body])
         has_modules = _hands_out_a_module(live, sources.modules)
         values = [it for name in loaded for it in _variables(sys.modules[name]).items()]
-        for module, body in self._bodies.items() if not has_modules else ():
-            for node in [it for it in body if isinstance(it, ast.ClassDef)]:
-                cls = _variables(sys.modules[module]).get(node.name)
-                holders = [it for it in values if it[1] is cls or type(it[1]) is cls]
-                if type(cls) is type and _is_namespace(node, {it for it, _ in holders}, live):
-                    # As with a module, its members are followed by their names.
-                    for statements in (body, live):
-                        statements.remove(node)
-                    parts = [header := copy.copy(node), *node.body]
-                    header.body, header.end_lineno = [], node.lineno
-                    body += parts
-                    live += parts
-                    values = [it for it in values if not any(it is one for one in holders)]
-                    members = (it for _, one in holders for it in _variables(one).items())
-                    values += [it for it in members if not it[0].startswith("__")]
+        classes = {
+            node: cls
+            for module, body in self._bodies.items()
+            for node in body
+            if isinstance(node, ast.ClassDef) and not has_modules
+            if type(cls := _variables(sys.modules[module]).get(node.name)) is type
+        }
+        for node, holders in _namespaces(classes, values, live).items():
+            # As with a module, its members are followed by their names.
+            parts = [header := copy.copy(node), *node.body]
+            header.body, header.end_lineno = [], node.lineno
+            for statements in (*self._bodies.values(), live):
+                if node in statements:
+                    statements.remove(node)
+                    statements += parts
+            values = [it for it in values if not any(it is one for one in holders)]
+            members = (it for _, one in holders for it in _variables(one).items())
+            values += [it for it in members if not it[0].startswith("__")]
         changeable = {name for name, value in values if _is_changeable(value, sources)}
         logs = {"print", "logging", *(name for name, it in values if _is_logger(it))}
         logs -= changeable
         # Only a name's last value is known, and an earlier one may have been changeable.
         changeable |= {name for it in live for name in _replaced(it)} - logs
-        names = {it: ({*_bound(it)}, {*_mentioned(it, logs)}) for it in live}
+        names = {it: ({*_bound(it)}, {*_mentioned(it, logs, has_modules)}) for it in live}
         for statement, (_, mentioned) in names.items():
             # Whatever comes from one library may share its settings.
             libraries = {f"import {it}" for it in _libraries(statement, sources)}
@@ -91,6 +97,15 @@ class Influence:
             for statement in found:
                 bound, mentioned = names.pop(statement)
                 needed |= mentioned | bound & changeable
+        # Logging a lazy setting reads it, and functions then get the value that it has kept.
+        self._loggers = {
+            statement
+            for statement in names
+            if isinstance(statement, ast.Expr)
+            for it in ast.walk(statement)
+            if isinstance(it, ast.Attribute) and it.attr in needed
+            if needed & changeable & {*_mentioned(it, (), has_modules)}
+        }
         may_find_any = has_modules and not needed.isdisjoint(FINDS_FUNCTIONS)
         self._is_known = is_known and not sources.files and not may_find_any
 
@@ -99,7 +114,7 @@ class Influence:
             if module in self._bodies:
                 body = self._bodies[module]
                 there = [it for it in body if it.lineno <= line <= (it.end_lineno or line)]
-                return not there or not self._slice.isdisjoint(there)
+                return not there or any(it in self._slice or it in self._loggers for it in there)
         return True
 
     def words(self) -> tuple[Words, Words]:
@@ -154,38 +169,87 @@ def _variables(owner: object) -> Mapping[str, Any]:
     return getattr(owner, "__dict__", {})
 
 
-def _is_namespace(cls: ast.ClassDef, holders: set[str], statements: list[ast.stmt]) -> bool:
-    """Whether a class only holds settings, and code only picks them from it by name.
+def _namespaces(
+    classes: Mapping[ast.ClassDef, type], values: list[_Variable], statements: list[ast.stmt]
+) -> dict[ast.ClassDef, list[_Variable]]:
+    """The classes whose members code only picks by name, as with settings.
 
-    `holders` are the variables that have the class or an instance of it.
+    Each comes with its holders: the variables that have the class or an instance of it.
     """
-    decorators = (ast.unparse(it).removeprefix("dataclasses.") for it in cls.decorator_list)
-    if cls.bases or any(it.partition("(")[0] != "dataclass" for it in decorators):
+    found = {
+        node: [it for it in values if it[1] is cls or type(it[1]) is cls]
+        for node, cls in classes.items()
+        if _is_plain(node, cls)
+    }
+    while found:
+        holders = {name for variables in found.values() for name, _ in variables}
+        whole = {*_used_whole(statements, holders, [it for node in found for it in node.bases])}
+        bases = {object, *map(classes.get, found)}
+        kept = {
+            node: variables
+            for node, variables in found.items()
+            if bases.issuperset(classes[node].__mro__) and whole.isdisjoint(dict(variables))
+        }
+        if len(kept) == len(found):
+            break
+        found = kept
+    return found
+
+
+def _is_plain(node: ast.ClassDef, cls: type) -> bool:
+    """Whether it runs no code unasked, and its methods pick its members by name too."""
+    decorators = (ast.unparse(it).removeprefix("dataclasses.") for it in node.decorator_list)
+    if any(it.partition("(")[0] != "dataclass" for it in decorators):
         return False
-    if not all(isinstance(it, ast.Assign | ast.AnnAssign | ast.Expr) for it in cls.body):
-        return False
-    if any(it.startswith("__") for it in _bound(cls)) or any(
-        isinstance(it, ast.Lambda) and it.args.args for it in ast.walk(cls)
-    ):
-        return False
-    harmless: set[ast.AST] = set()
+    for statement in node.body:
+        match statement:
+            case ast.FunctionDef(name=name, args=args, decorator_list=marks):
+                kinds = {*map(ast.unparse, marks)}
+                owner = [it.arg for it in args.posonlyargs + args.args][:1]
+                if "staticmethod" in kinds:
+                    owner = []
+                elif not owner or not kinds <= {"classmethod", "property"}:
+                    return False
+                whole = _used_whole([statement], {*owner, "super", "__class__"}, [])
+                if name.startswith("__") or any(whole):
+                    return False
+            case ast.Assign() | ast.AnnAssign() | ast.Expr():
+                # A member with `__get__`, such as a function, is given the whole object.
+                for name in _bound(statement):
+                    kind = type(vars(cls).get(name))
+                    is_bound = hasattr(kind, "__get__") and kind is not MemberDescriptorType
+                    if name.startswith("__") or is_bound:
+                        return False
+            case ast.Pass():
+                pass
+            case _:
+                return False
+    return True
+
+
+def _used_whole(
+    statements: list[ast.stmt], holders: set[str], exempt: Iterable[ast.AST]
+) -> Iterator[str]:
+    """Those of `holders` that are used for more than to pick a member or to make an instance."""
+    harmless = {*exempt}
     for statement in statements:
         match statement:
             case ast.Assign([ast.Name(id=name) as target], ast.Call(func=made)) if name in holders:
                 harmless |= {target, made}
         for node in in_functions(statement, True):
             match node:
-                case ast.Attribute(value=owner, attr=member) if not member.startswith("__"):
-                    harmless.add(owner)
+                case ast.Attribute(value=owner, attr=member) if (
+                    member[:2] != "__" and member != "mro"
+                ):
+                    harmless.add(owner.func if isinstance(owner, ast.Call) else owner)
             match node:
                 case (
                     ast.Name(id=name)
                     | ast.Attribute(attr=name)
                     | ast.alias(name=name, asname=str())
                     | ast.Constant(value=str(name))
-                ) if node not in harmless and re.split("[.:]", name)[-1] in holders:
-                    return False
-    return True
+                ) if node not in harmless and (last := re.split("[.:]", name)[-1]) in holders:
+                    yield last
 
 
 def _replaced(statement: ast.stmt) -> Iterator[str]:
@@ -235,17 +299,22 @@ def _bound(statement: ast.stmt) -> Iterator[str]:
                 yield node.name
 
 
-def _mentioned(statement: ast.stmt, logs: set[str]) -> Iterator[str]:
+def _mentioned(statement: ast.AST, logs: Container[str], has_modules: bool) -> Iterator[str]:
     """The names that it uses, other than those that it only hands to one of `logs`."""
-    logged: set[ast.AST] = set()
+    skipped: set[ast.AST] = set()
     for node in in_functions(statement, True):
         match node:
-            case _ if node in logged:
+            case _ if node in skipped:
                 pass
             case ast.Expr(ast.Call(func=ast.Name(id=log) | ast.Attribute(ast.Name(id=log)))):
                 parts = [*ast.walk(node)]
                 if log in logs and sum(isinstance(it, ast.Call) for it in parts) == 1:
-                    logged.update(parts)
+                    skipped.update(parts)
+            case ast.Dict(keys=keys) if not has_modules:
+                # Without a module to look in, no key stands for a variable.
+                skipped.update(it for it in keys if isinstance(it, ast.Constant))
+            case ast.Attribute(value=ast.Name(id="logging"), attr="config"):
+                pass  # Many applications have a `config` of their own.
             case ast.Name(id=name) | ast.Attribute(attr=name) | ast.Constant(value=str(name)):
                 yield name
             case ast.alias(name=name, asname=str()):

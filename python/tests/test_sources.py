@@ -509,6 +509,13 @@ def test_what_no_function_depends_on_is_not_in_the_version(
             "import settings\ndef put(to): setattr(to, 'CO' + 'ST', read())\nput(settings)",
             "settings.COST",
         ),
+        ("import settings\nNAMES = {'FEE': 1}", "[getattr(settings, it) for it in NAMES]"),
+        (
+            "import functools, logging\nclass Lazy:\n"
+            " @functools.cached_property\n def fee(self): return read()\n"
+            "ALL = Lazy()\nlogging.debug('%s', ALL.fee)",
+            "ALL.fee",
+        ),
         ("def get(): import settings as it; return it", "vars(get())['FE' + 'E']"),
         pytest.param(
             "FEES = [it for it in os.environ.items() if it[0].isupper()]",
@@ -562,6 +569,7 @@ import importlib
 importlib.import_module("rates")
 from os import environ
 NODE = environ["APP_NODE"]
+logging.debug("%s %s", ALL.fee, ALL.node)
 FEE = environ["APP_FEE"]
 """
     source += ENTITY.format("return getattr(self, self.key), ALL.fee, FEE")
@@ -594,9 +602,17 @@ class Config:
         ("config = Config()", "getattr(config, self.key)", True),
         ("class Other(Config): ...", "getattr(Other, self.key)", True),
         ("    def __str__(self): return getattr(self, 'NO' + 'DE')", "Config.FEES", True),
+        ("    def fee(self): return 1", "Config().fee()", False),
+        ("    @property\n    def fee(self): return self.NODE", "Config().fee", True),
+        ("    def me(self): return self", "getattr(Config().me(), self.key)", True),
+        ("    pick = lambda *it: getattr(*it)", "Config().pick(self.key)", True),
+        ("    def put(self): self.FEES.append(self.NODE)\nConfig().put()", "Config.FEES", True),
+        ("class Other(Config): FEE = 1", "Other.FEE, Other.FEES", False),
+        ("class Other(Config): FEE = 1", "Other.NODE", True),
+        ("", "getattr(Config.mro()[0], self.key)", True),
         pytest.param(
-            "    def fee(self): return 1",
-            "Config().fee()",
+            "    def __init__(self): self.fee = 1",
+            "Config().fee",
             False,
             marks=pytest.mark.xfail(strict=True, reason="W5: such a class counts as a whole"),
         ),
@@ -609,6 +625,30 @@ def test_a_member_of_a_class_of_settings_is_in_the_version_only_if_it_may_be_use
     before = version(tmp_path / "app.py")
     monkeypatch.setenv("NODE", "another")
     assert (version(tmp_path / "app.py") != before) == counts
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "logging.config.dictConfig({'version': 1, 'root': {'level': os.environ['LEVEL']}})",
+        "ALL = {'version': 1, 'root': {'level': os.environ['LEVEL']}}\n"
+        "logging.config.dictConfig(ALL)",
+        pytest.param(
+            "def start(): config = os.environ['LEVEL']; logging.root.setLevel(config)\nstart()",
+            marks=pytest.mark.xfail(strict=True, reason="W5: a local variable passes for a global"),
+        ),
+    ],
+)
+def test_a_log_level_is_not_in_the_version_although_its_setup_has_names_that_functions_use(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, setup: str
+) -> None:
+    source = f"import logging.config, os\nconfig = root = {{}}\n{setup}\n"
+    write(tmp_path, {"app.py": source + ENTITY.format("return config, root")})
+    versions = set()
+    for level in ("INFO", "DEBUG"):
+        monkeypatch.setenv("LEVEL", level)
+        versions.add(version(tmp_path / "app.py"))
+    assert len(versions) == 1
 
 
 def test_what_the_helm_chart_sets_for_each_pod_is_not_in_the_version(
