@@ -29,9 +29,13 @@ A step that runs calls makes two more system calls.
 
 **Still open.** A call whose job crashes a thread that was there before it, such as one of a library's pool, is held and never set aside. `testing/known-bugs/crash-in-a-pool-is-not-set-aside.py` shows it.
 Suspending that thread, and blaming a call that then waits for it, was tried and undone: see below. A worker cannot tell whose job a thread was running.
+No rule can do better. Take one application whose call wakes an old thread with a bad job, and another whose correct call wakes an old thread that is broken by itself. In both, the call writes to memory and waits, and the thread crashes.
+The worker sees the same in each, however often it tries. The second call must get `retry`, so the first does too.
 
 The kernel runs no handler for a fault on a thread that blocks its signal, or that has overflowed its stack and has no second one. Only Rust's own threads in a Rust program have a second.
 The process then ends as if it had been killed, so the call is held and never set aside, and each later try stops another worker. Its exit status would not tell whose thread it was, and some of the runtime's threads block signals too.
+What the worker could note beforehand, that the retry has such a thread, is also true of a correct call that is killed from outside. Only a second process that traces the worker's threads would see the fault and its thread.
+That has not been tried. It would stand between the engine's thread and every signal, and many containers forbid it, while the call now gets no wrong answer.
 `testing/known-bugs/crash-without-a-handler-is-not-set-aside.py` shows it.
 
 **Attacked.** An independent check tried Python calls that abort, cause a segmentation fault, or take memory without end. Each was
@@ -44,3 +48,4 @@ Only one thread of the worker had the filter. That a forbidden seccomp only lead
 A third check gave a library a background thread that crashed while it held the library's lock. A correct call that needed the lock was set aside within 7 s, because the first fix for other threads blamed a call that waited for any crashed thread of the application.
 That wrong answer is worse than a bad call that is only held, so that half of the fix was undone. The correct call now gets `retry`, and commits once the crashes end. `crashes_of_threads_that_may_not_be_the_calls_count_as_kills` has the case.
 Detached threads that crashed after their calls had committed set no other call aside. Where `prctl` refused or ignored a change of the timer slack, crashes of other threads only counted as kills.
+A fourth check attacked that undoing. A Python thread from before the call held a lock that a correct call needed, and ended the process in six ways, with and without the interpreter's lock, through two isolated retries. Each time the call committed once, after the crashes had ended.
