@@ -1,21 +1,31 @@
 """Limits the time that the application's own code may take in a gateway's check of arguments.
 
-A regular expression holds the interpreter's lock, and only a signal on the main thread stops it. So
-such checks run there, and the gateway on other threads. A check that is stopped gives `retry`,
-which is no verdict that a worker could contradict.
+C code may hold the interpreter's lock for any time, so such checks run in another process, the
+checker. A signal stops a check that is out of time, which keeps the checker's caches. If the check
+ignores that, or crashes, the checker is replaced. It is forked from a template: a copy of the
+gateway from before that had threads or sockets. A check that is stopped gives `retry`, which is no
+verdict that a worker could contradict.
 
 Each check has an allowance. Beyond that it draws on a reserve, which refills slowly. So a slow
 check passes now and then, while a stream of them costs each little more than its allowance.
 Retries would keep the reserve empty, so a stopped check runs again only once it can get more time.
 """
 
+import contextlib
 import functools
+import inspect
+import os
 import queue
 import signal
+import socket
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterable
-from typing import Any, NoReturn
+from multiprocessing.connection import Connection
+from types import FunctionType
+from typing import Any, NamedTuple, NoReturn
 
 from ._collisions import huge_decimal_finder
 from ._declaration import Function
@@ -28,11 +38,20 @@ _RESERVE_SECONDS = 2.0
 _REFILL = 0.25
 #: A check's time is its CPU time, or this share of the wall time if it is blocked.
 _SHARE_OF_WALL_TIME = 0.1
+#: How long a check may go on beyond its time, before its process is ended.
+_GRACE_SECONDS = 2 * _ALLOWANCE_SECONDS
 _MAX_REMEMBERED = 1024
 #: Taken before they are guarded, since the signal's handler runs inside the check.
 _CLOCKS = (time.monotonic, time.thread_time)
 
 _Check = Callable[[bytes], str | None]
+
+
+class _Answer(NamedTuple):
+    #: What is wrong with the arguments, if anything.
+    problem: str | None
+    was_stopped: bool
+    seconds: float
 
 
 class _TimeIsUp(BaseException):
@@ -52,21 +71,47 @@ def _has_hook(cls: type) -> bool:
         return True
     if any(it.validator for it in getattr(cls, "__attrs_attrs__", ())):
         return True
+    # A set or a dict calls these. Those that a decorator has generated come from no file.
+    for method in (cls.__hash__, cls.__eq__):
+        if isinstance(method, FunctionType) and method.__module__ != "enum":
+            if not method.__code__.co_filename.startswith("<"):
+                return True
+    for name in getattr(cls, "__dataclass_fields__", ()):
+        setter = getattr(type(inspect.getattr_static(cls, name, None)), "__set__", None)
+        if isinstance(setter, FunctionType) or setter is property.__set__:
+            return True
     return getattr(getattr(cls, "_missing_", None), "__module__", "enum") != "enum"
 
 
 def run_beside(gateway: Callable[[], NoReturn], functions: Iterable[Function]) -> NoReturn:
-    """Starts the gateway, which ends the process, and does the checks of these functions for it."""
-    checker = _Checker()
-    for function in functions:
-        function.native.limit_check(functools.partial(checker.ask, _check_of(function)))
-    signal.signal(signal.SIGALRM, checker.interrupt)
+    """Starts the gateway, which ends the process, and has these functions' checks done for it."""
+    checks = {function.native: _check_of(function) for function in functions}
+    checker, reserve = _Checker([*checks.values()]), _Reserve()
+    # A queue takes them in turn, which a lock would not.
+    questions: queue.SimpleQueue[tuple[int, bytes, Any]] = queue.SimpleQueue()
+
+    def ask(index: int, arguments: bytes) -> str | None:
+        answers: queue.SimpleQueue[_Answer] = queue.SimpleQueue()
+        questions.put((index, arguments, answers))
+        if (answer := answers.get()).was_stopped:
+            raise TimeoutError
+        return answer.problem
+
+    for index, function in enumerate(checks):
+        function.limit_check(functools.partial(ask, index))
     threading.Thread(target=gateway, daemon=True).start()
-    checker.serve()
+    try:
+        while True:
+            index, arguments, answers = questions.get()
+            answers.put(reserve.answer(functools.partial(checker.run, index), arguments))
+    except BaseException as error:
+        print(f"error: cannot start a process to check arguments: {error!r}", file=sys.stderr)
+    finally:
+        os._exit(1)
 
 
 def _check_of(function: Function) -> _Check:
-    """No signal stops `int(Decimal("1e9999999"))`, so the application's code must not see that."""
+    """`int(Decimal("1e9999999"))` would never pass, so such a number is rejected for good."""
     find_huge_decimal = huge_decimal_finder(function.arguments_type)
 
     def check(arguments: bytes) -> str | None:
@@ -79,59 +124,123 @@ def _check_of(function: Function) -> _Check:
     return check
 
 
-class _Checker:
+class _Reserve:
+    """Decides how much time each check gets."""
+
     def __init__(self) -> None:
-        self._questions: queue.SimpleQueue[tuple[_Check, bytes, Any]] = queue.SimpleQueue()
-        self._is_checking = self._was_stopped = False
-        self._reserve, self._limit = _RESERVE_SECONDS, 0.0
-        #: When the latest check began, by both clocks, and the wall time at which it ended.
-        self._began, self._ended = [0.0, 0.0], _CLOCKS[0]()
+        self._seconds, self._updated = _RESERVE_SECONDS, _CLOCKS[0]()
         #: By the hash of arguments whose check was stopped: the reserve that they wait for.
         self._needed: dict[int, float] = {}
 
-    def ask(self, check: _Check, arguments: bytes) -> str | None:
-        answers: queue.SimpleQueue[tuple[str | None, bool]] = queue.SimpleQueue()
-        self._questions.put((check, arguments, answers))
-        problem, was_stopped = answers.get()
-        if was_stopped:
-            raise TimeoutError
-        return problem
-
-    def interrupt(self, *_: object) -> None:
-        if self._is_checking and self._used() >= self._limit:
-            self._was_stopped = True
-            raise _TimeIsUp
-
-    def serve(self) -> NoReturn:
-        while True:
-            check, arguments, answers = self._questions.get()
-            answers.put(self.answer(check, arguments))
-
-    def answer(self, check: _Check, arguments: bytes) -> tuple[str | None, bool]:
-        """What is wrong with the arguments, and whether the check was stopped."""
-        self._began = [clock() for clock in _CLOCKS]
-        idle, self._ended = self._began[0] - self._ended, self._began[0]
-        self._reserve = had = min(self._reserve + idle * _REFILL, _RESERVE_SECONDS)
+    def answer(self, run: Callable[[bytes, float], _Answer], arguments: bytes) -> _Answer:
+        now = _CLOCKS[0]()
+        idle, self._updated = now - self._updated, now
+        self._seconds = had = min(self._seconds + idle * _REFILL, _RESERVE_SECONDS)
         if had < self._needed.get(key := hash(arguments), 0):
-            return None, True
+            return _Answer(None, True, 0)
         allowance = _ALLOWANCE_SECONDS + _ALLOWANCE_SECONDS_PER_BYTE * len(arguments)
-        problem = self._run(check, arguments, allowance + had)
-        self._reserve = max(had - max(self._used() - allowance, 0), 0)
-        self._ended = _CLOCKS[0]()
-        if self._was_stopped:
+        answer = run(arguments, allowance + had)
+        self._seconds = max(had - max(answer.seconds - allowance, 0), 0)
+        self._updated = _CLOCKS[0]()
+        if answer.was_stopped:
             self._needed[key] = min(2 * (allowance + had), _RESERVE_SECONDS)
             if len(self._needed) > _MAX_REMEMBERED:
                 del self._needed[next(iter(self._needed))]
-        return problem, self._was_stopped
+        return answer
 
-    def _used(self) -> float:
-        wall, cpu = (clock() - began for clock, began in zip(_CLOCKS, self._began, strict=True))
-        return max(cpu, wall * _SHARE_OF_WALL_TIME)
 
-    def _run(self, check: _Check, arguments: bytes, seconds: float) -> str | None:
+class _Checker:
+    """The gateway's end of the process that runs the checks."""
+
+    def __init__(self, checks: list[_Check]) -> None:
+        self._template, theirs = _socket_pair()
+        _fork(functools.partial(_fork_checkers, theirs, checks), self._template)
+        theirs.close()
+        self._connection = self._replace()
+
+    def run(self, index: int, arguments: bytes, seconds: float) -> _Answer:
+        with contextlib.suppress(OSError, EOFError):
+            self._connection.send((index, arguments, seconds))
+            if self._connection.poll((seconds + _GRACE_SECONDS) / _SHARE_OF_WALL_TIME):
+                return _Answer(*self._connection.recv())
+        self._connection.close()
+        self._connection = self._replace()
+        return _Answer(None, True, seconds)
+
+    def _replace(self) -> Connection:
+        self._template.sendall(b".")
+        _, descriptors, _, _ = socket.recv_fds(self._template, 1, 1)
+        if not descriptors:
+            raise EOFError("its template has ended")
+        return Connection(descriptors[0])
+
+
+def _fork_checkers(gateway: socket.socket, checks: list[_Check]) -> None:
+    """Replaces the checker whenever the gateway asks, and ends with the gateway."""
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.SIG_IGN)
+    # The application's own handlers would keep a checker alive, or reap it.
+    for number in (signal.SIGPROF, signal.SIGCHLD):
+        signal.signal(number, signal.SIG_DFL)
+    is_wanted = gateway.recv(1)
+    while is_wanted:
+        ours, theirs = _socket_pair()
+        checker = _fork(functools.partial(_serve, ours, checks), gateway, theirs)
+        try:
+            with ours, theirs:
+                socket.send_fds(gateway, [b"."], [theirs.fileno()])
+            is_wanted = gateway.recv(1)
+        finally:
+            os.kill(checker, signal.SIGKILL)
+            os.waitpid(checker, 0)
+
+
+def _serve(link: socket.socket, checks: list[_Check]) -> None:
+    gateway, timer = Connection(link.detach()), _Timer()
+    signal.signal(signal.SIGALRM, timer.interrupt)
+    while True:
+        index, arguments, seconds = gateway.recv()
+        gateway.send(tuple(timer.run(checks[index], arguments, seconds)))
+
+
+def _socket_pair() -> tuple[socket.socket, socket.socket]:
+    """They block, even if the application has set a default timeout."""
+    for link in (pair := socket.socketpair()):
+        link.setblocking(True)
+    return pair
+
+
+def _fork(work: Callable[[], None], *not_for_it: socket.socket) -> int:
+    """The child never returns, and runs none of the application's `atexit` handlers."""
+    if child := os.fork():
+        return child
+    try:
+        for link in not_for_it:
+            link.close()
+        with contextlib.suppress(EOFError, ConnectionError):
+            work()
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(0)
+
+
+class _Timer:
+    """Runs a check on a checker's main thread, where Python handles signals."""
+
+    def __init__(self) -> None:
+        self._is_checking = self._was_stopped = False
+        self._limit = 0.0
+        #: When the latest check began, by both clocks.
+        self._began = [0.0, 0.0]
+
+    def run(self, check: _Check, arguments: bytes, seconds: float) -> _Answer:
         problem, self._limit, self._was_stopped = None, seconds, False
+        self._began = [clock() for clock in _CLOCKS]
         # The signal repeats, in case time is left or the code catches everything.
         signal.setitimer(signal.ITIMER_REAL, seconds, _ALLOWANCE_SECONDS)
+        # This one has no handler, so it ends the process.
+        signal.setitimer(signal.ITIMER_PROF, seconds + _GRACE_SECONDS)
         try:
             self._is_checking = True
             problem = check(arguments)
@@ -139,5 +248,15 @@ class _Checker:
             pass
         finally:
             self._is_checking = False
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        return problem
+        for timer in (signal.ITIMER_REAL, signal.ITIMER_PROF):
+            signal.setitimer(timer, 0)
+        return _Answer(problem, self._was_stopped, self._used())
+
+    def interrupt(self, *_: object) -> None:
+        if self._is_checking and self._used() >= self._limit:
+            self._was_stopped = True
+            raise _TimeIsUp
+
+    def _used(self) -> float:
+        wall, cpu = (clock() - began for clock, began in zip(_CLOCKS, self._began, strict=True))
+        return max(cpu, wall * _SHARE_OF_WALL_TIME)

@@ -1,9 +1,12 @@
 """An argument that makes the application's own check slow does not stop a gateway."""
 
+import contextlib
+import functools
 import json
 import signal
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -11,12 +14,12 @@ from typing import Any
 import msgspec
 import pytest
 
-from cluster import up
+from cluster import up, wait_until
 from epochwright import Client, Rejected, _check_limit
 from epochwright._collisions import huge_decimal_finder
 
 APP = """
-import enum, re
+import ctypes, enum, re
 from decimal import Decimal
 from typing import Annotated
 import msgspec
@@ -47,7 +50,22 @@ class Money(Value):
     def __post_init__(self) -> None:
         int(self.cents)
 
+class Native(Value):
+    text: str
+
+    def __post_init__(self) -> None:
+        if self.text == "crash":
+            ctypes.string_at(0)
+        if self.text == "block":
+            lock = ctypes.create_string_buffer(64)
+            for _ in range(2):
+                ctypes.PyDLL(None).pthread_mutex_lock(lock)
+        int(Decimal(self.text))
+
 class Door(Entity):
+    def count(self, number: Native) -> str:
+        return number.text
+
     def pay(self, money: Money) -> None:
         pass
 
@@ -97,6 +115,52 @@ def test_a_slow_check_gets_retry_and_other_calls_go_on(tmp_path: Path) -> None:
         door.pay(money={"cents": "1e1000"})
 
 
+def test_so_does_one_that_no_signal_stops_and_its_process_ends_with_the_gateway(
+    tmp_path: Path,
+) -> None:
+    def processes_with(line: bytes) -> int:
+        count = 0
+        for file in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                count += (file / "cmdline").read_bytes() == line
+        return count
+
+    (app := tmp_path / "app.py").write_text(APP)
+    with (
+        up(app, tmp_path / "data", "--gateways", "1") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        door = client.entity("door", "a")
+        assert door.count(number={"text": "1"}) == "1"
+        for text in ("1e9999999", "block", "crash"):
+            call = {"entity": "door", "key": "b", "function": "count"}
+            body = json.dumps(call | {"args": {"number": {"text": text}}}).encode()
+            with urllib.request.urlopen(f"{cluster.gateways[0]}/v1/batch", body, 60) as reply:
+                assert json.load(reply)["outcome"] == "retry"
+        assert door.count(number={"text": "2"}) == "2"
+        line = Path(f"/proc/{cluster.node('gateway-0')['pid']}/cmdline").read_bytes()
+        assert processes_with(line) == 3
+        cluster.signal("gateway-0", signal.SIGKILL)
+        wait_until(lambda: not processes_with(line))
+
+
+def test_other_code_that_decoding_runs_is_limited_too() -> None:
+    class Hashed(msgspec.Struct, frozen=True):
+        def __hash__(self) -> int:
+            return 0
+
+    @dataclass(frozen=True, slots=True)
+    class Plain:
+        text: str = ""
+
+    @dataclass
+    class Guarded:
+        text: Any = property(lambda _: "", lambda *_: None)
+
+    kinds = (Hashed, Guarded, Plain, Order, signal.Signals)
+    assert [*filter(_check_limit._has_hook, kinds)] == [Hashed, Guarded]
+
+
 class Order(msgspec.Struct):
     name: str = ""
     price: Decimal | None = None
@@ -125,16 +189,17 @@ class Machine:
         self._slowdown = slowdown
         monkeypatch.setattr(_check_limit, "_CLOCKS", (lambda: self.wall, lambda: self.cpu))
         monkeypatch.setattr(signal, "setitimer", lambda *_: None)
-        self._checker = _check_limit._Checker()
+        self._reserve, self._timer = _check_limit._Reserve(), _check_limit._Timer()
 
     def passes(self, seconds: bytes) -> bool:
-        return not self._checker.answer(self._work, seconds)[1]
+        run = functools.partial(self._timer.run, self._work)
+        return not self._reserve.answer(run, seconds).was_stopped
 
     def _work(self, seconds: bytes) -> None:
         for _ in range(int(float(seconds) * 100)):
             self.wall += 0.01 * self._slowdown
             self.cpu += 0.01
-            self._checker.interrupt()
+            self._timer.interrupt()
 
 
 def test_a_busy_machine_does_not_stop_a_valid_check(monkeypatch: pytest.MonkeyPatch) -> None:

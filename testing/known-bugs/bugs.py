@@ -20,7 +20,6 @@ BUGS = [
     Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
     Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
     Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),
-    Bug("V10", "huge-decimal-stops-a-gateway.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
     Bug("H23", "repeat-runs-after-restart.py"),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
