@@ -605,7 +605,7 @@ class Config:
         ("    def fee(self): return 1", "Config().fee()", False),
         ("    @property\n    def fee(self): return self.NODE", "Config().fee", True),
         ("    def me(self): return self", "getattr(Config().me(), self.key)", True),
-        ("    pick = lambda *it: getattr(*it)", "Config().pick(self.key)", True),
+        ("    pick = lambda *it: getattr(*it)\nc = Config()", "c.pick(self.key)", True),
         ("    def put(self): self.FEES.append(self.NODE)\nConfig().put()", "Config.FEES", True),
         ("class Other(Config): FEE = 1", "Other.FEE, Other.FEES", False),
         ("class Other(Config): FEE = 1", "Other.NODE", True),
