@@ -662,6 +662,16 @@ def test_what_the_helm_chart_sets_for_each_pod_is_not_in_the_version(
     assert version(tmp_path / "app.py") == before
 
 
+@pytest.mark.xfail(strict=True, reason="W36: only the files that it reads count")
+@pytest.mark.parametrize("look", ["PATH.exists()", "[it.name for it in PATH.parent.glob('*.txt')]"])
+def test_which_data_files_exist_is_in_the_version(tmp_path: Path, look: str) -> None:
+    source = READING.format(look) + ENTITY.format("return FEES")
+    write(tmp_path, {"app.py": source, "bank/__init__.py": ""})
+    before = version(tmp_path / "app.py")
+    write(tmp_path, {"bank/fee.txt": ""})
+    assert version(tmp_path / "app.py") != before
+
+
 def test_swapping_two_data_files_of_one_name_changes_the_version(tmp_path: Path) -> None:
     source = READING.format("(PATH.parent / it / 'fee.txt').read_text() for it in 'ab'")
     write(tmp_path, {"app.py": source + ENTITY.format("return FEES"), "bank/__init__.py": ""})
