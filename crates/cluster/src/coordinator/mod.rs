@@ -130,6 +130,7 @@ impl Coordinator {
     /// Starts on the control log, or starts over after a trim. Records follow from `bounds.start`.
     pub fn open(&mut self, bounds: Range<u64>) {
         self.log = ControlLog::default();
+        self.moves.has_gap = true;
         self.unread = Some(bounds);
     }
 

@@ -27,8 +27,10 @@ pub(super) struct Moves {
     current: Option<SeenIntent>,
     /// Until then, the last record that this coordinator proposed may be on its way.
     quiet_until: Duration,
-    /// The fingerprint of the last intent that avoids stuck members, whoever has proposed it.
+    /// The fingerprint of the last intent that may avoid stuck members, whoever has proposed it.
     detour: Option<u64>,
+    /// Whether the next intent may follow others that the log has dropped.
+    pub(super) has_gap: bool,
 }
 
 #[derive(Debug)]
@@ -45,8 +47,9 @@ struct SeenIntent {
 impl Moves {
     pub(super) fn read(&mut self, now: Duration, intent: &Intent, view: Option<&View>) {
         let fingerprint = intent.fingerprint();
-        if let Some((before, view)) = self.current.as_ref().zip(view)
-            && is_detour(view, &before.intent.view, &intent.view)
+        let before = self.current.as_ref().zip(view);
+        if std::mem::take(&mut self.has_gap)
+            || before.is_some_and(|(it, view)| is_detour(view, &it.intent.view, &intent.view))
         {
             self.detour = Some(fingerprint);
         }
@@ -69,7 +72,7 @@ impl Moves {
         now: Duration,
         health: &ClusterHealth<'_>,
         members: &[Member],
-        plan: impl FnOnce() -> View,
+        plan: impl Fn() -> View,
     ) -> Option<ControlRecord> {
         // A view that does not fit, or cannot be loaded, would stop all commits. It is never forced.
         let lacks_memory = health.any_worker(|it| it.condition.lacks_memory);
@@ -82,12 +85,15 @@ impl Moves {
         if now < self.quiet_until {
             return None;
         }
+        // If the others have no room for a stuck member's gains, that member gets another chance.
+        let is_dead_end = |seen: &SeenIntent| {
+            lacks_memory && self.detour == Some(seen.fingerprint) && plan() != seen.intent.view
+        };
         let record = match self.seen(now) {
             Some(seen) if !includes_changes(health, members, &seen.intent.view.members) => None,
-            // If the others have no room for a stuck member's gains, that member gets another chance.
             Some(seen)
                 if includes_changes(health, &seen.intent.view.members, members)
-                    && !(lacks_memory && self.detour == Some(seen.fingerprint)) =>
+                    && !is_dead_end(seen) =>
             {
                 let detour = seen.around_stuck_members(now, health);
                 detour.map(ControlRecord::Intent).or_else(|| seen.follow_up(now, health))
