@@ -4,10 +4,13 @@
 
 **Cause.** Python keeps each value of a flag that it has met in the class.
 
-**Fix.** An `IntFlag` in a function's arguments keeps only values whose bits all have names.
+**Fix.** A flag in a function's arguments keeps only combinations of its members. A plain `Flag` keeps another value for as long as that is in use, since it compares by identity.
 
 **Test.** `test_a_client_cannot_fill_the_memory_with_unknown_flags` in `python/tests/test_json_boundary.py`.
 
-**Cost.** Two equal values with unknown bits are no longer the same object.
+**Cost.** Two equal values of an `IntFlag` with unknown bits are no longer the same object.
 
 **Limits.** A flag with dozens of members still has that many combinations, which Python must keep because it compares a plain `Flag` by identity.
+
+**Attacked.** An independent check tried eleven kinds of flag and of argument. Three still filled the memory: an `IntFlag` with a member for all bits, as `0xFFFFFFFF` or as `-1`, and a plain `Flag` with `boundary=KEEP`.
+They are mended, and `test_nor_with_a_member_that_has_all_bits_or_a_plain_flag_that_keeps_unknown_ones` failed before. Flags in a `Value`, in a tuple and as keys were already safe.

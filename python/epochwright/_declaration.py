@@ -8,6 +8,7 @@ import enum
 import functools
 import inspect
 import typing
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, ClassVar
@@ -211,7 +212,7 @@ def _function(instance: Entity, name: str) -> Function:
             raise TypeError(f"{where}: {error}") from None
 
     for cls in (class_of(it) for it in all_parts(arguments) if isinstance(it, kinds.EnumType)):
-        if issubclass(cls, enum.Flag) and issubclass(cls, int):
+        if issubclass(cls, enum.Flag) and not isinstance(cls._value2member_map_, _KnownFlags):
             cls._value2member_map_ = _KnownFlags(cls)
     decode_arguments = careful_decoder(arguments)
 
@@ -270,14 +271,25 @@ def _function(instance: Entity, name: str) -> Function:
 
 
 class _KnownFlags(dict[int, Any]):
-    """An `IntFlag` keeps each value that it has met for ever, and a client may send any."""
+    """A flag keeps each value that it has met for ever, and a client may send any.
+
+    This keeps only combinations of members. A plain `Flag` compares by identity, so its other
+    values stay for as long as they are in use.
+    """
 
     def __init__(self, flags: Any) -> None:
         super().__init__(flags._value2member_map_)
-        self._known_bits: int = flags._flag_mask_
+        self._members: list[int] = [it._value_ for it in flags.__members__.values()]
+        self._in_use = weakref.WeakValueDictionary[int, Any]()
 
     def setdefault(self, value: int, member: Any = None) -> Any:
-        return member if value & ~self._known_bits else super().setdefault(value, member)
+        named_bits = 0
+        for bits in self._members:
+            if value & bits == bits:
+                named_bits |= bits
+        if named_bits == value:
+            return super().setdefault(value, member)
+        return member if isinstance(member, int) else self._in_use.setdefault(value, member)
 
     def __setitem__(self, value: int, member: Any) -> None:
         self.setdefault(value, member)

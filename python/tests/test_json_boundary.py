@@ -187,7 +187,19 @@ class Rights(enum.IntFlag):
     WRITE = 2
 
 
+class Mask(enum.IntFlag):
+    LOW = 1
+    ALL = 0xFFFF_FFFF
+
+
+class Mode(enum.Flag, boundary=enum.KEEP):
+    ON = 1
+
+
 class Lock(Entity):
+    def set_up(self, masks: list[Mask], modes: list[Mode]) -> bool:
+        return all(it == type(it)(it.value) for it in [*masks, *modes])
+
     def grant(self, rights: list[Rights]) -> list[bool]:
         return [it is Rights.READ | Rights.WRITE or it == Rights(it.value) for it in rights]
 
@@ -195,3 +207,9 @@ class Lock(Entity):
 def test_a_client_cannot_fill_the_memory_with_unknown_flags() -> None:
     assert all(Kit(Lock).entity("lock", "a").grant(rights=[*range(-500, 500)]))
     assert len(Rights._value2member_map_) == 4
+
+
+def test_nor_with_a_member_that_has_all_bits_or_a_plain_flag_that_keeps_unknown_ones() -> None:
+    values = [*range(-500, 500)]
+    assert Kit(Lock).entity("lock", "a").set_up(masks=values, modes=values)
+    assert (len(Mask._value2member_map_), len(Mode._value2member_map_)) == (3, 2)
