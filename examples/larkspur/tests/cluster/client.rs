@@ -84,28 +84,42 @@ impl Client {
 
     /// How many partitions each worker owns.
     pub(crate) fn shares(&self) -> Vec<u64> {
-        let status = self.get("/v1/status").body;
-        let workers = status["workers"].as_array().unwrap();
-        workers.iter().map(|worker| worker["partitions"].as_u64().unwrap()).collect()
+        self.members().iter().map(share).collect()
+    }
+
+    fn members(&self) -> Vec<Value> {
+        self.get("/v1/status").body["workers"].as_array().unwrap().clone()
     }
 
     /// The shares of a cluster that must have this many workers by now. A busy machine can get a live
-    /// worker evicted at any time, so if that has happened, this waits until it is back.
+    /// worker evicted at any time, so if such a worker is missing, this waits until it is back.
     pub(crate) fn shares_of(&self, workers: usize, cluster: &Cluster) -> Vec<u64> {
+        let mut is_excused = false;
         eventually("an evicted worker to rejoin", || {
-            let shares = self.shares();
-            let is_excused = || shares.len() < workers && has_evicted_a_live_worker(cluster);
-            assert!(shares.len() == workers || is_excused(), "{shares:?} for {workers} workers");
-            (shares.len() == workers).then_some(shares)
+            let members = self.members();
+            let is_missing = |name: &String| members.iter().all(|it| it["name"] != *name);
+            let count = members.len();
+            is_excused |= count < workers && evicted_alive(cluster).iter().any(is_missing);
+            assert!(
+                count == workers || (count < workers && is_excused),
+                "{members:?} for {workers}"
+            );
+            (count == workers).then(|| members.iter().map(share).collect())
         })
     }
 }
 
-fn has_evicted_a_live_worker(cluster: &Cluster) -> bool {
+fn share(member: &Value) -> u64 {
+    member["partitions"].as_u64().unwrap()
+}
+
+/// The names of the workers that a coordinator has evicted although they were running.
+fn evicted_alive(cluster: &Cluster) -> Vec<String> {
     let coordinators = cluster.manifest().with_role(Role::Coordinator);
     let logs = String::from_iter(coordinators.map(|it| fs::read_to_string(&it.log_file).unwrap()));
     let evictions = logs.lines().filter_map(|line| line.split_once(": evicting "));
-    evictions.flat_map(|(_, faults)| faults.split('(').skip(1)).any(|it| !it.starts_with("Dead"))
+    let faults = evictions.flat_map(|(_, all)| all.split(')').filter_map(|it| it.split_once(" (")));
+    faults.filter(|(_, fault)| *fault != "Dead").map(|(name, _)| name.trim().into()).collect()
 }
 
 impl Reply {
