@@ -6,16 +6,27 @@
 
 **Fix.** It is part of the rule of [H1](H1.md). While a checkpoint is late, members test the store with a write. A member whose part is missing is evicted after 15 s, if another keeps passing that test, and either that one has saved its part or this one fails the test. A large part gets more time. The evicted worker stays out until its own test passes. Nobody is evicted for this while the store has lost part of the checkpoint ([L8](L8.md)), since its memory may hold the only copy.
 
-After such an eviction the store counted as slow, and any worker that passed its tests was spared for two minutes. Now it is spared only for as long as its part would take at the rate at which the others have saved theirs.
+An upload shows no progress. So a worker whose large writes hang looks like one that has the largest part while the store is slow for all. We used to evict the first such worker, and to spare its heirs. That was wrong for the first if the store was slow, and for an heir if its writes hung too.
+Now the same rule holds for all of them. A late worker that passes its tests is spared for as long as its part would take at the others' rate, up to two minutes. But the rate of a small part says little about a large one.
+So once the part is 6 s late, the coordinators ask a member that has saved its own to write an object of the same size. If that takes under 6 s, plus 1 s for each 10 MiB, the late worker is no longer spared, and goes 7 s later. If not, one more member tries.
+Uploads in parts would show progress, but need more of S3, and leave users' data in unfinished uploads. A large test by the late worker itself would only compete with its own upload.
 
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `ReadOnlyStore`, `StuckStore`, and `Outage(Store)`, which must evict nobody. `a_worker_that_may_have_the_only_copy_of_its_partitions_keeps_them_while_it_runs` covers the exception.
-`a_second_worker_whose_large_writes_hang_goes_within_30_seconds` has the second worker, and `a_store_that_is_slow_for_all_parts_does_not_evict_one_worker_after_another` the slow store. With real processes whose large writes failed, commits stopped for 6 s, and not for over 30.
+`a_second_worker_whose_large_writes_hang_goes_although_it_has_much_the_largest_part` was expected to fail, and now passes. The tests beside it have the slow store, a tester with the same fault, and a test's result from an earlier checkpoint.
+`workers_whose_uploads_hang_one_after_another_are_each_gone_in_time` has real workers, in the simulator. 2,000 new mixed seeds passed, from 85000000.
+
+We also ran four real workers, and one call wrote 900 kB. When the uploads of that part hung, its worker went after 16 s. Its heir used to be there still 49 s later, and now goes after 13 s.
+When all large writes took 30 s, a worker used to be evicted twice, and no checkpoint completed in 50 s. Now nobody is evicted, and the checkpoint completes.
+
+The two earlier tests of a slow store now also tell the rig that large tests fail, since the rig had no store. The two minutes now count from the start of the upload, so one of them expects its last eviction 5 s sooner.
 
 **Cost.** The store may hold one more object, `write-test`, of 10 kB. Each worker writes it once a second while an epoch or a checkpoint is over 2 s late.
+A checkpoint that is over 8 s late can cost the store two more writes as large as its late part, one at a time. The tester allocates as many zeros. The object can then stay that large until the next small test.
+The heartbeat and its answer each have one more field.
 
-**Still open.** An upload shows no progress. So the first time that a store is slower than 10 MiB/s and one part is over 13 s behind the others, its worker is evicted. The rate of a small part says little about a large one. So a second worker whose large writes hang may still stay for up to two minutes, if its part is many times as large as any other: over 100 times, if the others take a tenth of a second. Evicting it would hand the same part to the next worker, which is wrong if the store is slow.
-`a_second_worker_whose_large_writes_hang_goes_although_it_has_much_the_largest_part` shows that, and is expected to fail. Uploads in parts would show progress, and tell the two cases apart.
-A larger test object would not. A worker whose own upload fills its link would fail that test while the others pass, and so would each of its heirs.
+**Still open.** If the large writes of both testers hang or are slow too, the store looks slow. A worker whose uploads hang then stays for up to two minutes, if its part is many times as large as any other. That now holds for the first such worker too.
+`a_worker_whose_large_writes_hang_goes_although_those_of_both_testers_hang_too` shows that, and is expected to fail. Asking every member would make a slow store slower for as long as that takes.
+A store so slow that a part takes over two minutes still gets its worker evicted. So does a link that is so full that the worker fails its small test.
 
 **Attacked.** An independent check tried a store that is slow for the largest part. Its worker was evicted, and then each heir in turn. Now members that pass their tests are spared after such a part, until a checkpoint is prompt: `a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn`.
 Only the auditing worker reported a lost checkpoint, so a coordinator that could not hear it evicted a worker that might hold the only copy. Now all members report it: `a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkpoint`.

@@ -32,3 +32,5 @@ But a gateway appended every such call again, also one that it had already answe
 The test is `a_call_that_its_client_has_given_up_is_not_sent_again`. A call's age counts only from when its reader has it, so one that waited while no worker ran is still run after a short recovery.
 A third check read that change, and found no way to drop a call that a client waits for. Each submission has its own tickets, so one with the same ID is resent by itself. A submission is abandoned only once all its
 open calls have been answered with `retry`, or its client is gone.
+A fourth check ran it with real processes, through three recoveries of 4 to 9 s. Forty clients gave up after 0.3 to 10 s and tried again, in pairs that used the same IDs, and half of them in batches with a repeated line.
+Workers asked for 158 calls again. All 17,334 IDs committed exactly once, no reply changed, and no client waited longer than the longest recovery.

@@ -22,9 +22,9 @@ A move that only adds workers is no longer forced if a newcomer would have less 
 The tests are `a_member_whose_preload_is_stuck_leaves_its_gains_to_the_others`, `a_stuck_member_is_asked_again_if_the_others_have_no_room_for_its_gains` and `a_small_newcomer_is_not_forced_in_and_does_not_hold_up_other_changes`.
 With real processes, and one member's reads hanging, the leaving worker left. It costs a field in the heartbeat, in protocol 4, and an uneven placement until that member's reads work again.
 
-**Still open.** A coordinator recognizes that a move avoids a stuck member only if it has read the plan before, which the log soon drops. If all coordinators have started since, and the others have no room, that member is
-never asked again. The leaving worker then stays, even once that member's reads work. Commits go on, and another worker that joins ends it.
-`a_stuck_member_is_asked_again_after_both_coordinators_have_restarted` is expected to fail. No fix has been tried. The intent could say that it avoids a member.
+A coordinator recognizes that a move avoids a stuck member by the plan before it, which the log soon drops. Once all coordinators had restarted, that member was never asked again, and the leaving worker stayed for good.
+So a coordinator now assumes that the first intent it reads may be such a move. If that does not fit, it plans the move once more. No format has changed.
+The tests are `a_stuck_member_is_asked_again_after_both_coordinators_have_restarted`, which was expected to fail, and `restarted_coordinators_do_not_plan_a_move_that_does_not_fit_over_and_over`.
 
 **Attacked.** An independent check tried killing the leaving worker while `up` waited for an automatic move that did not fit. Nothing restarted it, and commits stopped for good. Now `up` takes back its own change to fewer workers if nothing commits for 10 s, or after 290 s, and stays above that size for an hour.
 Commits then resumed after 12.5 s. A move is also no longer forced before its preload could have filled the worker's memory. That keeps old objects in the store for longer, and `up` no longer shrinks a cluster whose move takes over 290 s.
@@ -35,4 +35,5 @@ A third check only read that mend, and found nothing.
 A recorded check on a starved machine then saw two returning workers preload for 145 s without getting ready, since no move was forced any more. So one that only adds workers is forced again after two minutes, unless a newcomer's preload is stuck: `a_newcomer_joins_although_its_preload_never_catches_up_but_not_if_that_is_stuck`. An independent check read that mend. It found that such a move could stop commits if a newcomer was too small and loaded at under 32 MB/s, which is mended above.
 A later check lost one of two coordinators just after a move had been planned around a stuck member. If the others then had no room, that member was never asked again, since only the proposer knew of the detour.
 Every coordinator now recognizes it in the log: `either_coordinator_asks_a_stuck_member_again`. The placement evens out once the member's reads work: `a_member_that_was_stuck_gets_its_share_once_its_reads_work`.
-Another check restarted the coordinators one by one during such a move. One restart does no harm. After both, the move was blocked for good, as "Still open" says.
+Another check restarted the coordinators one by one during such a move. One restart does no harm. After both, the move was blocked for good, which is mended above.
+The check that mended it also read how a detour is recognized in the log. A false match costs only one more plan, and a coordinator that misses records in a trim is now covered like one that restarts.

@@ -141,13 +141,18 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
         timeout(TUNING.network.heartbeat_idle_timeout, frames.next()).await
     {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };
-        last = Some((heartbeat.member.incarnation, heartbeat.beat));
+        let incarnation = heartbeat.member.incarnation;
+        last = Some((incarnation, heartbeat.beat));
         let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);
         let answer = {
             let mut coordinator = shared.coordinator.lock();
             coordinator.heartbeat(shared.started.elapsed(), heartbeat);
             let clock = coordinator.read_clock(crate::now(shared.started.into_std()));
-            HeartbeatAnswer { wants_cpu_probe: coordinator.wants_cpu_probes(), clock }
+            HeartbeatAnswer {
+                wants_cpu_probe: coordinator.wants_cpu_probes(),
+                wants_large_test: coordinator.wants_large_test(incarnation),
+                clock,
+            }
         };
         if tells_of_death {
             shared.death.notify_one();

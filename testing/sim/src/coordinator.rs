@@ -13,6 +13,7 @@ use crate::additions::TRUE_CLOCK;
 use crate::log::Stream;
 use crate::network::Node;
 use crate::scheduler::Scope;
+use crate::worker::machine_of;
 use crate::world::World;
 
 /// What arrives on a worker's connection.
@@ -74,8 +75,14 @@ async fn listen(
         let mut coordinator = me.coordinator.borrow_mut();
         match word {
             Received::Heartbeat(heartbeat) => {
+                let member = heartbeat.member.clone();
                 coordinator.heartbeat(world.scheduler.now(), heartbeat);
                 coordinator.read_clock(world.true_now());
+                if let Some(bytes) = coordinator.wants_large_test(member.incarnation)
+                    && let Some(worker) = world.live_worker(machine_of(&member))
+                {
+                    worker.liveness.borrow_mut().large_test_wanted(bytes);
+                }
             }
             Received::Closed { incarnation, beat } => coordinator.disconnected(incarnation, beat),
         }

@@ -212,6 +212,18 @@ fn a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkp
 }
 
 #[test]
+fn workers_whose_uploads_hang_one_after_another_are_each_gone_in_time() {
+    under_load(1, 1, async |world| {
+        for _ in 0..3 {
+            let victim = members(world)[0];
+            world.network.borrow_mut().troubles.push(NetworkFault::NoUploads(Node::Worker(victim)));
+            within(world, 30_000, "the eviction", || !members(world).contains(&victim)).await;
+        }
+        world.network.borrow_mut().troubles.clear();
+    });
+}
+
+#[test]
 fn two_workers_with_different_stalls_are_both_gone_in_time() {
     for state in [EngineState::Blocked, EngineState::Computing] {
         under_load(1, 1, async move |world| {

@@ -40,6 +40,8 @@ pub(crate) enum NetworkFault {
     ReadOnlyStore(Node),
     /// Only its probes of the store are answered.
     StuckStore(Node),
+    /// Of its writes to the store, only the small tests work.
+    NoUploads(Node),
 }
 
 #[derive(Default)]

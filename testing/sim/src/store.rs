@@ -35,6 +35,7 @@ impl World {
             while let Some(Request { operation, is_write, acknowledge }) = queue.next().await {
                 if world.has_trouble(NetworkFault::StuckStore(node))
                     || (is_write && !world.can_write_to_store(node))
+                    || (is_write && world.has_trouble(NetworkFault::NoUploads(node)))
                 {
                     world.scheduler.after(world.millis(5..500), move || drop(acknowledge));
                     continue;

@@ -42,7 +42,7 @@ impl Entry {
         now - self.waits_since >= TUNING.detection.standstill
     }
 
-    /// The longest that its part of the checkpoint in flight may have taken, if that is saved.
+    /// The longest that its part of the checkpoint in flight may have taken, or has taken so far.
     pub(super) fn save_time(&self) -> Duration {
         self.saving[1] - self.saving[0] + TUNING.detection.interval
     }

@@ -177,7 +177,6 @@ impl Coordinator {
                 self.has_seen_live_cut |= is_live;
                 self.suspicions.cut(now);
                 if cut.checkpoint.is_some() {
-                    self.suspicions.blame.slow_saves.checkpoint_announced();
                     self.suspicions.store.checkpoint_announced();
                 }
                 // A cut needs every member, so they are all alive, even if this coordinator cannot
@@ -211,6 +210,12 @@ impl Coordinator {
         self.heartbeats
             .present()
             .any(|it| it.self_check.cpu_probe_slowdown > Some(TUNING.detection.slowdown))
+    }
+
+    /// The size of the object with which this worker should test the store, if a late part calls for that.
+    pub fn wants_large_test(&self, incarnation: u64) -> Option<u64> {
+        let (tester, bytes) = self.suspicions.blame.large_test?;
+        (tester == incarnation).then_some(bytes)
     }
 
     /// The longest recent stall that ended by itself. No timeout is less than a few times this.

@@ -16,8 +16,11 @@
 //! the same thing can be done. For the log, that is the coordinator, which appends a record and
 //! reads it back. For the store, it is another member with its [`StoreTest`].
 //!
-//! Time counts from the last progress. Neither a new view nor a backoff lengthens it. The exception
-//! is a late part of a checkpoint whose worker passes its tests: see [`SlowSaves`].
+//! An upload shows no progress. So a worker whose large writes hang looks like one that has the
+//! largest part of a checkpoint while the store is slow for all, and both pass that small test. To
+//! tell them apart, a member that has saved its part is asked to write an object of the same size.
+//!
+//! Time counts from the last progress. Neither a new view nor a backoff lengthens it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,7 +28,7 @@ use std::time::Duration;
 use super::Fault;
 use super::heartbeats::{ClusterHealth, Entry};
 use crate::tuning::TUNING;
-use crate::{Activity, EngineState, Heartbeat, StoreTest, ViewNumber, Wait};
+use crate::{Activity, CheckpointPart, EngineState, Heartbeat, StoreTest, ViewNumber, Wait};
 
 /// The members to blame, by index, each with the earliest time from which that may count.
 type Blamed = Vec<(usize, Fault, Duration)>;
@@ -43,77 +46,8 @@ pub(super) struct Stalls {
     pub(super) doubts_log: bool,
     /// By incarnation and view, when a worker was last at an end of a stuck link.
     link_ends: BTreeMap<(u64, ViewNumber), Duration>,
-    pub(super) slow_saves: SlowSaves,
-}
-
-/// An upload shows no progress. So a worker whose large writes hang looks like one that has the
-/// largest part while the store is slow for all. The first such worker is evicted. If its heirs are
-/// late too, then the store may be slow. They are spared while they pass their tests, for as long as
-/// their parts would take at the rate at which the others have saved theirs.
-#[derive(Debug, Default)]
-pub(super) struct SlowSaves {
-    /// By incarnation, since when each part has been late, and whether its worker passes its test.
-    late: BTreeMap<u64, (Duration, bool)>,
-    /// Whether such a worker's part has been very late since the last checkpoint.
-    was_slow: bool,
-    /// Until when members are spared, and the evicted worker that is not.
-    spared: Option<(Duration, Option<u64>)>,
-}
-
-impl SlowSaves {
-    pub(super) fn checkpoint_announced(&mut self) {
-        if !std::mem::take(&mut self.was_slow) {
-            self.spared = None;
-        }
-    }
-
-    /// Removes the members that are spared from `late`.
-    fn spare(
-        &mut self,
-        now: Duration,
-        health: &ClusterHealth<'_>,
-        heard: &Heard<'_>,
-        late: &mut Vec<(usize, Duration)>,
-    ) {
-        let before = std::mem::take(&mut self.late);
-        for member in late.iter().map(|(index, _)| &health.members[*index]) {
-            let since = before.get(&member.incarnation).map_or(now, |it| it.0);
-            let passes = health.lately(member).is_some_and(Entry::has_passed_store_test);
-            self.late.insert(member.incarnation, (since, passes));
-        }
-        for (worker, (since, passes)) in before {
-            if passes && now - since >= TUNING.detection.slow_save {
-                self.was_slow = true;
-                if !self.late.contains_key(&worker) {
-                    let evicted = health.member(worker).is_none().then_some(worker);
-                    self.spared = Some((now + TUNING.detection.slow_store, evicted));
-                }
-            }
-        }
-        if let Some((_, evicted)) = self.spared.filter(|(until, _)| now < *until) {
-            let expected = expected_save_time(health, heard);
-            late.retain(|(index, _)| {
-                let worker = health.members[*index].incarnation;
-                let (since, passes) = self.late[&worker];
-                !passes || evicted == Some(worker) || now - since >= expected
-            });
-        }
-    }
-}
-
-/// How long the unsaved parts of a checkpoint would take, one after another, if the largest saved
-/// part shows the store's rate. That is taken to have been as slow as any.
-fn expected_save_time(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Duration {
-    let in_view = heard.values().filter(|it| it.heartbeat.condition.view == health.number);
-    let parts =
-        Vec::from_iter(in_view.filter_map(|it| Some((it.heartbeat.condition.checkpoint?, it))));
-    let saved = || parts.iter().filter(|(part, _)| part.is_saved);
-    let Some(largest) = saved().map(|(part, _)| part.bytes).max() else { return Duration::MAX };
-    let slowest = saved().map(|(_, it)| it.save_time()).max().unwrap_or_default();
-    let unsaved =
-        parts.iter().filter(|(part, _)| !part.is_saved).map(|(part, _)| part.bytes as f64);
-    let seconds = slowest.as_secs_f64() * unsaved.sum::<f64>() / largest.max(1) as f64;
-    Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+    /// The incarnation of the member that is asked for a large test of the store, and its size.
+    pub(super) large_test: Option<(u64, u64)>,
 }
 
 impl Stalls {
@@ -144,12 +78,38 @@ impl Stalls {
             (key, not_before.max(*before.get(&key).unwrap_or(&now)))
         });
         let mut timed = BTreeMap::from_iter(timed);
-        let mut late = unsaved(health, &heard);
-        self.slow_saves.spare(now, health, &heard, &mut late);
-        for (index, allowance) in late {
+        timed.extend(self.saves(now, health, &heard, before));
+        timed
+    }
+
+    /// Since when each member has held up the checkpoint. That time stops growing at `slow_save` for as
+    /// long as a slow store may explain it.
+    fn saves(
+        &mut self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+        heard: &Heard<'_>,
+        before: &BTreeMap<(u64, Fault), Duration>,
+    ) -> BTreeMap<(u64, Fault), Duration> {
+        let in_view = heard.values().filter(|it| it.heartbeat.condition.view == health.number);
+        let parts = in_view.filter_map(|it| Some((it.heartbeat.condition.checkpoint?, *it)));
+        let parts = Vec::from_iter(parts);
+        let expected = expected_save_time(&parts).min(TUNING.detection.slow_store);
+        let (mut timed, mut in_doubt) = (BTreeMap::new(), None);
+        for (index, allowance) in unsaved(health, heard) {
             let key = (health.members[index].incarnation, Fault::StuckSaving);
-            timed.insert(key, (now + allowance).min(*before.get(&key).unwrap_or(&Duration::MAX)));
+            let mut since = (now + allowance).min(*before.get(&key).unwrap_or(&Duration::MAX));
+            if now >= since + TUNING.detection.slow_save
+                && let Some(entry) = heard.get(&index)
+                && entry.has_passed_store_test()
+                && entry.save_time() < expected
+            {
+                since = now - TUNING.detection.slow_save;
+                in_doubt = in_doubt.max(entry.heartbeat.condition.checkpoint.map(|it| it.bytes));
+            }
+            timed.insert(key, since);
         }
+        self.large_test = next_tester(&parts).zip(in_doubt);
         timed
     }
 
@@ -332,6 +292,32 @@ fn unsaved(health: &ClusterHealth<'_>, heard: &Heard<'_>) -> Vec<(usize, Duratio
         };
         Some((index, bytes))
     });
-    let allowance = |bytes| Duration::from_secs(bytes / TUNING.detection.min_save_rate);
-    late.map(|(index, bytes)| (index, allowance(bytes))).collect()
+    late.map(|(index, bytes)| (index, TUNING.detection.save_allowance(bytes))).collect()
+}
+
+/// How long a checkpoint would take if its unsaved parts followed the saved ones, one after another. The
+/// largest saved part shows the store's rate, and is taken to have been as slow as any. A large test that
+/// has passed shows that there is nothing to wait for.
+fn expected_save_time(parts: &[(CheckpointPart, &Entry)]) -> Duration {
+    if parts.iter().any(|(_, it)| it.heartbeat.self_check.large_test == StoreTest::Passed) {
+        return Duration::ZERO;
+    }
+    let saved = || parts.iter().filter(|(part, _)| part.is_saved);
+    let Some(largest) = saved().map(|(part, _)| part.bytes).max() else { return Duration::MAX };
+    let slowest = saved().map(|(_, it)| it.save_time()).max().unwrap_or_default();
+    let unsaved =
+        parts.iter().filter(|(part, _)| !part.is_saved).map(|(part, _)| part.bytes as f64);
+    let seconds = slowest.as_secs_f64() * (1.0 + unsaved.sum::<f64>() / largest.max(1) as f64);
+    Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+}
+
+/// The incarnation of the member to ask for a large test. The tests take turns and are few, since they
+/// make a slow store slower.
+fn next_tester(parts: &[(CheckpointPart, &Entry)]) -> Option<u64> {
+    let with = |test| parts.iter().filter(move |it| it.1.heartbeat.self_check.large_test == test);
+    let may_begin = with(StoreTest::Open).next().is_none()
+        && with(StoreTest::Failed).count() < TUNING.detection.max_large_tests;
+    let testers = with(StoreTest::NotNeeded)
+        .filter(|(part, it)| may_begin && part.is_saved && it.has_passed_store_test());
+    testers.max_by_key(|(part, _)| part.bytes).map(|(_, it)| it.heartbeat.member.incarnation)
 }

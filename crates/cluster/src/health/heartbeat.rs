@@ -70,6 +70,8 @@ pub struct SelfCheck {
     pub reaches_log: bool,
     pub reaches_store: bool,
     pub store_test: StoreTest,
+    /// The test that a coordinator has asked for during the checkpoint in flight.
+    pub large_test: StoreTest,
     /// No gateway is connected to it.
     pub lacks_gateway: bool,
     pub engine: EngineState,
@@ -134,6 +136,8 @@ impl Heartbeat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatAnswer {
     pub wants_cpu_probe: bool,
+    /// The size of an object to test the store with.
+    pub wants_large_test: Option<u64>,
     pub clock: CoordinatorClock,
 }
 

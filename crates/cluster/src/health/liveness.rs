@@ -53,6 +53,8 @@ pub struct Tick {
     pub cpu_probe: bool,
     /// Write an object to the store and read it back, and then call [`Liveness::store_tested`].
     pub store_test: bool,
+    /// Write an object of this size, and then call [`Liveness::large_test_finished`], even if that is late.
+    pub large_test: Option<u64>,
     /// The peers, by incarnation, that have just stopped answering. Pass them to the worker.
     pub fallen_silent: Vec<u64>,
     /// Set when it changes whether neither the log nor a coordinator answers. Pass it to the worker.
@@ -184,6 +186,7 @@ impl Liveness {
         self.is_cpu_probe_wanted |= condition.activity == Activity::Spare;
         let cpu_probe = self.begin_cpu_probe(now);
         let store_test = self.store_tests.begin(now, condition);
+        let large_test = self.store_tests.begin_large(condition);
         let answered =
             self.reached.get(&Service::Log).map_or(self.heard_at, |at| self.heard_at.max(*at));
         let is_cut_off = now - answered >= TUNING.detection.cut_off;
@@ -191,7 +194,16 @@ impl Liveness {
             .then_some(is_cut_off);
         self.last_tick = now;
         let sleep = self.clock.sleep;
-        Tick { ping, heartbeat, cpu_probe, store_test, fallen_silent, is_cut_off, sleep }
+        Tick {
+            ping,
+            heartbeat,
+            cpu_probe,
+            store_test,
+            large_test,
+            fallen_silent,
+            is_cut_off,
+            sleep,
+        }
     }
 
     /// A worker runs a CPU probe when it starts, when it appears starved and when a coordinator
@@ -244,6 +256,14 @@ impl Liveness {
         self.store_tests.finish(self.clock.read(now), has_passed);
     }
 
+    pub fn large_test_wanted(&mut self, bytes: u64) {
+        self.store_tests.wanted_bytes = Some(bytes);
+    }
+
+    pub fn large_test_finished(&mut self, has_passed: bool) {
+        self.store_tests.finish_large(has_passed);
+    }
+
     /// Records a sign of life from the engine's thread. After the first, a thread that gives none
     /// counts as blocked.
     pub fn engine_seen(&mut self, now: Duration, state: EngineState) {
@@ -291,6 +311,7 @@ impl Liveness {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
             store_test: self.store_tests.result(now),
+            large_test: self.store_tests.large_result(condition),
             lacks_gateway: self.lacks_gateway,
             engine: self.engine_state(now),
             progress: self.progress.read(),

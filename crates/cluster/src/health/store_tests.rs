@@ -3,13 +3,16 @@
 //! A member begins to test once an epoch or a checkpoint is late, and goes on until a test passes,
 //! even as a spare. So coordinators can tell an outage of the store from one worker's fault, and do
 //! not admit a worker that still cannot write.
+//!
+//! A coordinator may also ask for a test that is as large as another member's late part. A member runs at
+//! most one of those for each checkpoint.
 
 use std::time::Duration;
 
 use epochwright_engine::Epoch;
 
 use crate::tuning::TUNING;
-use crate::{Activity, Condition, StoreTest};
+use crate::{Activity, Condition, StoreTest, ViewNumber};
 
 #[derive(Debug, Default)]
 pub(super) struct StoreTests {
@@ -20,6 +23,10 @@ pub(super) struct StoreTests {
     next: Duration,
     /// Whether the last test passed, and when it ended.
     last: Option<(bool, Duration)>,
+    /// The last large test, and the checkpoint during which it began.
+    large: Option<(StoreTest, (ViewNumber, Epoch))>,
+    /// The size of the large test that a coordinator has asked for since the last tick.
+    pub(super) wanted_bytes: Option<u64>,
 }
 
 impl StoreTests {
@@ -45,6 +52,28 @@ impl StoreTests {
         (self.last, self.is_needed) = (Some((has_passed, now)), !has_passed);
     }
 
+    /// Returns the size of the large test to begin now, if any.
+    pub(super) fn begin_large(&mut self, condition: Condition) -> Option<u64> {
+        let (bytes, checkpoint) = (self.wanted_bytes.take()?, checkpoint_of(condition)?);
+        if self.large.is_some_and(|(test, during)| test == StoreTest::Open || during == checkpoint)
+        {
+            return None;
+        }
+        self.large = Some((StoreTest::Open, checkpoint));
+        Some(bytes)
+    }
+
+    pub(super) fn finish_large(&mut self, has_passed: bool) {
+        if let Some((test, _)) = &mut self.large {
+            *test = if has_passed { StoreTest::Passed } else { StoreTest::Failed };
+        }
+    }
+
+    pub(super) fn large_result(&self, condition: Condition) -> StoreTest {
+        let current = self.large.filter(|(_, during)| Some(*during) == checkpoint_of(condition));
+        current.map_or(StoreTest::NotNeeded, |(test, _)| test)
+    }
+
     pub(super) fn result(&self, now: Duration) -> StoreTest {
         let max_age = TUNING.detection.store_test_interval + TUNING.detection.store_test_timeout;
         match self.last.filter(|(_, at)| now - *at <= max_age) {
@@ -54,4 +83,8 @@ impl StoreTests {
             None => StoreTest::NotNeeded,
         }
     }
+}
+
+fn checkpoint_of(condition: Condition) -> Option<(ViewNumber, Epoch)> {
+    Some((condition.view, condition.checkpoint?.epoch))
 }

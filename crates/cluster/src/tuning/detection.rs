@@ -129,9 +129,12 @@ pub struct Detection {
     pub test_bytes: usize,
     /// A worker gets one more second to save its part of a checkpoint for each this many bytes.
     pub(crate) min_save_rate: u64,
-    /// A part that is this late, although its worker passes its tests, suggests a slow store.
+    /// Once a part is this late, although its worker passes its tests, another member tests the store with
+    /// as many bytes. That may take as long.
     pub(crate) slow_save: Duration,
-    /// For how long the store then counts as slow, unless a checkpoint is prompt.
+    /// How many members try that for one checkpoint. The first may have the same fault.
+    pub(crate) max_large_tests: usize,
+    /// The longest that a slow store excuses a part.
     pub(crate) slow_store: Duration,
     /// An eviction for a stall counts as at least this many failures. The worker's probes may have
     /// passed all along, and each relapse stops commits for seconds.
@@ -180,9 +183,22 @@ pub(super) const DETECTION: Detection = Detection {
     test_bytes: 10_000,
     min_save_rate: 10 << 20,
     slow_save: ms(6000),
+    max_large_tests: 2,
     slow_store: ms(120_000),
     stall_failures: 3,
     stall_relapse: ms(60_000),
     stall_budget: ms(16_000),
     min_stall_share: 0.08,
 };
+
+impl Detection {
+    /// The extra time that a write of this size gets.
+    pub(crate) fn save_allowance(&self, bytes: u64) -> Duration {
+        Duration::from_secs(bytes / self.min_save_rate)
+    }
+
+    /// How long a large test of the store may take.
+    pub fn large_test_timeout(&self, bytes: u64) -> Duration {
+        self.slow_save + self.save_allowance(bytes)
+    }
+}

@@ -51,6 +51,11 @@ pub(crate) struct Worker {
     /// Whether it has saved its part of a checkpoint that is in flight.
     pub(crate) has_saved: Option<bool>,
     pub(crate) part_bytes: u64,
+    /// Its large tests of the store run out of time.
+    pub(crate) fails_large_tests: bool,
+    large_test_ends: Option<Duration>,
+    /// The sizes of those that it has begun.
+    pub(crate) large_tests: Vec<u64>,
     /// Nobody can connect to it, although its own connections work.
     pub(crate) drops_connections: bool,
     /// The newest view of another cluster, whose log it follows.
@@ -72,6 +77,7 @@ pub(crate) struct Rig {
     view_began: Duration,
     /// The epoch, which stalls in the middle of a step while any member is unreachable.
     epoch: u64,
+    checkpoints: u64,
     pub(crate) intent: Option<Intent>,
     /// The version of the workers that are started from now on.
     pub(crate) version: u64,
@@ -108,6 +114,7 @@ impl Rig {
             log: ControlLog::default(),
             view_began: Duration::ZERO,
             epoch: 0,
+            checkpoints: 0,
             intent: None,
             version: 0,
             upgrade: None,
@@ -167,6 +174,9 @@ impl Rig {
             misses_checkpoint: false,
             has_saved: None,
             part_bytes: 0,
+            fails_large_tests: false,
+            large_test_ends: None,
+            large_tests: Vec::new(),
             state_bytes: 1 << 30,
             drops_connections: false,
             foreign_view: None,
@@ -279,7 +289,8 @@ impl Rig {
         let (lacks_memory, state_bytes) = (worker.lacks_memory && is_planned, worker.state_bytes);
         let misses_checkpoint = worker.misses_checkpoint;
         let condition = Condition { lacks_memory, state_bytes, misses_checkpoint, ..condition };
-        let part = |is_saved| CheckpointPart { epoch: 1, bytes: worker.part_bytes, is_saved };
+        let epoch = self.checkpoints + 1;
+        let part = |is_saved| CheckpointPart { epoch, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
         let condition = Condition { wait: worker.wait, ..condition };
         worker.liveness.set_has_gateway(!worker.drops_connections);
@@ -291,6 +302,15 @@ impl Rig {
         if tick.cpu_probe {
             let length = TUNING.detection.cpu_probe.div_f64(worker.cpu_probe_share);
             worker.cpu_probe_ends = Some(now + length.min(TUNING.detection.cpu_probe_interval));
+        }
+        if worker.large_test_ends.take_if(|end| *end <= now).is_some() {
+            worker.liveness.large_test_finished(!worker.fails_large_tests);
+        }
+        if let Some(bytes) = tick.large_test {
+            let timeout = TUNING.detection.large_test_timeout(bytes);
+            worker.large_test_ends =
+                Some(now + if worker.fails_large_tests { timeout } else { ROUND });
+            worker.large_tests.push(bytes);
         }
         if tick.store_test && self.reaches(me, Node::Store) {
             self.workers[i].liveness.store_tested(now, true);
@@ -304,6 +324,9 @@ impl Rig {
             for c in 0..self.coordinators.len() {
                 if self.reaches(me, Node::Coordinator(c)) {
                     self.coordinators[c].0.heartbeat(now, heartbeat.clone());
+                    let wanted =
+                        self.coordinators[c].0.wants_large_test(heartbeat.member.incarnation);
+                    wanted.inspect(|bytes| self.workers[i].liveness.large_test_wanted(*bytes));
                 }
             }
         }
@@ -381,6 +404,7 @@ impl Rig {
     }
 
     pub(crate) fn announce_checkpoint(&mut self) {
+        self.checkpoints += 1;
         self.cut(Some(Checkpoint {
             epoch: self.records.len() as u64 - 1,
             view: self.view().clone(),

@@ -161,12 +161,17 @@ fn with_large_parts() -> Rig {
     rig
 }
 
+fn slow_down_store(rig: &mut Rig) {
+    rig.workers.iter_mut().for_each(|worker| worker.fails_large_tests = true);
+}
+
 #[test]
 fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() {
     let mut rig = with_large_parts();
     hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
+    slow_down_store(&mut rig);
     for _ in 0..5 {
         hold_up_checkpoint(&mut rig, 2);
         assert_eq!(rig.run(40_000), 0);
@@ -175,7 +180,7 @@ fn a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn() 
         rig.announce_checkpoint();
     }
     hold_up_checkpoint(&mut rig, 2);
-    assert_eq!((rig.run(130_000), rig.run(4000), rig.members()), (0, 1, vec![0, 1]));
+    assert_eq!((rig.run(125_000), rig.run(4000), rig.members()), (0, 1, vec![0, 1]));
 }
 
 #[test]
@@ -185,6 +190,7 @@ fn a_store_that_is_slow_for_all_parts_does_not_evict_one_worker_after_another() 
     hold_up_checkpoint(&mut rig, 3);
     assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
     rig.kill(3);
+    slow_down_store(&mut rig);
     // It takes the parts one at a time.
     rig.workers.iter_mut().for_each(|worker| worker.has_saved = Some(false));
     for worker in 0..3 {
@@ -193,9 +199,56 @@ fn a_store_that_is_slow_for_all_parts_does_not_evict_one_worker_after_another() 
     }
 }
 
+/// Six workers, of which the last has much the largest part, and has not saved it.
+fn with_one_large_part() -> Rig {
+    let mut rig = Rig::running(6);
+    for (worker, bytes) in rig.workers.iter_mut().zip([0, 0, 0, 1000, 2000, 5_000_000]) {
+        worker.part_bytes = bytes;
+    }
+    hold_up_checkpoint(&mut rig, 5);
+    rig
+}
+
+#[test]
+fn a_slow_store_evicts_nobody_and_gets_only_two_large_tests() {
+    let mut rig = with_one_large_part();
+    slow_down_store(&mut rig);
+    let tests =
+        |rig: &Rig| Vec::from_iter(rig.workers.iter().flat_map(|it| it.large_tests.clone()));
+    for (millis, count) in [(7000, 0), (5000, 1), (100_000, 2)] {
+        assert_eq!((rig.run(millis), tests(&rig)), (0, vec![5_000_000; count]));
+    }
+}
+
+#[test]
+fn a_large_test_counts_only_for_its_own_checkpoint() {
+    let mut rig = with_one_large_part();
+    assert_eq!((rig.run(10_000), rig.workers[4].large_tests.len()), (0, 1));
+    rig.workers[5].has_saved = Some(true);
+    rig.run(200);
+    rig.announce_checkpoint();
+    slow_down_store(&mut rig);
+    hold_up_checkpoint(&mut rig, 5);
+    assert_eq!(rig.run(100_000), 0);
+}
+
+#[test]
+fn a_worker_whose_large_writes_hang_goes_although_those_of_the_first_tester_hang_too() {
+    let mut rig = with_one_large_part();
+    rig.workers[4].fails_large_tests = true;
+    assert_eq!((rig.run(23_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
+}
+
 /// A known issue: see journal/bugs/H2.md.
 #[test]
-#[should_panic = "the second worker stays"]
+#[should_panic = "it stays"]
+fn a_worker_whose_large_writes_hang_goes_although_those_of_both_testers_hang_too() {
+    let mut rig = with_one_large_part();
+    rig.workers[3..].iter_mut().for_each(|worker| worker.fails_large_tests = true);
+    assert_eq!(rig.run(30_000), 1, "it stays");
+}
+
+#[test]
 fn a_second_worker_whose_large_writes_hang_goes_although_it_has_much_the_largest_part() {
     let mut rig = with_large_parts();
     hold_up_checkpoint(&mut rig, 3);

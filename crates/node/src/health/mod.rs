@@ -52,6 +52,8 @@ struct Shared {
     was_member: AtomicBool,
     is_cut_off: AtomicBool,
     store_test_is_due: Notify,
+    /// The size of the last large test of the store that has fallen due.
+    large_tests: watch::Sender<u64>,
     /// By address, the last clock that each coordinator has shown, and when it arrived.
     clocks: Mutex<BTreeMap<String, (CoordinatorClock, Instant)>>,
     /// The kernel's statistics of the engine's thread.
@@ -81,6 +83,7 @@ impl HealthReporter {
             was_member: AtomicBool::new(false),
             is_cut_off: AtomicBool::new(false),
             store_test_is_due: Notify::new(),
+            large_tests: watch::Sender::new(0),
             clocks: Mutex::default(),
             schedstat: OnceLock::new(),
             pingers: Mutex::default(),
@@ -216,18 +219,33 @@ impl HealthReporter {
         });
     }
 
-    /// Runs `test` whenever the store must be tested with a write. It returns whether that worked.
-    pub(crate) fn test_store_with<F>(&self, test: impl Fn() -> F + Send + 'static)
+    /// Runs `test` whenever the store must be tested with a write of some size. It returns whether that worked.
+    pub(crate) fn test_store_with<F>(&self, test: impl Fn(u64) -> F + Clone + Send + 'static)
     where
         F: Future<Output = bool> + Send + 'static,
     {
-        let shared = Arc::clone(&self.shared);
+        let (shared, small_test) = (Arc::clone(&self.shared), test.clone());
         self.runtime.spawn(async move {
             loop {
                 shared.store_test_is_due.notified().await;
-                if let Ok(passed) = timeout(TUNING.detection.store_test_timeout, test()).await {
+                let testing = small_test(TUNING.detection.test_bytes as u64);
+                if let Ok(passed) = timeout(TUNING.detection.store_test_timeout, testing).await {
                     shared.liveness.lock().store_tested(shared.started.elapsed(), passed);
                 }
+            }
+        });
+        let (shared, mut due) = (Arc::clone(&self.shared), self.shared.large_tests.subscribe());
+        self.runtime.spawn(async move {
+            while due.changed().await.is_ok() {
+                let bytes = *due.borrow_and_update();
+                let limit = TUNING.detection.large_test_timeout(bytes);
+                let passed = timeout(limit, test(bytes)).await == Ok(true);
+                tracing::info!(
+                    bytes,
+                    passed,
+                    "tested the store, since another worker's part is late"
+                );
+                shared.liveness.lock().large_test_finished(passed);
             }
         });
     }
@@ -245,6 +263,9 @@ impl Shared {
             tick.is_cut_off.inspect(|it| self.is_cut_off.store(*it, Relaxed));
             if tick.store_test {
                 self.store_test_is_due.notify_one();
+            }
+            if let Some(bytes) = tick.large_test {
+                self.large_tests.send_replace(bytes);
             }
             if tick.ping {
                 self.pings.send_replace(());
@@ -284,11 +305,14 @@ impl Shared {
             let heartbeat = heartbeats.borrow_and_update().clone();
             let sent = Instant::now();
             if let Ok((answer, round_trip)) = connection.request(heartbeat).await
-                && let Ok(HeartbeatAnswer { wants_cpu_probe, clock }) =
+                && let Ok(HeartbeatAnswer { wants_cpu_probe, wants_large_test, clock }) =
                     HeartbeatAnswer::decode(&answer)
             {
                 let arrived = Instant::now();
                 self.liveness.lock().coordinator_answered(round_trip, wants_cpu_probe);
+                if let Some(bytes) = wants_large_test {
+                    self.liveness.lock().large_test_wanted(bytes);
+                }
                 // The clock in a late answer is behind.
                 if arrived - sent <= TUNING.detection.fresh {
                     self.clocks.lock().insert(address.clone(), (clock, arrived));

@@ -18,6 +18,12 @@ pub(super) async fn beat(Host { world, process }: Host) {
         process.liveness.borrow_mut().engine_seen(now, process.engine.get());
         let tick = process.liveness.borrow_mut().tick(now, condition);
         process.tests_store.update(|it| it || tick.store_test);
+        if tick.large_test.is_some() {
+            let passes = world.can_write_to_store(process.node)
+                && !world.has_trouble(NetworkFault::NoUploads(process.node))
+                && world.round_trip(process.node, Node::Store).is_some();
+            process.liveness.borrow_mut().large_test_finished(passes);
+        }
         if tick.ping {
             ping(&world, &process);
         }

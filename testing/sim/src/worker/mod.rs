@@ -49,7 +49,7 @@ pub(crate) struct Process {
     has_power: Cell<bool>,
     node: Node,
     inbox: mpsc::UnboundedSender<Event>,
-    liveness: RefCell<Liveness>,
+    pub(crate) liveness: RefCell<Liveness>,
     pub(crate) condition: Cell<Condition>,
     pub(crate) awaits_record: Cell<bool>,
     /// This process's first preload is reading its first checkpoint.

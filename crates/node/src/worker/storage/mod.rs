@@ -132,18 +132,18 @@ impl Storage {
         }
     }
 
-    /// Returns a test that writes an object and reads it back. All workers write the same one, so
-    /// nothing has to be cleaned up.
+    /// Returns a test that writes an object of some size and reads its end back. All workers write the same
+    /// one, so nothing has to be cleaned up, and the next small test replaces a large one.
     pub(super) fn write_test(
         &self,
         store: Arc<dyn ObjectStore>,
-    ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
+    ) -> impl Fn(u64) -> BoxFuture<'static, bool> + Clone + Send + use<> {
         let inbox = self.inbox.clone();
-        move || {
-            let (store, bytes) = (Arc::clone(&store), CLUSTER_TUNING.detection.test_bytes);
+        move |bytes| {
+            let (store, end) = (Arc::clone(&store), CLUSTER_TUNING.detection.test_bytes);
             let testing = AbortOnDropHandle::new(inbox.runtime().spawn(async move {
-                store.put(TEST_OBJECT, vec![0; bytes].into()).await.is_ok()
-                    && store.get(TEST_OBJECT, Part::Last(bytes as u64)).await.is_ok()
+                store.put(TEST_OBJECT, vec![0; end.max(bytes as usize)].into()).await.is_ok()
+                    && store.get(TEST_OBJECT, Part::Last(end as u64)).await.is_ok()
             }));
             testing.map(|passed| passed.unwrap_or(false)).boxed()
         }
