@@ -20,3 +20,4 @@ A connection counts against the first token that it has shown. So behind a proxy
 An independent check sent trailers after the responses had begun. They were not charged, and 100 connections with a token that could call nothing added 2.1 GB. Now they add about 540 MiB.
 Under six hostile tokens, or 1,000 unfinished sets of headers, another token's calls all committed. One connection carried 800 calls at once for six tokens, with large batches, idle event streams, resets, wrong tokens and health probes. Each kind took about as long as before the fix.
 120,000 abandoned streams left the budget free. The benchmark's checks passed over HTTP/2 and with batches, with and without tokens.
+A second check sent trailers with their headers and later, padded, in two frames, with 470 names, and between resets, on 80 connections whose responses were never read. A gateway grew by 190 to 700 MiB, and by 700 MiB with 400 connections. So the bound holds, though above the budget. A call on another connection committed after each attack.
