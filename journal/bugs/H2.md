@@ -17,6 +17,7 @@ Uploads in parts would show progress, but need more of S3, and leave users' data
 
 We also ran four real workers, and one call wrote 900 kB. When the uploads of that part hung, its worker went after 16 s. Its heir used to be there still 49 s later, and now goes after 13 s.
 When all large writes took 30 s, a worker used to be evicted twice, and no checkpoint completed in 50 s. Now nobody is evicted, and the checkpoint completes.
+In a view's first checkpoint the others wait for the first worker's part, which the simulator does not report. With real workers, a first worker whose uploads hung went after 15 s, as before.
 
 The two earlier tests of a slow store now also tell the rig that large tests fail, since the rig had no store. The two minutes now count from the start of the upload, so one of them expects its last eviction 5 s sooner.
 

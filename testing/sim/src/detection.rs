@@ -215,7 +215,8 @@ fn a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkp
 fn workers_whose_uploads_hang_one_after_another_are_each_gone_in_time() {
     under_load(1, 1, async |world| {
         for _ in 0..3 {
-            let victim = members(world)[0];
+            // Simulated workers never report that they wait for the first worker's part.
+            let victim = members(world)[1];
             world.network.borrow_mut().troubles.push(NetworkFault::NoUploads(Node::Worker(victim)));
             within(world, 30_000, "the eviction", || !members(world).contains(&victim)).await;
         }
