@@ -5,9 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore};
 
 /// The name in the node certificate. Nodes check it instead of a host name, so they can run
@@ -46,6 +49,19 @@ impl Credentials {
         // Drop the parser's error, which may quote a line of the key.
         let key = PrivateKeyDer::from_pem_slice(&read(&file)?).ok();
         Ok((chain, key.with_context(|| format!("{} holds no PEM private key", file.display()))?))
+    }
+
+    /// Fails unless nodes that trust `ca.pem` would now accept `chain` at both ends of a link.
+    pub(crate) fn vouch_for(&self, chain: &[CertificateDer<'_>]) -> anyhow::Result<()> {
+        let (roots, now) = (Arc::new(roots(&self.authority())?), UnixTime::now());
+        let (own, issuers) = chain.split_first().context("there is no certificate")?;
+        WebPkiServerVerifier::builder_with_provider(Arc::clone(&roots), provider())
+            .build()?
+            .verify_server_cert(own, issuers, &NODE_NAME.try_into()?, &[], now)?;
+        WebPkiClientVerifier::builder_with_provider(roots, provider())
+            .build()?
+            .verify_client_cert(own, issuers, now)?;
+        Ok(())
     }
 }
 

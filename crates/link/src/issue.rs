@@ -87,9 +87,10 @@ impl IssueArgs {
         // The keys stay the same, so nodes can reload the certificates in any order.
         let hosts =
             LOOPBACK.map(str::to_owned).into_iter().chain(authority.hosts.clone()).collect();
+        let mut issued = Vec::new();
         for (holder, names, purposes) in [
-            ("gateway", hosts, vec![ServerAuth]),
             ("node", vec![NODE_NAME.to_owned()], vec![ServerAuth, ClientAuth]),
+            ("gateway", hosts, vec![ServerAuth]),
         ] {
             let mut certificate = certificate(&format!("Epochwright {holder}"), names, self.days)?;
             certificate.extended_key_usages = purposes;
@@ -97,7 +98,14 @@ impl IssueArgs {
             // The default follows from the key, and browsers refuse a serial number that repeats.
             certificate.serial_number = Some((rand::random::<u64>() >> 1).into());
             let key = KeyPair::from_pem(&read(&format!("{holder}.key"))?)?;
-            let (file, signed) = (format!("{holder}.pem"), certificate.signed_by(&key, &issuer)?);
+            issued.push((format!("{holder}.pem"), certificate.signed_by(&key, &issuer)?));
+        }
+        folder.vouch_for(&[issued[0].1.der().clone()]).with_context(|| {
+            format!(
+                "ca.pem does not trust the authority in {AUTHORITY_FILE}, so nothing was renewed"
+            )
+        })?;
+        for (file, signed) in issued {
             write_certificate(&folder.file(&file), &signed.pem())?;
         }
         write_secret(&folder.file(AUTHORITY_FILE), &serde_json::to_string(&authority)?)?;

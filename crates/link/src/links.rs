@@ -1,5 +1,6 @@
 //! Dialling and accepting.
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Instant;
@@ -15,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::credentials::{NODE_NAME, provider, roots};
+use crate::credentials::{Identity, NODE_NAME, provider, roots};
 use crate::handshakes::Handshakes;
 use crate::tuning::TUNING;
 use crate::{Credentials, Link, Reloaded, greeting, retransmission};
@@ -39,9 +40,9 @@ pub struct Acceptor(Option<Reloaded<TlsAcceptor>>);
 impl Links {
     pub fn mutual(credentials: &Credentials) -> anyhow::Result<Self> {
         let files = [credentials.identity_files("node"), vec![credentials.authority()]].concat();
-        let (dialling, accepting) = (credentials.clone(), credentials.clone());
-        let connector = Reloaded::watch(files.clone(), move || Ok(node_tls(&dialling)?.0))?;
-        let acceptor = Reloaded::watch(files, move || Ok(node_tls(&accepting)?.1))?;
+        let (dialling, accepting) = (loader(credentials), loader(credentials));
+        let connector = Reloaded::watch(files.clone(), move || Ok(dialling()?.0))?;
+        let acceptor = Reloaded::watch(files, move || Ok(accepting()?.1))?;
         let tls = MutualTls { connector, acceptor: Acceptor(Some(acceptor)) };
         Ok(Self { tls: Some(Arc::new(tls)), ..Self::default() })
     }
@@ -73,10 +74,27 @@ impl Links {
     }
 }
 
-fn node_tls(credentials: &Credentials) -> anyhow::Result<(TlsConnector, TlsAcceptor)> {
+/// After the first load, it fails for a certificate that other nodes would refuse. At the first
+/// there is no better one to keep, and the clock may not have been set yet.
+fn loader(
+    credentials: &Credentials,
+) -> impl Fn() -> anyhow::Result<(TlsConnector, TlsAcceptor)> + use<> {
+    let (credentials, has_loaded) = (credentials.clone(), Cell::new(false));
+    move || {
+        let identity = credentials.identity("node")?;
+        if has_loaded.replace(true) {
+            credentials.vouch_for(&identity.0).context("ca.pem does not vouch for node.pem")?;
+        }
+        node_tls(&credentials, identity)
+    }
+}
+
+fn node_tls(
+    credentials: &Credentials,
+    (chain, key): Identity,
+) -> anyhow::Result<(TlsConnector, TlsAcceptor)> {
     const MISMATCH: &str = "node.key is not the key of node.pem";
     let roots = Arc::new(roots(&credentials.authority())?);
-    let (chain, key) = credentials.identity("node")?;
     let mut client = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .with_root_certificates(Arc::clone(&roots))

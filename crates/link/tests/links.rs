@@ -204,6 +204,34 @@ async fn a_running_node_takes_up_new_certificates_and_survives_broken_ones() {
     tokio::time::timeout(std::time::Duration::from_secs(30), accepts_both_ways).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_certificate_that_the_authority_does_not_vouch_for_is_not_taken_up() {
+    let (their_dir, _) = issue();
+    let mut nodes = Vec::new();
+    for files in [&["ca.pem"][..], &["node.key", "node.pem"]] {
+        let (dir, ours) = issue();
+        let node = mutual(&ours);
+        for file in files {
+            fs::copy(their_dir.path().join(file), dir.path().join(file)).unwrap();
+        }
+        nodes.push((dir, node));
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    for (_dir, node) in &nodes {
+        assert!(matches!(meet(node, node).await, (Ok(_), Ok(_))));
+    }
+}
+
+#[test]
+fn a_renewal_by_an_authority_that_was_replaced_changes_nothing() {
+    let ((dir, ours), (_their_dir, theirs)) = (issue(), issue());
+    fs::copy(theirs.authority(), ours.authority()).unwrap();
+    let read = || ["node.pem", "gateway.pem"].map(|file| fs::read(dir.path().join(file)).unwrap());
+    let before = read();
+    let renewal = IssueArgs { dir: dir.path().into(), hosts: vec![], days: 9, renew: true };
+    assert!(renewal.issue().is_err() && read() == before);
+}
+
 /// The clock is paused, so no handshake ends by its timeout.
 #[tokio::test(start_paused = true)]
 async fn silent_strangers_hold_a_bounded_number_of_files_and_keep_no_node_out() {
