@@ -8,10 +8,12 @@ use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::processes::writers;
 use crate::readiness::wait_until;
 use crate::tuning::TUNING;
 
 pub(crate) const LAYOUT_FILE: &str = "shape.json";
+const LOCK_FILE: &str = "up.lock";
 
 /// A cluster's folder, locked by this process.
 pub(crate) struct Folder {
@@ -40,7 +42,7 @@ impl Folder {
             .with_context(|| format!("cannot create the folder {}", path.display()))?;
         let path = path.canonicalize()?;
         ensure!(path.to_str().is_some(), "choose a --dir whose path is valid UTF-8");
-        let lock = File::create(path.join("up.lock"))?;
+        let lock = File::create(path.join(LOCK_FILE))?;
         let held = || matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
         if !wait_until(TUNING.startup.lock_timeout, || !held()) {
             bail!(
@@ -82,6 +84,13 @@ impl Folder {
     pub(crate) fn write_layout(&self, layout: &DataLayout) -> anyhow::Result<()> {
         write_json(&self.path.join(LAYOUT_FILE), layout)
     }
+}
+
+/// Whether `up` runs in `dir`, or a node that has outlived it.
+pub(crate) fn is_in_use(dir: &Path) -> bool {
+    let is_locked = File::open(dir.join(LOCK_FILE))
+        .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)));
+    is_locked || dir.canonicalize().is_ok_and(|dir| !writers(&logs(&dir)).is_empty())
 }
 
 /// The folder that holds one log file for each node of the cluster in `dir`.

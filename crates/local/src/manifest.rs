@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{read_json, write_json};
+use crate::folder::{is_in_use, read_json, write_json};
 use crate::interrupt;
 
 const FILE_NAME: &str = "cluster.json";
@@ -62,9 +62,10 @@ impl Manifest {
         read_json(&dir.join(FILE_NAME))
     }
 
-    /// Like [`read`](Self::read), but fails if there is none.
+    /// Like [`read`](Self::read), but fails if no cluster runs in `dir`. A manifest outlives a
+    /// crash and is copied with its folder, and its ports may then be another cluster's.
     pub fn running(dir: &Path) -> anyhow::Result<Self> {
-        Self::read(dir)?.with_context(|| not_running(dir))
+        Self::read(dir)?.filter(|_| is_in_use(dir)).with_context(|| not_running(dir))
     }
 
     pub fn process(&self, name: &str) -> anyhow::Result<&Process> {

@@ -102,6 +102,26 @@ fn a_later_run_carries_on_with_any_workers_and_ports() {
 }
 
 #[test]
+fn a_folder_in_which_nothing_runs_does_not_lead_to_another_cluster() {
+    let (dir, mut cluster) = start(&["--workers", "1", "--partitions", "8"]);
+    let deposit = |dir: &Path| {
+        let call = ["call", "wallet", "ada", "deposit", "amount=5", "--dir"];
+        Command::new(LARKSPUR).args(call).arg(dir).output().unwrap()
+    };
+    // A crash leaves these behind, and then another cluster can take the ports.
+    let crashed = tempfile::tempdir().unwrap();
+    for file in ["cluster.json", "up.lock"] {
+        fs::copy(dir.path().join(file), crashed.path().join(file)).unwrap();
+    }
+    let said = String::from_utf8(deposit(crashed.path()).stderr).unwrap();
+    assert!(said.contains("no cluster is running"), "{said}");
+
+    cluster.kill_supervisor().unwrap();
+    assert!(deposit(dir.path()).status.success());
+    assert_eq!(Client::of(&cluster, 0).commit("last", DEPOSIT, FIVE)["balance"], 10);
+}
+
+#[test]
 fn a_run_that_cannot_work_says_why() {
     let (dir, mut cluster) = start(&["--workers", "1", "--partitions", "8"]);
     let refused = |options: &[&str], reason| {
