@@ -381,3 +381,36 @@ Two scenarios missed the 30 s, while builds and other tests kept the machine's l
 The longest pause in the other scenarios was 28.0 s, at a load average of 150. With the embedded log it was 10.7 s.
 
 Both were repeated once with the same seed at commit d99d4fe2, with nothing else running, and held: the pauses were 12.3 s and 15.8 s. At that commit, all 110 scripts of the original bugs passed in one run.
+
+## The remaining promises, at commit d99d4fe2
+
+An independent check tried the promises that the check of 161bbe7c had not reached, and more variations of the known bugs. The load average was about 25 to 75.
+**No committed call was lost, and no reply under faults differed from the model's.** It found four bugs. One stops commits, and the others are minor.
+
+| subject | promises | what ran | result |
+|---|---|---|---|
+| A model, in Rust | P11, P65, P71 to P83, P109, P112, P121 | 125,382 requests among kills, wipes, freezes, upgrades and purges. Seed 41011 added scaling, 41012 ran on Kafka and Ceph, 41013 had a wrong clock, and 41014 damaged objects. | held; the longest gap was 5.8 s |
+| Storage | P1, P5, P67, P85, P93, P102 to P104 | Eight power cuts with full disks and failing writes (seed 41021), readers beside purges (41031), and backups on a failing S3 (41041). Backups into the cluster's own folders, and starts without the log or the store. | held |
+| Bad calls | P62 | 23 calls, reads, callees and timers in Python that hang, crash or exit, beside other calls on three workers (seeds 41001 to 41003). 14 more on one worker. | H52; the longest gap on three workers was 1.4 s, with a `--call-time` of 1 s |
+| A call that crashes the runtime | P63 | One such call on three workers, beside other calls. | held; the longest gap was 3.6 s |
+| A replay that differs | P64 | Ten differences, each in only one thing, such as a result, a sum, an event or a timer. | held |
+| Memory and scaling | P70, P111 | One survivor of three for 460 MB, with a limit of 512 MiB. `--workers 1..3` with a kill. | held |
+| Protocols | P117 | A lower and a higher number at each node's port, and an altered `format` file, which was refused as damaged. | held |
+| Metrics | P131 | The counts of outcomes, the sum of the stages, `status`, and one trace. | held |
+| Certificates | P137, P138 | Five kinds of stranger at each node's port, a renewal, four sets of files that do not fit, and a new authority. | H51 |
+| Web pages and tokens | P134 to P136, P142 | 23 sets of headers on seven kinds of request. Racing revocations, and missing or empty files of tokens. | held |
+| Versions | P26, P116, P127 | Nine changed functions through gateways of both versions ([W6](bugs/W6.md)), 29 ways to load a setting, and three clients whose second attempt is refused. | W36 |
+| Values | P118, P120 | 48 Rust bodies against a plain struct, 55 uses of Python's library, and about 60 ways to write or look at a Python field. | held |
+| The rest | P36, P52, P97, P130 | `now()` after seven kinds of freeze, a backup beside a deposed broker ([W12](bugs/W12.md)), outputs that are full or closed, two workers of one name, and the folder of a killed `up`. | B19 |
+
+| bug | found |
+|---|---|
+| H51 | Nodes loaded a certificate that their `ca.pem` did not vouch for, and commits stopped. `credentials --renew` issued one after the authority had been replaced. |
+| W36 | Which data files exist while a Python application loads was not in its version. After a file was added, `upgrade` succeeded and changed nothing. |
+| B19 | After `up` was killed and another cluster took its ports, `call --dir` committed in that other cluster. |
+| H52 | A call that sent SIGINT to its own process was never set aside. Other calls went on. |
+
+Four errors were planted in the record of seed 41011, and the model caught three. It missed the removal of one timer's run. That leaves no trace if the run had no effect and the timer was later cancelled or replaced, but we did not confirm that this was the case.
+
+The check did not reach the containers (P132), a stored format with a valid but unknown number, or the data of earlier releases. Nor did it reach power cuts on Kafka and Ceph, or new variations of L1, L3, L5, L6, L9, W8, W10, W11, W20, V1, V3 to V7, H2 to H8 and H10 to H13.
+Its runs under faults lasted 30 to 70 s each, at about 500 requests a second or fewer.
