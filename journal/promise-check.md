@@ -410,6 +410,8 @@ An independent check tried the promises that the check of 161bbe7c had not reach
 | B19 | After `up` was killed and another cluster took its ports, `call --dir` committed in that other cluster. |
 | H52 | A call that sent SIGINT to its own process was never set aside. Other calls went on. |
 
+Seven of the 55 uses of Python's library differed from plain Python. Five use IO or a clock inside, such as `mimetypes.guess_type`, and aborted with `not_deterministic`. Two ignored what the module had set in `decimal.getcontext()`, since each function starts with a new context.
+
 Four errors were planted in the record of seed 41011, and the model caught three. It missed the removal of one timer's run. That leaves no trace if the run had no effect and the timer was later cancelled or replaced, but we did not confirm that this was the case.
 
 The check did not reach the containers (P132), a stored format with a valid but unknown number, or the data of earlier releases. Nor did it reach power cuts on Kafka and Ceph, or new variations of L1, L3, L5, L6, L9, W8, W10, W11, W20, V1, V3 to V7, H2 to H8 and H10 to H13.
