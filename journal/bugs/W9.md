@@ -26,16 +26,24 @@ A time that an earlier clock had held back used to stay behind after that clock 
 now goes on asking the store and the coordinators, and catches up once all of them agree with it. And if all coordinators are on the worker's host, one
 that agrees with the worker and the store outvotes the others. A process that differs from the rest of its host is no second machine.
 
+A worker whose clock was behind could still hold the time back, even if a coordinator had carried it. The earlier of two clocks set the next cut's time, then agreed with that cut, and so was sure.
+Seed 17242002608 of `--additions` had a clock that agreed with the last cut from the start. A cut is only a lower bound. So until a worker has seen most machines agree, it now compares its time with the other clocks
+before it takes input. It moves on to what a coordinator has carried, or to the median of all machines' clocks, in which those that are absent or silent count as earliest. The coordinators' machines have votes in that.
+
+Containers have addresses of their own, so a coordinator in one used to confirm the clock of a worker on the same machine. Every clock now comes with a hash of its kernel's boot ID. Coordinators on one kernel
+have one vote, and none if a worker shares it. To confirm a worker's clock, a coordinator must be as far from it as any that has answered.
+
 **Test.** The tests in `crates/cluster/src/worker/epoch/clock.rs`, and `a_checkpoint_keeps_the_number_of_machines`. The simulator
 checks that a minority of clocks never moves the time ahead, also while it is alone in the view, and has a planted bug for that.
 `an_epoch_has_a_time_at_which_it_may_have_begun` runs that seed. `wrong_clock.rs`, in `testing/apps/rogue`, has real processes
-and a store that shares the wrong clock.
+and a store that shares the wrong clock. `a_clock_that_agrees_with_the_last_cut_does_not_hold_the_time_back` runs the other seed.
 
 **Cost.** After the loss of all workers of three or more machines, commits resume 10 s later if most machines stay away, and
 only once the store takes a write. A
 checkpoint's cut in such a cluster has one more field at its end; older cuts still load. The frames between workers have new
 fields, and so has the answer to a heartbeat. After a full stop, a coordinator's clock that is behind can hold the time back, as
-the store's can, unless a coordinator on another host than the worker's is right.
+the store's can, unless a coordinator on another machine than the worker's is right. A container on the worker's machine no longer counts as that.
+A worker that starts while machines are absent takes no input in its first epoch, and begins the second at once.
 
 **Still open.** No system can keep all three promises if every process was stopped, and only one clock is in reach afterwards.
 Compare a stop of a year with right clocks, and a stop of a minute after which that clock is a year ahead. The processes see the
@@ -51,16 +59,11 @@ proxy hides the store's. Refusing calls until another machine returns would be r
 commit, although enough of the cluster is left. We take the earlier clock, since a time that is behind catches up when
 that clock is set or more machines return, and one that is ahead has expired IDs for good. Likewise, a jump of the remaining clocks while their processes run, as after a suspension, looks like the
 original fault. It is not followed until more machines return, or the workers and coordinators restart.
-A worker whose clock stood still during a full stop agrees with the last cut, and takes the stop for a short one. The absent machines then vote with it, so the time can stay behind until that clock is set
-or they return. Seed 17242002608 of `--additions` shows it, and `a_clock_that_stood_still_during_a_full_stop_cannot_hold_the_time_back` is expected to fail.
-The rule at fault is `Clock::check`: a worker is sure as soon as its clock agrees with the last cut, which is only a lower bound. A clock that is behind by less than the stop does the same harm, since it
-sets the next cut's time and then agrees with that.
-One fix has been tried, and is not in the code. A worker that has just started first hears the other machines in its view. If the epoch's time rests on no majority and another clock is later, input waits, and a worker
-with a later clock decides. Its clock counts if a coordinator has carried that time, or if the store and at least half of all machines agree with it, the coordinators' hosts included. No format changes.
-That mended the seed, and the model's test if the coordinator has a host of its own. It did not help if the wrong machine resumes alone first. The cluster's tests, the simulator's quick tests and 2,000 new mixed seeds passed.
-But `two_thousand_seeds_keep_every_promise` failed. Its seeds kept every promise, but had only 98 "epochs with 100 checks on one worker", and it demands 100. Without the fix they have exactly 100, so any change of
-timing can fail that test. The fix did not run with real processes.
-Hosts are told apart by their addresses. So containers on one machine count as several, and their clock can outvote a coordinator that has carried the time.
+The same holds for a worker's clock that is behind, while the right clocks in reach are on no more than half of all machines. They look exactly like half of the machines, or fewer, being ahead, and those
+must not move the time. `the_earlier_of_two_machines_cannot_hold_the_time_back_after_a_full_stop` is expected to fail. Two attempts let the store break a tie of exactly half. Both moved the time ahead where it had
+been right, when the store was on one of the wrong machines, and both made input wait for a store that was down. Neither is in the code.
+
+**Limits.** Workers in containers count as several machines unless they have the same `--machine`, as the guide says. A sandbox that has a kernel of its own, and yet its host's clock, counts as a machine.
 
 **Attacked.** An independent check tried a stop of 12 hours, with right clocks, after which one machine of three came back. The
 first fix had caused a new bug there: calls committed with a time 12 hours behind, which would have lasted for an hour. It also
@@ -77,3 +80,6 @@ A cut would have had the same time, so no promise was broken. The simulator had 
 That check also read the rule for catching up. A coordinator that falls silent keeps its last reading, so its loss does not let a wrong clock through.
 A fifth check read that change of the simulator, and ran both seeds. The new excuse needs more than half of all machines, absent ones included, and replays do not count. In the first seed, two clocks of three were 2.9 s and 1.6 s ahead.
 As before, a machine counts as wrong from its first jump on, and a majority excuses the rest of the run.
+The comparison of clocks and the boot IDs ran against the code without them, in 590,000 restarts on the model of the clocks. Those had two to five machines, up to three coordinators, and up to two wrong clocks.
+Where the wrong clocks were a minority, the time became right in 36,190 in which it had been behind, and in 2,258 in which it had been ahead. In none of those did it newly move ahead, or wait for the store.
+In 200 it fell behind where it had been right: a container had confirmed a right clock against the only other machine. In 296 the time now follows most machines' clocks, which were wrong.

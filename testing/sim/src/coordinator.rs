@@ -53,17 +53,21 @@ impl World {
         }
     }
 
-    /// The clocks of the coordinators that are running. Their wall clocks are right.
-    pub(crate) fn coordinator_clocks(&self) -> Vec<ReceivedClock> {
-        let (all, now) = (self.coordinators.borrow(), self.true_now());
-        let running = all.values().filter(|it| !it.scope.has_ended() && !it.scope.is_paused());
-        let clocks = running.map(|it| it.coordinator.borrow_mut().read_clock(now));
-        clocks.map(|clock| ReceivedClock { clock, at: now.elapsed, is_remote: true }).collect()
+    /// The clocks of the coordinators that are running. Each has a machine of its own, with a right clock.
+    pub(crate) fn coordinator_clocks(&self) -> Vec<Option<ReceivedClock>> {
+        let read = |(index, it): (&usize, &Rc<Process>)| {
+            let now = Now { kernel: u32::MAX - *index as u32, ..self.true_now() };
+            (!it.scope.has_ended() && !it.scope.is_paused()).then(|| {
+                let clock = it.coordinator.borrow_mut().read_clock(now);
+                ReceivedClock { clock, at: now.elapsed, is_remote: true }
+            })
+        };
+        self.coordinators.borrow().iter().map(read).collect()
     }
 
     fn true_now(&self) -> Now {
         let elapsed = self.scheduler.now();
-        Now { elapsed, unix_micros: TRUE_CLOCK + elapsed.as_micros() as u64 }
+        Now { elapsed, unix_micros: TRUE_CLOCK + elapsed.as_micros() as u64, kernel: 0 }
     }
 }
 

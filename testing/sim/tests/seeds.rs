@@ -322,6 +322,12 @@ fn most_clocks_may_move_the_time_in_an_epoch_without_a_cut() {
     assert_eq!(additions(17_179_869_327, false).failure, None);
 }
 
+/// Three machines of four return, and one's clock is behind by as long as the workers were down.
+#[test]
+fn a_clock_that_agrees_with_the_last_cut_does_not_hold_the_time_back() {
+    assert_eq!(additions(17_242_002_608, false).failure, None);
+}
+
 #[test]
 fn a_few_seeds_redo_what_was_spilled_in_pieces() {
     let survey = survey_of(epochwright_sim::pieces, 0..16, 5);

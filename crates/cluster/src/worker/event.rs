@@ -17,6 +17,8 @@ pub struct Now {
     pub elapsed: Duration,
     /// The wall clock, which may jump. It is only this worker's vote on the cluster's time.
     pub unix_micros: u64,
+    /// Whose wall clock that is. Containers on one machine have the same number, whatever their addresses.
+    pub kernel: u32,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most events are frames")]
@@ -95,8 +97,8 @@ pub enum Event {
     Inspected(Result<Epoch, String>),
     /// The store's clock, in microseconds since 1970, or nothing if it could not be read.
     StoreClock(Option<u64>),
-    /// The last clock that each coordinator has shown.
-    CoordinatorClocks(Vec<ReceivedClock>),
+    /// The last clock that each coordinator has shown, if it has answered yet.
+    CoordinatorClocks(Vec<Option<ReceivedClock>>),
     Audited {
         view: ViewNumber,
         checkpoint: Epoch,

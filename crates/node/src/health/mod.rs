@@ -55,7 +55,7 @@ struct Shared {
     /// The size of the last large test of the store that has fallen due.
     large_tests: watch::Sender<u64>,
     /// By address, the last clock that each coordinator has shown, and when it arrived.
-    clocks: Mutex<BTreeMap<String, (CoordinatorClock, Instant)>>,
+    clocks: Mutex<BTreeMap<String, Option<(CoordinatorClock, Instant)>>>,
     /// The kernel's statistics of the engine's thread.
     schedstat: OnceLock<PathBuf>,
     /// The ping tasks, by the peer's incarnation.
@@ -84,7 +84,7 @@ impl HealthReporter {
             is_cut_off: AtomicBool::new(false),
             store_test_is_due: Notify::new(),
             large_tests: watch::Sender::new(0),
-            clocks: Mutex::default(),
+            clocks: Mutex::new(coordinators.iter().map(|it| (it.clone(), None)).collect()),
             schedstat: OnceLock::new(),
             pingers: Mutex::default(),
             pings: watch::Sender::default(),
@@ -141,13 +141,18 @@ impl HealthReporter {
     }
 
     /// The coordinators' clocks, each with the time from `origin` to its arrival.
-    pub(crate) fn coordinator_clocks(&self, origin: std::time::Instant) -> Vec<ReceivedClock> {
+    pub(crate) fn coordinator_clocks(
+        &self,
+        origin: std::time::Instant,
+    ) -> Vec<Option<ReceivedClock>> {
         let clocks = self.shared.clocks.lock();
         let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
-        let received = clocks.iter().map(|(address, &(clock, at))| ReceivedClock {
-            clock,
-            at: at.into_std() - origin,
-            is_remote: host(address) != host(&self.shared.address),
+        let received = clocks.iter().map(|(address, last)| {
+            last.map(|(clock, at)| ReceivedClock {
+                clock,
+                at: at.into_std() - origin,
+                is_remote: host(address) != host(&self.shared.address),
+            })
         });
         received.collect()
     }
@@ -315,7 +320,7 @@ impl Shared {
                 }
                 // The clock in a late answer is behind.
                 if arrived - sent <= TUNING.detection.fresh {
-                    self.clocks.lock().insert(address.clone(), (clock, arrived));
+                    self.clocks.lock().insert(address.clone(), Some((clock, arrived)));
                 }
             }
         }

@@ -126,7 +126,8 @@ impl Host {
 
     fn now(&self) -> Now {
         let elapsed = self.world.scheduler.now();
-        Now { elapsed, unix_micros: self.process.clock.get() + elapsed.as_micros() as u64 }
+        let kernel = (machine_of(&self.process.member) % self.world.config.hosts) as u32;
+        Now { elapsed, unix_micros: self.process.clock.get() + elapsed.as_micros() as u64, kernel }
     }
 }
 

@@ -20,12 +20,18 @@
 //! is *sure* of the time once its own clock has agreed with the cuts, or a sure worker has told it. If
 //! machines are absent and no worker is sure, a long outage looks the same as a clock that is ahead. Input
 //! then waits a while for the other machines. After that other clocks decide between the two. The
-//! worker's clock is right if both the store and a coordinator on another host agree with it. Failing that,
+//! worker's clock is right if both the store and a coordinator on another machine agree with it. Failing that,
 //! a coordinator that has outlived the workers has carried the time. Otherwise the earliest of the
 //! worker's, the store's and the coordinators' clocks counts, since any of them may share a machine.
 //! If that was not the worker's, it goes on asking the others, and catches up once all of them agree with it.
+//!
+//! All of that keeps the time from running ahead, but a clock that is behind can satisfy it. One that stood
+//! still agrees with the last cut, and the earlier of two sets the next cut's time and then agrees with that.
+//! So until a worker has seen most machines agree, it compares the time with the other clocks before it takes
+//! input. It moves on to what a coordinator has carried, or to the latest time that most machines have
+//! reached, those of the coordinators included.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_engine::{Epoch, WorkerIndex};
@@ -39,6 +45,7 @@ use crate::{ControlLog, Member, ViewNumber};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reading {
     worker: WorkerIndex,
+    kernel: u32,
     wall: u64,
     carried: u64,
     /// Otherwise the true time may be any amount later than `carried`.
@@ -48,6 +55,7 @@ pub(crate) struct Reading {
 /// What a coordinator takes the time to be, in microseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoordinatorClock {
+    kernel: u32,
     wall: u64,
     /// The cluster's time, if the coordinator is sure of it.
     carried: Option<u64>,
@@ -67,6 +75,23 @@ impl ReceivedClock {
     fn agrees(&self, now: Now) -> bool {
         is_close(now.unix_micros, advance(self.clock.wall, self.at, now))
     }
+
+    fn distance(&self, now: Now) -> Distance {
+        match self.is_remote {
+            false => Distance::SameHost,
+            true if self.clock.kernel == now.kernel => Distance::SameKernel,
+            true => Distance::OtherMachine,
+        }
+    }
+}
+
+/// How far a coordinator is from a worker.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Distance {
+    SameHost,
+    /// It has an address of its own, as a container does.
+    SameKernel,
+    OtherMachine,
 }
 
 /// One process's knowledge of the cluster's time. It outlives views.
@@ -87,8 +112,32 @@ pub(crate) struct Clock {
     is_held_back: bool,
     store: StoreClock,
     coordinators: Vec<ReceivedClock>,
+    /// How many more have not answered.
+    silent_coordinators: usize,
+    has_compared_coordinators: bool,
+    comparison: Comparison,
     /// Since when the clocks of a view that lacks machines have agreed with the cluster's time.
     agrees_since: Option<Duration>,
+}
+
+/// What the workers' clocks say about whether the time is behind.
+#[derive(Debug, Default)]
+enum Comparison {
+    #[default]
+    Unheard,
+    /// They were too few to tell in the last epoch.
+    Open(Peers),
+    /// Most machines have agreed on the time since this process started.
+    Settled,
+}
+
+#[derive(Debug)]
+struct Peers {
+    /// Each machine's clock had reached this time by `at`.
+    walls: Vec<u64>,
+    at: Duration,
+    kernels: BTreeSet<u32>,
+    absent: usize,
 }
 
 /// The time that the store gives to an object that is written for the purpose.
@@ -191,11 +240,43 @@ impl Clock {
             tracing::warn!("the clock that was behind has been set, so the time catches up");
             self.believe(now.unix_micros, now);
         }
-        Reading { worker, wall: now.unix_micros, carried: self.carried(now), is_sure: self.is_sure }
+        if absence.is_some() && self.is_sure {
+            self.is_in_doubt |= matches!(self.comparison, Comparison::Unheard);
+            self.catch_up(now);
+        }
+        let (carried, is_sure) = (self.carried(now), self.is_sure);
+        Reading { worker, kernel: now.kernel, wall: now.unix_micros, carried, is_sure }
     }
 
-    /// The last paragraph of this module's description has the rules. A clock that is behind the last
-    /// cut is wrong, and does not count.
+    /// Moves on to a time that other clocks prove, as in the last paragraph of this module's description.
+    fn catch_up(&mut self, now: Now) {
+        let Comparison::Open(peers) = &self.comparison else { return };
+        let workers = peers.walls.iter().map(|wall| advance(*wall, peers.at, now));
+        let mut others = BTreeMap::new();
+        for it in self.coordinators.iter().filter(|it| !peers.kernels.contains(&it.clock.kernel)) {
+            let wall = advance(it.clock.wall, it.at, now);
+            others.entry(it.clock.kernel).and_modify(|it| *it = wall.min(*it)).or_insert(wall);
+        }
+        let unknown = std::iter::repeat_n(0, peers.absent + self.silent_coordinators);
+        let reached = median(workers.clone().chain(others.into_values()).chain(unknown).collect());
+
+        // A coordinator that has just started may have been misled too. So a later one's time counts if
+        // a worker's clock has reached it.
+        let coordinators = self.coordinators.iter().filter(|_| !self.has_compared_coordinators);
+        let theirs = coordinators.filter_map(|it| Some(advance(it.clock.carried?, it.at, now)));
+        let carried = median(theirs.clone().collect()).max(theirs.max().min(workers.max()));
+        self.has_compared_coordinators |= !self.coordinators.is_empty();
+
+        let behind_by = reached.max(carried).unwrap_or(0).saturating_sub(self.carried(now));
+        if behind_by > micros(TUNING.worker.clock_tolerance) {
+            let seconds = behind_by / 1_000_000;
+            tracing::warn!(seconds, "other clocks show that the time is behind, so it catches up");
+            self.anchor = Some((self.carried(now) + behind_by, now.elapsed));
+        }
+    }
+
+    /// This module's description has the rules. A clock that is behind the last cut is wrong, and does
+    /// not count.
     fn time_after_outage(&self, now: Now) -> Option<u64> {
         let (wall, carried) = (now.unix_micros, self.carried(now));
         let theirs = |clock: fn(&CoordinatorClock) -> Option<u64>| {
@@ -209,13 +290,12 @@ impl Clock {
         let carried_by_them = theirs(|it| it.carried).map(unless_close);
         let Some([earliest, latest]) = self.store_time(now) else { return carried_by_them };
         let agreeing = || self.coordinators.iter().filter(|it| it.agrees(now));
-        let is_confirmed = self.store_agrees(now) && agreeing().next().is_some();
-        if is_confirmed && agreeing().any(|it| it.is_remote) {
-            return Some(wall);
-        }
-        // A coordinator on this host that differs from all its other processes is no second machine.
-        if is_confirmed && !self.coordinators.iter().any(|it| it.is_remote) {
-            return carried_by_them.or(Some(wall));
+        // A coordinator that differs is no second machine unless it is farther away than those that agree.
+        if let Some(farthest) = self.coordinators.iter().map(|it| it.distance(now)).max()
+            && self.store_agrees(now)
+            && agreeing().any(|it| it.distance(now) == farthest)
+        {
+            return carried_by_them.filter(|_| farthest < Distance::OtherMachine).or(Some(wall));
         }
         let clocks = [
             (wall >= carried).then_some(wall),
@@ -243,17 +323,19 @@ impl Clock {
     /// What a coordinator tells the workers.
     pub(crate) fn show(&mut self, now: Now) -> CoordinatorClock {
         self.check(now);
-        CoordinatorClock { wall: now.unix_micros, carried: self.is_sure.then(|| self.carried(now)) }
+        let carried = self.is_sure.then(|| self.carried(now));
+        CoordinatorClock { kernel: now.kernel, wall: now.unix_micros, carried }
     }
 
-    pub(crate) fn coordinators_answered(&mut self, clocks: Vec<ReceivedClock>) {
-        self.coordinators = clocks;
+    pub(crate) fn coordinators_answered(&mut self, clocks: Vec<Option<ReceivedClock>>) {
+        self.silent_coordinators = clocks.iter().filter(|it| it.is_none()).count();
+        self.coordinators = clocks.into_iter().flatten().collect();
     }
 
     /// Whether to ask for the store's clock now.
     pub(crate) fn asks_store(&mut self, now: Now) -> bool {
         let asks = match self.store {
-            StoreClock::Unasked => self.needs_other_clocks(),
+            StoreClock::Unasked => self.is_in_doubt && !self.is_sure || self.is_held_back,
             StoreClock::Asked(_) => false,
             StoreClock::Known { between: [_, at], .. } => {
                 self.is_held_back && now.elapsed - at >= TUNING.worker.absent_clocks_timeout
@@ -273,11 +355,11 @@ impl Clock {
         }
     }
 
-    pub(crate) fn needs_other_clocks(&self) -> bool {
-        self.is_in_doubt || self.is_held_back
+    pub(crate) fn needs_coordinators(&self) -> bool {
+        self.is_in_doubt || self.is_held_back || matches!(self.comparison, Comparison::Open(_))
     }
 
-    /// Whether input should wait for the clocks of absent machines, as of the last reading.
+    /// Whether input should wait for other clocks, as of the last reading.
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }
@@ -310,10 +392,19 @@ impl Clock {
         if is_news && is_fresh {
             self.believe(time, now);
         }
-        let agrees =
-            || 2 * walls.iter().filter(|wall| is_close(**wall, time)).count() > walls.len();
-        self.agrees_since =
-            (absent > 0 && agrees()).then(|| self.agrees_since.unwrap_or(now.elapsed));
+        let agreeing = walls.iter().filter(|wall| is_close(**wall, time)).count();
+        self.agrees_since = (absent > 0 && 2 * agreeing > walls.len())
+            .then(|| self.agrees_since.unwrap_or(now.elapsed));
+        // It has waited only to hear the others, so the next epoch need not wait for an idle one's turn.
+        if matches!(self.comparison, Comparison::Unheard) && self.is_sure {
+            self.is_in_doubt = false;
+        }
+        if absent == 0 || 2 * agreeing > usize::from(usual) {
+            self.comparison = Comparison::Settled;
+        } else if !matches!(self.comparison, Comparison::Settled) {
+            let kernels = readings.iter().map(|it| it.kernel).collect();
+            self.comparison = Comparison::Open(Peers { walls, at: now.elapsed, kernels, absent });
+        }
         Some(time)
     }
 
@@ -357,7 +448,8 @@ mod tests {
     fn time(workers: &[(&str, u64)]) -> Option<u64> {
         let member =
             |(host, _): &(&str, u64)| Member { address: format!("{host}:1"), ..Member::default() };
-        let reading = |(worker, &(_, wall))| Reading { worker, wall, carried: 0, is_sure: false };
+        let reading =
+            |(worker, &(_, wall))| Reading { worker, kernel: 0, wall, carried: 0, is_sure: false };
         let readings = Vec::from_iter((0..).zip(workers).map(reading));
         let members = Vec::from_iter(workers.iter().map(member));
         Clock::default().agree((&members, 0), &readings, true, Now::default())
@@ -367,9 +459,9 @@ mod tests {
     const YEAR: i64 = 365 * 86_400;
     const START: u64 = 2_000_000_000;
 
-    /// The workers of a cluster of three machines, one on each.
+    /// The workers of a cluster, one on each machine. A machine's number is its kernel's.
     struct Cluster {
-        clocks: [Clock; 3],
+        clocks: Vec<Clock>,
         second: u64,
         last_cut: (Epoch, u64),
         /// By how much the store's clock is wrong, or nothing if it does not answer.
@@ -378,57 +470,76 @@ mod tests {
         coordinators: Vec<(Clock, i64)>,
         /// So many of them, from the first, are on the first machine.
         near: usize,
+        /// The kernels of the next ones, if they do not have machines of their own.
+        containers: Vec<u32>,
+        /// So many more do not answer.
+        silent: usize,
     }
 
     impl Cluster {
         fn new() -> Self {
-            let (clocks, coordinators) = (Default::default(), vec![(Clock::default(), 0)]);
-            let mut cluster =
-                Self { clocks, second: 0, last_cut: (0, 0), store: Some(0), coordinators, near: 1 };
-            cluster.run(3, |_| vec![0, 0, 0]);
+            Self::of(3)
+        }
+
+        fn of(machines: usize) -> Self {
+            let mut cluster = Self {
+                clocks: (0..machines).map(|_| Clock::default()).collect(),
+                second: 0,
+                last_cut: (0, 0),
+                store: Some(0),
+                coordinators: vec![(Clock::default(), 0)],
+                near: 1,
+                containers: Vec::new(),
+                silent: 0,
+            };
+            cluster.run(3, |_| vec![0; machines]);
             cluster
         }
 
         fn now(&self, error: i64) -> Now {
             let unix_micros = (START + self.second).saturating_add_signed(error) * SECOND;
-            Now { elapsed: Duration::from_secs(self.second), unix_micros }
+            Now { elapsed: Duration::from_secs(self.second), unix_micros, kernel: 0 }
         }
 
         /// Runs an epoch each second, on the first machines, whose clocks are wrong by `errors`.
         /// Returns the error of the cluster's time, or nothing if input had to wait.
         fn run(&mut self, seconds: u64, errors: impl Fn(u64) -> Vec<i64>) -> Option<i64> {
-            let mut is_in_doubt = false;
+            let (usual, mut is_in_doubt) = (self.clocks.len() as u16, false);
             for second in 0..seconds {
                 self.second += 1;
-                let nows = Vec::from_iter(errors(second).into_iter().map(|it| self.now(it)));
+                let now = |(kernel, error)| Now { kernel, ..self.now(error) };
+                let nows = Vec::from_iter((0..).zip(errors(second)).map(now));
                 let member = |n| Member { address: format!("{n}:1"), ..Member::default() };
                 let members = (0..nows.len()).map(member).collect();
                 let view = crate::next_view(None, members, 4, epochwright_engine::Secret::PUBLIC);
-                let absence = (nows.len() < 3).then_some(Duration::ZERO);
+                let absence = (view.machines() < usual).then_some(Duration::ZERO);
                 let workers = (0..).zip(&mut self.clocks).zip(&nows);
                 let readings =
                     Vec::from_iter(workers.map(|((me, it), now)| it.read(me, absence, *now)));
-                is_in_doubt = self.clocks[0].is_in_doubt();
+                is_in_doubt = self.clocks[..nows.len()].iter().all(Clock::is_in_doubt);
                 self.last_cut.0 += 1;
                 let stored = self.store.map(|error| self.now(error).unix_micros);
                 let mut coordinators = std::mem::take(&mut self.coordinators);
                 let shown =
                     Vec::from_iter((0..).zip(&mut coordinators).map(|(n, (clock, error))| {
-                        let now = self.now(*error);
                         let is_remote = n >= self.near;
-                        ReceivedClock { clock: clock.show(now), at: now.elapsed, is_remote }
+                        let own = 100 + n as u32;
+                        let far = || *self.containers.get(n - self.near).unwrap_or(&own);
+                        let kernel = if is_remote { far() } else { 0 };
+                        let now = Now { kernel, ..self.now(*error) };
+                        Some(ReceivedClock { clock: clock.show(now), at: now.elapsed, is_remote })
                     }));
                 for (clock, now) in self.clocks.iter_mut().zip(nows) {
-                    clock.coordinators_answered(shown.clone());
+                    clock.coordinators_answered([&shown[..], &vec![None; self.silent]].concat());
                     if clock.asks_store(now) {
                         clock.store_answered(stored, now);
                     }
-                    let time = clock.agree((&view.members, 3), &readings, true, now).unwrap();
+                    let time = clock.agree((&view.members, usual), &readings, true, now).unwrap();
                     self.last_cut.1 = self.last_cut.1.max(time);
-                    clock.take_cut(self.last_cut, [view.machines(), 3], now);
+                    clock.take_cut(self.last_cut, [view.machines(), usual], now);
                 }
                 for (clock, error) in &mut coordinators {
-                    clock.take_cut(self.last_cut, [view.machines(), 3], self.now(*error));
+                    clock.take_cut(self.last_cut, [view.machines(), usual], self.now(*error));
                 }
                 self.coordinators = coordinators;
             }
@@ -443,9 +554,28 @@ mod tests {
         }
 
         fn restart_workers(&mut self, seconds: u64, error: i64) {
-            (self.clocks, self.second) = (Default::default(), self.second + seconds);
+            self.clocks.fill_with(Clock::default);
+            self.second += seconds;
             let now = self.now(error);
             self.clocks[0].take_cut(self.last_cut, [3, 3], now);
+        }
+
+        /// Loses every worker, and starts the first ones after `seconds`, with these errors. Returns the
+        /// errors of the times at which any of them took input in the next half minute.
+        fn resume(&mut self, seconds: u64, workers: &[i64]) -> Vec<i64> {
+            self.restart_workers(seconds, workers[0]);
+            for (n, error) in workers.iter().enumerate() {
+                let now = self.now(*error);
+                self.clocks[n].take_cut(self.last_cut, [3, 3], now);
+            }
+            let mut errors = Vec::from_iter((0..30).flat_map(|_| self.run(1, |_| workers.into())));
+            errors.dedup();
+            errors
+        }
+
+        /// Replaces the coordinators with ones that have just started, with these errors.
+        fn with_coordinators(self, errors: &[i64]) -> Self {
+            Self { coordinators: errors.iter().map(|it| (Clock::default(), *it)).collect(), ..self }
         }
     }
 
@@ -465,8 +595,13 @@ mod tests {
         let member = |n| Member { address: format!("{n}:1"), ..Member::default() };
         let members = Vec::from_iter((0..3).map(member));
         let wall = |worker| if worker == 0 { 999 * SECOND } else { 50 * SECOND };
-        let reading = |worker| Reading { worker, wall: wall(worker), carried: 0, is_sure: false };
-        let after = |seconds| Now { elapsed: Duration::from_secs(seconds), unix_micros: wall(0) };
+        let reading =
+            |worker| Reading { worker, kernel: 0, wall: wall(worker), carried: 0, is_sure: false };
+        let after = |seconds| Now {
+            elapsed: Duration::from_secs(seconds),
+            unix_micros: wall(0),
+            kernel: 0,
+        };
         let mut clock = Clock::default();
         clock.agree((&members, 3), &[0, 1, 2].map(reading), true, after(0));
         clock.take_cut((1, 50 * SECOND), [3, 3], after(5));
@@ -618,15 +753,90 @@ mod tests {
         assert_eq!(cluster.run(15, |_| vec![0]), Some(0), "one clock held the time back");
     }
 
-    /// A known issue: see journal/bugs/W9.md. That worker takes the stop for a short one.
+    const STOP: u64 = 12 * 3600;
+    const STOOD_STILL: i64 = -(STOP as i64);
+
+    #[test]
+    fn a_clock_that_stood_still_during_a_full_stop_cannot_hold_the_time_back() {
+        for wrong in [STOOD_STILL, -3600, -5, 5, YEAR] {
+            for (machines, workers, near, coordinators) in [
+                (3, &[wrong, 0][..], 0, &[0, 0][..]),
+                (3, &[0, wrong], 1, &[0, 0, 0]),
+                (3, &[wrong], 0, &[0, 0, 0, 0]),
+                (4, &[wrong, 0, 0], 1, &[wrong, 0]),
+                (5, &[0, 0, wrong], 0, &[0, 0]),
+            ] {
+                let cluster = Cluster { near, ..Cluster::of(machines) };
+                let errors = cluster.with_coordinators(coordinators).resume(STOP, workers);
+                assert_eq!(errors, [0], "{workers:?} of {machines}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_workers_clock_holds_the_time_back_if_a_coordinator_has_carried_it() {
+        for wrong in [STOOD_STILL, -3600, -5] {
+            for workers in [&[wrong][..], &[wrong, 0], &[0, wrong]] {
+                let mut cluster = Cluster { store: None, ..Cluster::new() };
+                assert_eq!(cluster.resume(STOP, workers), [0], "{workers:?}");
+            }
+            // Another coordinator has restarted, on the wrong machine.
+            let mut cluster = Cluster::new();
+            cluster.coordinators.insert(0, (Clock::default(), wrong));
+            assert_eq!(cluster.resume(STOP, &[wrong, 0]), [0], "{wrong}");
+        }
+    }
+
+    #[test]
+    fn the_time_catches_up_once_most_machines_are_back_with_right_clocks() {
+        let mut cluster = Cluster { near: 0, ..Cluster::new() }.with_coordinators(&[0, 0]);
+        assert_eq!(cluster.resume(STOP, &[-3600]), [-3600]);
+        assert_eq!(cluster.run(2, |_| vec![-3600, 0]), Some(0));
+    }
+
+    #[test]
+    fn half_of_the_machines_cannot_make_the_time_catch_up_with_their_clocks() {
+        for stop in [0, STOP] {
+            for (machines, workers, store, coordinators, containers) in [
+                (3, &[YEAR, 0][..], YEAR, &[YEAR][..], &[][..]),
+                (4, &[YEAR, YEAR, 0], YEAR, &[YEAR], &[1]),
+                (3, &[YEAR, 0], YEAR, &[YEAR, 0, 0], &[]),
+                (3, &[YEAR, 0], YEAR, &[YEAR, YEAR], &[0, 0]),
+                (3, &[0, 0], YEAR, &[YEAR, YEAR, YEAR], &[9, 9, 9]),
+                (3, &[0], YEAR, &[YEAR, YEAR, YEAR], &[9, 9, 9]),
+                (5, &[YEAR, 0], YEAR, &[YEAR], &[]),
+                (5, &[YEAR, YEAR, 0], YEAR, &[YEAR], &[1]),
+            ] {
+                let (store, containers) = (Some(store), containers.into());
+                let cluster = Cluster { store, near: 0, containers, ..Cluster::of(machines) };
+                let errors = cluster.with_coordinators(coordinators).resume(stop, workers);
+                assert_eq!(errors, [0], "{stop} {workers:?} {store:?} {coordinators:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_coordinator_that_has_not_answered_keeps_its_vote() {
+        let cluster = Cluster { store: Some(YEAR), near: 0, silent: 1, ..Cluster::new() };
+        assert_eq!(cluster.with_coordinators(&[YEAR, YEAR]).resume(STOP, &[YEAR, 0]), [0]);
+    }
+
+    #[test]
+    fn containers_on_one_machine_cannot_outvote_a_coordinator() {
+        let new = || Cluster { store: Some(YEAR), near: 0, containers: vec![0], ..Cluster::new() };
+        assert_eq!(new().with_coordinators(&[YEAR, 0]).resume(STOP, &[YEAR]), [0]);
+        // This one has carried the time, before its machine's clock jumped.
+        let mut cluster = new();
+        cluster.coordinators[0].1 = YEAR;
+        assert_eq!(cluster.resume(STOP, &[YEAR]), [0]);
+    }
+
+    /// A known issue: see journal/bugs/W9.md. It looks as if the other machine's clock were ahead.
     #[test]
     #[should_panic = "one clock held the time back"]
-    fn a_clock_that_stood_still_during_a_full_stop_cannot_hold_the_time_back() {
-        const STOP: i64 = 12 * 3600;
-        let mut cluster = Cluster::new();
-        cluster.restart(STOP as u64, -STOP);
-        cluster.coordinators = vec![(Clock::default(), 0)];
-        assert_eq!(cluster.run(15, |_| vec![-STOP, 0]), Some(0), "one clock held the time back");
+    fn the_earlier_of_two_machines_cannot_hold_the_time_back_after_a_full_stop() {
+        let errors = Cluster::new().with_coordinators(&[0]).resume(STOP, &[0, -3600]);
+        assert_eq!(errors, [0], "one clock held the time back");
     }
 
     /// A known issue: see journal/bugs/W9.md. The only coordinator shares that clock too.
