@@ -22,15 +22,23 @@ Such types now have shapes, so their cuts grow as in [L21](L21.md). An opaque pa
 
 **Limits.** Earlier builds observed nothing, so their types are compared from the second upgrade on. A `Debug` text that renames a numbered variant counts as renaming it.
 
-**Still open.** Observation does not show these, in a type without `#[value]`:
+**A third fix.** Observation missed the names of the types in a tuple, the default of a skipped member, and much of a type without `Debug`. Each now has a source of its own:
 
-- the names of the types in a tuple, so `(Row, Seat)` can become `(Seat, Row)`;
-- the default of a member with `serde(skip)`, or of a renamed one with `skip_serializing_if` in a struct that has a flattened member;
-- without `Debug`, two swapped stored names, or a numbered enum that keeps every number, as with an `Other(u8)`;
-- anything in the old type of a conversion that lacks `Serialize`;
-- anything beyond its schema in an untagged enum that has one, or in a type that a `#[value]` has as a parameter, flattens, holds directly under a tag, or stores through `serde(with)`.
+- The compiler names the type of each part that is written, so tuples and maps in a plain type are compared like those in a `#[value]`.
+- Observation varies every stored member. So a member that `Debug` always prints alike is not stored, and its text is recorded (`stored/constants.rs`).
+- `application!` hashes the source of each part that is customized, with options such as `rename`, `skip` or `from` (`crates/macros/src/definitions.rs`). The hash is compared only where observation is partial: without `Debug`, in an untagged enum that has a schema, and in the old type of a conversion that lacks `Serialize`.
+- A `#[value]` is observed as a whole if it is generic, uses `serde(with)`, or has a plain type flattened, under its tag or as its `from`.
 
-`a_plain_type_keeps_the_default_of_a_skipped_member` is expected to fail.
+A changed text or hash may be harmless, so `same_types_as` overrides it. Refusing every type without `Debug` would have been simpler, but then a struct of two strings would need a declaration in every upgrade.
+
+The tests are `a_plain_type_keeps_the_default_of_a_skipped_member` and those after it, and the one in `definitions.rs`. No format changes. Earlier builds ignore the new parts of a shape, and have recorded none, so these are compared from the second upgrade on.
+Shapes grow by about 30 bytes for each named part. The macro parses the source of the application and of its dependencies from paths.
+
+**Still open.** Nothing shows these:
+
+- A type without `Debug` whose source the macro cannot read, because it comes from a registry or from another macro. `a_type_without_debug_or_source_keeps_the_default_of_a_skipped_member` is expected to fail. Two such types can behave alike in every test from outside, so only refusing them all would help.
+- A member that a hand-written `Debug` leaves out.
+- A change in the same upgrade in which a type without `Debug` gains `#[value]`, or in which a `#[value]` becomes the old type of a conversion and loses `Serialize`.
 
 **Attacked.** See [L21](L21.md). For the second fix, 160 pairs of types were generated: nine changes inside up to three of 18 containers, with and without `#[value]` and `JsonSchema`.
 That found the variants with content and a default under `flatten`, which are mended, and the untagged enum above. It refused harmless changes only inside untagged enums without a schema.
@@ -40,3 +48,7 @@ But a plain struct was opaque, so that every upgrade needed a declaration, if it
 A struct that checks one member against another is still opaque. Flags had a name for each of their sums, and now have one for each bit (`plain_flags_keep_their_bits_and_have_a_short_shape`).
 A default that reads the clock, or a random one in a skipped member, gives each process another shape. Nodes never compare shapes with each other, so at worst an upgrade is refused.
 Five of the fix's tests were run on the code before it, and failed. On a busy machine the file of tests took 17 minutes of CPU time to compile, and 11 before the fix. It has moved to a package that is not optimized, where it takes about 1.5.
+
+Another check attacked that last change (commit 2a8e3728) along with the third fix. It compared 78 pairs of types: 26 of the standard library, `chrono`, `time`, `jiff`, `uuid`, `url`, `rust_decimal`, `semver`, `bitflags`, `indexmap` and `smallvec`, each in a growing struct and in a growing enum, and recursive, skipped and swapped ones.
+None needed a declaration under the second fix's rules. A draft of the third took some stored members for skipped ones, and refused seven harmless pairs. That is mended (`a_stored_member_is_not_taken_for_a_skipped_one`).
+`Result<Row, Seat>` may still become `Result<Seat, Row>`, since any member or variant may get a type of another name. No independent check has tried the third fix.

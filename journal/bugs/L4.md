@@ -10,6 +10,6 @@
 
 **Cost.** Each write also decodes the value and hashes it twice. In Larkspur's `invoke` benchmark (one run each, in the development profile, on a busy machine), `ticket.issue` went from 444 to 713 ns and `seat.purchase` from 913 to 1,097 ns. Writes of integers stayed within the noise. A value that is nested too deeply now aborts with `bad_field`, and not with `panic`. No format changes.
 
-**Limits.** A hand-written type without `PartialEq` is compared only by what it shows to serde, since nothing else can see its other members. `#[value]` always derives `PartialEq`.
+**Limits.** A hand-written type without `PartialEq` was compared only by what it shows to serde, until [L27](L27.md). `#[value]` always derives `PartialEq`.
 
 **Attacked.** An independent check read the comparison for values that it would wrongly refuse or pass, and found none in Rust. In Python, a sorted map committed a `datetime` key whose time in UTC is outside the years 1 to 9999, and could not read it again. That now aborts with `bad_field`, which `test_bad_input_aborts_and_changes_nothing` tests.

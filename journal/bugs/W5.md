@@ -33,7 +33,14 @@ Its unchanged code is still recognized in a checkpoint without shapes ([L6](L6.m
 A log level that was set through `logging.config` counted if the application had its own `config`, or a variable named like a key of that dictionary, such as `handlers`. Neither is taken for a variable any more.
 The tests are `test_a_log_level_is_not_in_the_version_although_its_setup_has_names_that_functions_use`, and the one before it. Such an application gets a new version once.
 
-**Still open.** A Rust application's version does not cover Cargo features, the compiler, or files that are included from outside `src` or are not Rust. The compiler must stay out, or two machines would disagree. The others have not been tried, and `covers_an_included_file` is expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
+**A sixth fix.** In Rust, features and included files now count. The macro follows the modules of each crate from a path, from its root (`crates/macros/src/includes.rs`). It hashes what `include!`, `include_str!`, `include_bytes!` and `#[path]` name, the files that `build.rs` names,
+and the text of a file that only an earlier edition can split into tokens. It leaves out tests and documentation, whose files a build machine may lack. Each file counts by the name in the source, so no machine's path is in the hash.
+The crate's own features are asked with `cfg!`, if the code depends on them. Those of its dependencies count as the manifests ask for them.
+The tests are `covers_just_the_files_that_are_built` and `covers_just_the_features_that_functions_may_depend_on`. An application with any of these gets a new version once, and its version under commit d99d4fe still counts as having the same types. Larkspur keeps its version.
+
+**Still open.** A Rust application's version does not cover the compiler, the profile, `env!`, or what a build script finds or writes. They must stay out, or two machines would disagree. A macro cannot expand another, so it misses a file whose name one puts together.
+Cargo tells a macro nothing about the features of other crates, and turns on more of them with `--workspace` than with `-p`. So one that only another crate or the command line turns on is missed (`covers_a_feature_that_only_another_crate_turns_on`).
+`Cargo.lock` does not say who wants an optional dependency, so another member of the workspace can change the version of the same code (`leaves_out_an_optional_dependency_that_only_another_member_turns_on`). That costs only an upgrade. Both tests are expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
 In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a file that is opened for writing too, and a member of a library's settings that is only used as part of the whole.
 It takes in too much where one statement reads several settings, as a class `Config` with an `__init__` does. Then all of them count, and must be the same on every node. It also takes a function's local variable for a global one of the same name, which can bring in a log level. Both are expected failures in `test_sources.py`.
 Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
@@ -58,5 +65,6 @@ That check also took a package in an editable install through an edit, a crash a
 A sixth ran 44 small applications against that change, and three hid a setting from the version: through a function that was assigned as a method, through `mro()`, and in a lazy property that a top-level log line read first. These are mended, with the fifth fix, which only its author has attacked.
 A lazy setting that is first read by a log line inside a function is still missed. So is the log level, if a result depends on `isEnabledFor`. The record of copies was only read.
 For Rust, an independent check built a small workspace. Its hash followed a changed dependency, from a path and from a registry, in incremental builds. It stayed the same in another folder, in a release build, with vendoring, with a new lock file, and with an unrelated member changed.
-It missed a library whose root is not in `src`, and took a member's leftover `Cargo.lock` for the workspace's. Both are mended, and are in the test. It still misses a dependency's file that only an edition before 2021 can split into tokens, as with `#a#b`.
-Another member of the workspace changes the hash if it turns on an optional dependency of a crate that counts.
+It missed a library whose root is not in `src`, and took a member's leftover `Cargo.lock` for the workspace's. Both are mended, and are in the test.
+A later check of that change (commit 2a8e3728) found three more misses: a folder in `src` that is a symbolic link, a binary whose root is outside `src`, and two files that change places. The sixth fix covers them. The last counts only if both declare a public item of one name, so that other applications keep their versions.
+In a small workspace, the sixth fix's hash followed a feature, a data file, a `#[path]`, a link and a file of edition 2018 in incremental builds. It stayed the same for an unused feature, and in another folder. No independent check has tried it.

@@ -73,7 +73,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | exception | verdict |
 |---|---|
 | An upgrade does not notice a float that rounds, or a set that drops duplicates. | **Removed** by [L5](L5.md). Such an upgrade is refused. |
-| The version does not cover dependencies and data files. | **Removed** for Python by [W4](W4.md) and [W5](W5.md), apart from the system's files. For Rust, a **known issue**. |
+| The version does not cover dependencies and data files. | **Removed** for Python by [W4](W4.md) and [W5](W5.md), apart from the system's files. For Rust by W5, apart from what differs between builds of one source, which is a **known issue**. |
 | `Some(None)` is read back as `None`. | **Removed** by [L4](L4.md). The call aborts with `bad_field`. |
 | C extensions, environment variables and some kinds of IO are not detected. | **Known issue.** [W5](W5.md) removed it for the variables that a Python application reads itself. Detecting all of them would take a sandbox. |
 

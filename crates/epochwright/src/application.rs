@@ -17,6 +17,7 @@ use crate::error::unwind;
 use crate::export::FieldWriter;
 use crate::frame::Frame;
 use crate::scratch::Scratch;
+use crate::stored::outline::{DEFINITIONS, Definitions};
 use crate::{Entity, Error, Functions, Result, arguments, hash_order, stack, stored};
 
 /// One function, as `#[functions]` describes it.
@@ -41,13 +42,15 @@ pub struct Application {
     release: String,
     /// Of the code, and the same as commit 3d6868b had it.
     fingerprints: [u64; 2],
-    dependencies: u64,
+    /// Of the dependencies, and of the features and files that commit d99d4fe left out.
+    dependencies: [u64; 2],
+    definitions: Definitions,
     version: String,
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
     schema: Vec<TypeSchema>,
     shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
-    /// The first two are the versions that earlier builds gave this code.
+    /// The first three are the versions that earlier builds gave this code.
     same_types_as: Vec<String>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     exports: Vec<(&'static str, Export)>,
@@ -63,12 +66,13 @@ impl Application {
         Self {
             release: release.into(),
             fingerprints: [0; 2],
-            dependencies: 0,
+            dependencies: [0; 2],
+            definitions: &[],
             version: release.into(),
             types: Vec::new(),
             schema: Vec::new(),
             shapes: BTreeMap::new(),
-            same_types_as: vec![release.into(); 2],
+            same_types_as: vec![release.into(); 3],
             field_checks: Vec::new(),
             exports: Vec::new(),
             functions: Vec::new(),
@@ -83,6 +87,7 @@ impl Application {
     /// If there is already a type with the same name.
     #[must_use]
     pub fn with<E: Functions>(mut self) -> Self {
+        DEFINITIONS.set(self.definitions);
         self.add_functions(E::NAME, TypeId::of::<E>(), E::DECLARATIONS);
         self.declare(E::schema());
         self.shapes.insert(E::NAME, E::shapes().into_iter().collect());
@@ -154,24 +159,33 @@ impl Application {
     #[doc(hidden)]
     #[must_use]
     pub fn with_dependencies(mut self, fingerprint: u64) -> Self {
-        self.dependencies = fingerprint;
+        self.dependencies[0] = fingerprint;
         let release = std::mem::take(&mut self.release);
         self.with_version(release)
+    }
+
+    /// What `application!` has found out about the calling crate. It must come before the entity types.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_package(mut self, (dependencies, rest, types): (u64, u64, Definitions)) -> Self {
+        (self.dependencies[1], self.definitions) = (rest, types);
+        self.with_dependencies(dependencies)
     }
 
     /// Replaces the first part of the version, for instance with a commit hash.
     ///
     /// The hash that follows it stays, so stored data is checked even if this is not changed. That
-    /// hash covers the calling crate's `src` folder, its dependencies, the entity types' own blocks
-    /// and the structure of their fields.
+    /// hash covers the calling crate's `src` folder, the files that it includes, its features and
+    /// dependencies, the entity types' own blocks and the structure of their fields.
     #[must_use]
     pub fn with_version(mut self, version: impl Into<String>) -> Self {
         self.release = version.into();
         let [code, early] = self.fingerprints;
-        let [version, earlier @ ..] =
-            [code ^ self.dependencies, code, early].map(|it| format!("{}+{it:016x}", self.release));
+        let [crates, rest] = self.dependencies;
+        let [version, earlier @ ..] = [code ^ crates ^ rest, code ^ crates, code, early]
+            .map(|it| format!("{}+{it:016x}", self.release));
         self.version = version;
-        self.same_types_as.splice(..2, earlier);
+        self.same_types_as.splice(..3, earlier);
         self
     }
 

@@ -4,9 +4,11 @@ use std::fmt::Debug;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::layout::{Parts, decode, decode_whole};
 use crate::schema::Probe;
+use crate::stored::outline::defined;
 
 pub trait WithEq<T: ?Sized> {
     fn is_equal(&self, a: &T, b: &T) -> bool;
@@ -19,9 +21,10 @@ impl<T: PartialEq + ?Sized> WithEq<T> for Probe<T> {
     }
 }
 
+/// Like a NaN, such a value is not even equal to itself, so its `Debug` text decides.
 pub trait WithoutEq<T: ?Sized> {
     fn is_equal(&self, _: &T, _: &T) -> bool {
-        true
+        false
     }
 }
 
@@ -48,6 +51,10 @@ impl<T: ?Sized> WithoutDebug<T> for &Probe<T> {}
 /// For the old type of a conversion.
 pub trait WithSerialize<T> {
     fn decode(&self, bytes: &[u8], unknown: Parts) -> Result<T, String>;
+
+    fn unobserved(&self, outline: Value) -> Value {
+        outline
+    }
 }
 
 impl<T: Serialize + DeserializeOwned> WithSerialize<T> for Probe<T> {
@@ -59,6 +66,11 @@ impl<T: Serialize + DeserializeOwned> WithSerialize<T> for Probe<T> {
 pub trait WithoutSerialize<T: DeserializeOwned> {
     fn decode(&self, bytes: &[u8], unknown: Parts) -> Result<T, String> {
         decode(bytes, unknown)
+    }
+
+    /// Only a type that writes values can be observed.
+    fn unobserved(&self, outline: Value) -> Value {
+        defined::<T>(outline, true)
     }
 }
 

@@ -213,7 +213,15 @@ impl Field {
             [_, value] if is_map => outline(value),
             _ => outline(ty),
         };
-        let outlines = earlier_probes.map(|it| outline_whole(&it, true)).chain([current]).collect();
+        let earlier_outlines = earlier_probes.map(|probe| {
+            let outline = outline_whole(&probe, true);
+            quote!({
+                #[allow(unused_imports)]
+                use ::epochwright::glue::{WithSerialize as _, WithoutSerialize as _};
+                (&#probe).unobserved(#outline)
+            })
+        });
+        let outlines = earlier_outlines.chain([current]).collect();
         let is_same = is_same(&value_type);
         let layout = quote! {
             const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {

@@ -54,7 +54,7 @@ fn absorb(code: TokenStream, hasher: &mut Xxh3) {
     }
 }
 
-fn is_doc(attribute: &TokenTree) -> bool {
+pub(crate) fn is_doc(attribute: &TokenTree) -> bool {
     let TokenTree::Group(group) = attribute else { return false };
     matches!(group.stream().into_iter().next(), Some(TokenTree::Ident(name)) if name == "doc")
 }

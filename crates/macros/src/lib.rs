@@ -6,10 +6,12 @@
 #![warn(missing_docs)]
 
 mod body;
+mod definitions;
 mod dependencies;
 mod entity;
 mod fingerprint;
 mod functions;
+mod includes;
 mod notes;
 mod options;
 mod ordering;
@@ -50,24 +52,30 @@ pub fn sources_fingerprint(_: TokenStream) -> TokenStream {
     quote::quote!(#hash).into()
 }
 
-/// A hash of the calling crate's dependencies. Cargo builds that crate again when one of them changes,
-/// and the lock file is included for those that only another platform would build.
+/// A hash of the calling crate's dependencies, one of its features and included files, and those of its
+/// types' definitions. Cargo builds that crate again when its code changes, or a dependency's. The lock file
+/// and the manifests are included for what only another platform would build.
 #[proc_macro]
-pub fn dependencies_fingerprint(_: TokenStream) -> TokenStream {
-    type Found = Option<(PathBuf, u64)>;
+pub fn package_fingerprints(_: TokenStream) -> TokenStream {
+    type Target = (PathBuf, Option<String>);
     // A crate of tests may make hundreds of applications.
-    static LAST: Mutex<Option<((PathBuf, bool), Found)>> = Mutex::new(None);
+    static LAST: Mutex<Option<(Target, dependencies::Package)>> = Mutex::new(None);
     let folder = PathBuf::from(std::env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default());
-    let package = (folder, std::env::var_os("CARGO_BIN_NAME").is_some());
+    let target = (folder, std::env::var("CARGO_BIN_NAME").ok());
     let mut last = LAST.lock().expect("no expansion has panicked");
-    last.take_if(|(known, _)| *known != package);
-    let (_, found) = last
-        .get_or_insert_with(|| (package.clone(), dependencies::of_package(&package.0, package.1)));
-    let Some((lock, hash)) = found else { return quote::quote!(0).into() };
-    let (lock, hash) = (lock.to_str().into_iter(), *hash);
+    last.take_if(|(known, _)| *known != target);
+    let (_, package) = last.get_or_insert_with(|| {
+        (target.clone(), dependencies::of_package(&target.0, target.1.as_deref()))
+    });
+    let dependencies::Package { read, crates, rest, features, definitions } = &*package;
+    let read = read.iter().filter_map(|it| it.to_str());
+    let features = features.iter().map(|(name, [off, on])| {
+        quote::quote!(.wrapping_add(if ::core::cfg!(feature = #name) { #on } else { #off }))
+    });
+    let definitions = definitions.iter().map(|(name, hash)| quote::quote!((#name, #hash)));
     quote::quote!({
-        #(const _: &[u8] = ::core::include_bytes!(#lock);)*
-        #hash
+        #(const _: &[u8] = ::core::include_bytes!(#read);)*
+        (#crates, #rest #(#features)*, &[#(#definitions),*])
     })
     .into()
 }

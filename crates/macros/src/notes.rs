@@ -20,13 +20,32 @@ pub(crate) fn add(item: &mut DeriveInput) -> TokenStream {
         .and_then(|it| ast::Container::from_ast(&errors, it, Derive::Deserialize, &private));
     // Serde's own macro reports the errors.
     let serde = errors.check().ok().and(serde);
+    let hides_parts = serde.as_ref().map(|serde| hides_parts(item, serde));
     let inner = serde.and_then(|serde| add_to_parts(item, &serde));
     let mut schema =
         inner.unwrap_or_else(|| quote!(__generator.subschema_for::<Self>().to_value()));
+    let is_generic = !item.generics.params.is_empty();
+    let glue = quote!(::epochwright::glue::outline);
+    let observe = quote!(|__schema| #glue::WithObservation::observed(
+        &::epochwright::glue::Probe::<Self>::NEW,
+        __schema,
+        |__value| ::std::format!("{__value:?}"),
+    ));
     if hides_variants(item) {
-        let print = quote!(|__value| ::std::format!("{__value:?}"));
-        let probe = quote!(::epochwright::glue::Probe::<Self>::NEW);
-        schema = quote!(::epochwright::glue::outline::WithObservation::observed(&#probe, #schema, #print));
+        schema = quote!({
+            let __observe = #observe;
+            __observe(#schema)
+        });
+    } else if let Some(conditions) = hides_parts.filter(|it| !it.is_empty() && !is_generic) {
+        schema = quote!({
+            #[allow(unused_imports)]
+            use #glue::{WithOutline as _, WithoutOutline as _};
+            let (__schema, __observe) = (#schema, #observe);
+            match [#(#conditions),*].contains(&true) {
+                true => #glue::supplement(__observe(__schema)),
+                false => __schema,
+            }
+        });
     }
 
     let (ident, mut generics) = (&item.ident, item.generics.clone());
@@ -37,6 +56,8 @@ pub(crate) fn add(item: &mut DeriveInput) -> TokenStream {
         #[automatically_derived]
         #[allow(deprecated)]
         impl #parameters ::epochwright::glue::outline::Outlined for #ident #arguments #bounds {
+            const IS_GENERIC: bool = #is_generic;
+
             fn outline(__generator: &mut ::epochwright::glue::schemars::SchemaGenerator) -> ::epochwright::glue::JsonValue {
                 ::epochwright::glue::outline::named::<Self>(#schema)
             }
@@ -50,6 +71,45 @@ fn hides_variants(item: &DeriveInput) -> bool {
     item.generics.params.is_empty()
         && item.attrs.iter().any(|it| has_option(it, "serde", "into"))
         && data.variants.iter().any(|it| !matches!(it.fields, Fields::Unit))
+}
+
+/// The conditions under which the type has a part that takes no note, so that it must be observed.
+fn hides_parts(item: &DeriveInput, serde: &ast::Container) -> Vec<TokenStream> {
+    let is_plain =
+        |ty: &dyn ToTokens| quote!(!(&::epochwright::glue::Probe::<#ty>::NEW).is_outlined());
+    let (mut conditions, attributes) = (Vec::new(), &serde.attrs);
+    if let Some(stored) = attributes.type_from().or(attributes.type_try_from()) {
+        return vec![is_plain(stored)];
+    }
+    let mut add = |fields: &Fields, serde: &[ast::Field], holds_tag: bool| {
+        for (field, serde) in fields.iter().zip(serde).filter(|it| !is_conditional(&it.0.attrs)) {
+            if has_own_encoding(serde) {
+                conditions.push(quote!(true));
+            } else if holds_tag || serde.attrs.flatten() {
+                conditions.push(is_plain(&field.ty));
+            }
+        }
+    };
+    match (&item.data, &serde.data) {
+        (Data::Struct(data), ast::Data::Struct(_, fields)) => add(&data.fields, fields, false),
+        (Data::Enum(data), ast::Data::Enum(variants)) => {
+            let has_tag = matches!(attributes.tag(), TagType::Internal { .. });
+            let all = data.variants.iter().zip(variants);
+            for (variant, serde) in all.filter(|it| !is_conditional(&it.0.attrs)) {
+                add(
+                    &variant.fields,
+                    &serde.fields,
+                    has_tag && matches!(serde.style, ast::Style::Newtype),
+                );
+            }
+        }
+        _ => {}
+    }
+    conditions
+}
+
+fn is_conditional(attributes: &[Attribute]) -> bool {
+    attributes.iter().any(|it| it.path().is_ident("cfg"))
 }
 
 /// Returns the outline of the type's one member, if the type has no schema of its own to put notes on.
@@ -109,9 +169,10 @@ fn add_to_parts(item: &mut DeriveInput, serde: &ast::Container) -> Option<TokenS
 fn add_to_members(fields: &mut Fields, serde: &[ast::Field], whole: Option<&Default>) {
     let default = |field, serde| whole.and_then(|whole| default_of(field, serde, whole));
     let is_unstored = |serde: &ast::Field| serde.attrs.skip_deserializing();
-    let unstored = fields.iter().zip(serde).filter(|(field, serde)| {
-        is_unstored(serde) && !field.attrs.iter().any(|it| it.path().is_ident("cfg"))
-    });
+    let unstored = fields
+        .iter()
+        .zip(serde)
+        .filter(|(field, serde)| is_unstored(serde) && !is_conditional(&field.attrs));
     // These have no schema, so the first member that has one takes their note.
     let mut unstored = Vec::from_iter(unstored.filter_map(|(field, serde)| {
         let (code, default) = (field.ident.as_ref()?.unraw().to_string(), default(field, serde)?);

@@ -42,10 +42,10 @@ pub(crate) fn outline_of_type(ty: &Type) -> TokenStream {
 
 /// The same for a type that is known only by a `Probe` of it. Only an owned one can be observed.
 pub(crate) fn outline_whole(probe: &TokenStream, is_owned: bool) -> TokenStream {
-    let mut schema = quote!(__probe.schema(__generator));
-    if is_owned {
-        schema = quote!(__probe.observed(#schema, |__value| __probe.printed(__value)));
-    }
+    let observed = match is_owned {
+        true => quote!(__probe.observed(__schema, |__value| __probe.printed(__value))),
+        false => quote!(__schema),
+    };
     quote!(({
         #[allow(unused_imports)]
         use ::epochwright::glue::{
@@ -53,7 +53,7 @@ pub(crate) fn outline_whole(probe: &TokenStream, is_owned: bool) -> TokenStream 
             outline::{WithObservation as _, WithOutline as _, WithoutObservation as _, WithoutOutline as _},
         };
         let __probe = &#probe;
-        __probe.outline(__generator, |__generator| #schema)
+        __probe.outline(__generator, |__generator| __probe.schema(__generator), |__schema| #observed)
     }))
 }
 

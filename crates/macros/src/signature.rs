@@ -161,7 +161,7 @@ pub(crate) fn is_same(ty: &impl ToTokens) -> TokenStream {
         #[allow(unused_imports)]
         use ::epochwright::glue::{WithDebug as _, WithEq as _, WithoutDebug as _, WithoutEq as _};
         let __probe = &::epochwright::glue::Probe::<#ty>::NEW;
-        // A value that holds a NaN is not equal to itself.
+        // A value that holds a NaN, or lacks `PartialEq`, is not equal to itself.
         __probe.is_equal(__a, __b)
             || !__probe.is_equal(__a, __a) && __probe.printed(__a) == __probe.printed(__b)
     })

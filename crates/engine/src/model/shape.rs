@@ -11,7 +11,7 @@
 //! only if it needs none, or if the new version [has the same types](crate::Application::same_types_as).
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rmpv::Value;
 use serde::Deserialize;
@@ -67,6 +67,10 @@ struct Node {
     observed: Shape,
     /// That did not show what its values mean, apart from those among the names.
     is_opaque: bool,
+    /// The `Debug` text of each `Type.member` in it that no stored value changes.
+    constants: BTreeMap<String, String>,
+    /// A hash of the source that customizes it, and whether that is all that is known of some part.
+    definition: Option<(u64, bool)>,
 }
 
 #[derive(Default, Deserialize)]
@@ -611,6 +615,10 @@ impl Node {
     }
 }
 
+fn member_of_key(key: &str) -> &str {
+    key.split_once('.').map_or(key, |(_, member)| member)
+}
+
 fn has_top_bit(stored: &Value) -> bool {
     matches!(stored, Value::Binary(bytes) if bytes.first() >= Some(&0x80))
 }
@@ -700,6 +708,9 @@ impl Shapes<'_> {
         if !self.trusted && (old.hides(stored) || old.has_names() && new.hides(stored)) {
             return Err(Shape::OPAQUE.into());
         }
+        if !self.trusted && !stored.is_nil() {
+            self.check_unstored(old, new)?;
+        }
         old.check_reading(new, stored)?;
         if self.is_arguments {
             old.check_argument_kept(new, stored)?;
@@ -773,6 +784,35 @@ impl Shapes<'_> {
         }
         let shapes = Shapes { old: was.unwrap_or(self.old), new: is.unwrap_or(self.new), ..*self };
         shapes.check(stored, was.map_or(old, |_| Some(0)), is.map_or(new, |_| Some(0)))
+    }
+
+    /// Fails if a type without `#[value]` has changed in a way that no stored value shows.
+    fn check_unstored(&self, old: &Node, new: &Node) -> Result<(), String> {
+        if let Some((was, is)) = old.definition.zip(new.definition)
+            && was.0 != is.0
+            && (was.1 || is.1)
+        {
+            return Err(format!("{}, and its definition has changed", Shape::OPAQUE));
+        }
+        for (key, text) in &old.constants {
+            let member = member_of_key(key);
+            let is_stored = |shape: &Shape| {
+                shape.0.iter().flat_map(|it| &it.records).any(|it| it.in_code(member).is_some())
+            };
+            // Its type may have been renamed.
+            let mut successors = (new.constants.iter())
+                .filter(|it| member_of_key(it.0) == member && !old.constants.contains_key(it.0))
+                .peekable();
+            let is_kept = match new.constants.get(key) {
+                Some(now) => now == text,
+                None if successors.peek().is_some() => successors.any(|it| it.1 == text),
+                None => is_stored(self.old) || !is_stored(self.new),
+            };
+            if !is_kept {
+                return Err(format!("{}: `{key}` is not stored, and was {text}", Shape::OPAQUE));
+            }
+        }
+        Ok(())
     }
 
     /// A variant of an untagged enum that takes more values, or fewer, may change another's.

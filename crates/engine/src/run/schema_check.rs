@@ -293,7 +293,7 @@ impl Meaning {
             Self::Compared { old, new, is_return, other_version } => {
                 let checked = old.check(new, value, *is_return, other_version.is_none());
                 checked.map_err(|problem| match other_version {
-                    Some(version) if problem == Shape::OPAQUE => format!(
+                    Some(version) if problem.starts_with(Shape::OPAQUE) => format!(
                         "{what} cannot be compared ({problem}). If that type still reads every \
                          stored value as it did, declare that with \
                          `.same_types_as(\"{version:016x}\")`. Mark it `#[value]` to spare later \

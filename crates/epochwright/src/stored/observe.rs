@@ -2,15 +2,16 @@
 //!
 //! Such a type is given made-up values to decode. Serde's errors name the variants and the required
 //! members. What the type writes again shows the other members and their defaults, and its `Debug` text
-//! shows which variant a number stands for. This works through tags and flattened members too, where
+//! shows which variant a number stands for, and the members that are [not stored](super::constants).
+//! The compiler gives the names of the types that it writes. This works through tags and flattened members too, where
 //! serde hides a type's requests from a deserializer.
 //!
 //! It takes two steps. [`sample`] finds one value that a part of the type accepts, and [`Observer`] then
 //! varies each part of a whole value. A part that cannot be made out is marked *opaque*, and an upgrade
 //! refuses what is stored there. An untagged enum is one, because it swallows its variants' errors.
 
-use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
@@ -20,7 +21,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value as Json, json};
 
-use super::tokens::{Token, walk};
+use super::constants::{Constants, is_word};
+use super::outline::own_name;
+use super::tokens::{Compound, Token, walk_with_types};
 
 const MAX_NUMBER: i64 = 1023;
 const MAX_LENGTH: usize = 64;
@@ -37,15 +40,22 @@ thread_local! {
     static IS_OBSERVING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// The nodes of `T`'s shape, unless it needs none. `print` gives the `Debug` text, or the empty one.
+pub(super) struct Observation {
+    /// Those of the shape, unless the type needs none.
+    pub(super) nodes: Option<Json>,
+    /// The type lacks `Debug`, or only its schema describes one of its parts.
+    pub(super) is_partial: bool,
+}
+
+/// `print` gives the `Debug` text, or the empty one.
 pub(super) fn observe<T: Serialize + DeserializeOwned>(
     print: &dyn Fn(&T) -> String,
     has_schema: bool,
-) -> Option<Json> {
+) -> Observation {
     // All else is the same for every type, and is compiled only once.
     let read = |bytes: &[u8], take: &mut dyn FnMut(Token)| {
         let value: T = super::read(bytes)?;
-        walk(&value, take)?;
+        walk_with_types(&value, take)?;
         Ok((rmp_serde::to_vec_named(&value).map_err(|error| error.to_string())?, print(&value)))
     };
     observe_by(&read, has_schema)
@@ -54,30 +64,60 @@ pub(super) fn observe<T: Serialize + DeserializeOwned>(
 /// Decodes the bytes and walks the value. Returns what that writes, and what it prints.
 type Read<'a> = &'a dyn Fn(&[u8], &mut dyn FnMut(Token)) -> Result<(Vec<u8>, String), String>;
 
-fn observe_by(read: Read, has_schema: bool) -> Option<Json> {
-    let decodes = Cell::new(0);
+fn observe_by(read: Read, has_schema: bool) -> Observation {
+    let (decodes, lacks_debug) = (Cell::new(0), Cell::new(false));
+    let constants = RefCell::new(Constants::default());
     let decode = |value: &Value| {
         decodes.set(decodes.get() + 1);
         if decodes.get() > MAX_DECODES {
             return Err("the type is too large".into());
         }
         quietly(|| {
-            let mut skipped = BTreeSet::new();
-            let (bytes, printed) = read(&encode(value), &mut |token| {
-                if let Token::Skipped(name) = token {
-                    skipped.insert(name);
+            let (mut skipped, mut types) = (BTreeSet::new(), BTreeMap::new());
+            let (mut constants, mut route, mut owners) = (constants.borrow_mut(), vec![], vec![]);
+            let (bytes, printed) = read(&encode(value), &mut |token| match token {
+                Token::Skipped(name) => _ = skipped.insert(name),
+                Token::Begin(compound) => {
+                    // A variant is written as a map's key, and its content as the value.
+                    route.push(if let Compound::Variant(_) = compound { 2 } else { 0 });
+                    owners.push(compound);
                 }
+                Token::End => _ = (route.pop(), owners.pop()),
+                Token::Member(name) => {
+                    route.last_mut().into_iter().for_each(|at| *at += 1);
+                    if let [.., Compound::Variant(owner), _] = owners[..] {
+                        constants.exclude(owner, name);
+                    }
+                    if let [.., Compound::Struct(owner)] = owners[..] {
+                        constants.exclude(owner, name);
+                    }
+                }
+                Token::Type(name) => {
+                    route.last_mut().into_iter().for_each(|at| *at += 1);
+                    types.insert(route.clone(), name);
+                }
+                _ => {}
             })?;
-            Ok(Reading { written: parse_stored(&bytes)?, printed, skipped })
+            constants.add(&printed);
+            lacks_debug.set(printed.is_empty());
+            Ok(Reading { written: parse_stored(&bytes)?, printed, skipped, types })
         })
     };
-    let mut observer = Observer { nodes: vec![json!({}); 2], inside: Vec::new(), has_schema };
+    let mut observer =
+        Observer { nodes: vec![json!({}); 2], inside: Vec::new(), has_schema, is_partial: false };
     let root = Place { decode: &decode, whole: Value::Nil, path: Vec::new() };
-    observer.nodes[0] = observer.describe(&root, 0);
+    observer.describe(&root, 0);
     if decodes.get() > MAX_DECODES {
-        return Some(json!([observer.opaque()]));
+        observer.nodes = vec![observer.opaque()];
     }
-    (observer.nodes[0] != json!({})).then(|| observer.nodes.into())
+    let constants = constants.take().finish();
+    if !constants.is_empty() {
+        observer.nodes[0]["constants"] = json!(constants);
+    }
+    Observation {
+        is_partial: observer.is_partial || lacks_debug.get(),
+        nodes: (observer.nodes[0] != json!({})).then(|| observer.nodes.into()),
+    }
 }
 
 /// A hand-written `Deserialize` may panic on a made-up value. That is neither fatal nor worth a report.
@@ -109,6 +149,8 @@ struct Reading {
     printed: String,
     /// The names of all the members in it that `skip_serializing_if` has left out.
     skipped: BTreeSet<&'static str>,
+    /// The type of each part, by its place at each level. Places count from 1, and keys have their own.
+    types: BTreeMap<Vec<usize>, &'static str>,
 }
 
 /// Whether one part of the type accepts a value, or else serde's error.
@@ -149,6 +191,15 @@ fn scalars() -> impl Iterator<Item = Value> {
                  Mon Jan UTC US en 1.0.0 0.0.0.0 00000000-0000-0000-0000-000000000000";
     let texts = texts.split(' ').chain([""]).map(Value::from);
     [1.into(), 0.into(), false.into()].into_iter().chain(texts)
+}
+
+/// Another value that a type may accept if it accepts this one.
+fn neighbour(value: &Value) -> Value {
+    match (value.as_array(), value.as_str()) {
+        (Some(items), _) => items.iter().map(neighbour).collect(),
+        (_, Some(text)) => text.replace('1', "2").replace("00:", "01:").replace('a', "b").into(),
+        _ => value.as_i64().map_or(Value::Nil, |number| (number + 1).into()),
+    }
 }
 
 /// What a type may accept that checks the length of a text, or reads a tuple with errors of its own.
@@ -268,7 +319,6 @@ fn tag_names(test: Test, entries: &[(Value, Value)], name: &str) -> Option<Vec<S
 
 /// The part of each text in which it differs from the others, in whole words.
 fn differences<'a>(texts: &[&'a str]) -> Vec<&'a str> {
-    let is_word = |it: char| it.is_alphanumeric() || it == '_';
     let (mut before, mut after) = texts.first().map_or(("", ""), |it| (*it, *it));
     for text in texts {
         let same = before.chars().zip(text.chars()).take_while(|(a, b)| a == b);
@@ -331,6 +381,39 @@ impl Place<'_> {
         Ok(reading)
     }
 
+    /// Varies a part that has the type of the one around it at this depth, so that it is no constant.
+    fn nest(&self, depth: usize) -> Option<Reading> {
+        let mut whole = self.holding(full_sample(&self.test(), &[])?);
+        self.read(find(&mut whole, &self.path[..depth])?.clone()).ok()
+    }
+
+    /// What the code calls the type of this part, unless it is one of the standard library's.
+    fn type_name(&self) -> Option<String> {
+        let reading = (self.decode)(&self.holding(sample(&self.test(), &[])?)).ok()?;
+        let (mut value, mut route) = (&reading.written, Vec::new());
+        for step in &self.path {
+            let (at, part) = match (value, step) {
+                (Value::Array(items), Step::Item(at)) => (at + 1, items.get(*at)?),
+                (Value::Map(entries), Step::Value(key)) => {
+                    let at = entries.iter().position(|it| it.0 == *key)?;
+                    (2 * at + 2, &entries[at].1)
+                }
+                (Value::Map(entries), Step::Key) => (1, &entries.first()?.0),
+                _ => return None,
+            };
+            route.push(at);
+            value = part;
+        }
+        let mut name = reading.types.get(&route)?.trim_start_matches('&');
+        // A standard wrapper is named after what it holds. The parts of a map have names of their own.
+        while own_name(name).is_none() {
+            let (wrapper, inner) = name.strip_suffix('>')?.split_once('<')?;
+            name = Some(inner)
+                .filter(|_| !wrapper.ends_with("Map") && !wrapper.ends_with("Result"))?;
+        }
+        own_name(name)
+    }
+
     fn test(&self) -> impl Fn(Value) -> Result<(), String> {
         |value| self.read(value).map(drop)
     }
@@ -351,25 +434,42 @@ impl Place<'_> {
 /// Makes the nodes that `epochwright_engine::Shape` reads.
 struct Observer {
     nodes: Vec<Json>,
-    /// The identity and the index of each type around the present one.
-    inside: Vec<(Option<String>, usize)>,
+    /// The identity, the index and the depth of each type around the present one.
+    inside: Vec<(Option<String>, usize, usize)>,
     /// The type's schema describes what cannot be observed.
     has_schema: bool,
+    is_partial: bool,
 }
 
 impl Observer {
-    fn opaque(&self) -> Json {
+    fn opaque(&mut self) -> Json {
+        self.is_partial |= self.has_schema;
         if self.has_schema { json!({}) } else { json!({"is_opaque": true}) }
+    }
+
+    /// The same as [`index`](Self::index), for a part that has no name but that of its type.
+    fn named_index(&mut self, place: &Place) -> usize {
+        let mut at = self.index(place);
+        let Some(name) = place.type_name() else { return at };
+        if at == PLAIN {
+            at = self.nodes.len();
+            self.nodes.push(json!({}));
+        }
+        self.nodes[at]["type_name"] = name.into();
+        at
     }
 
     fn index(&mut self, place: &Place) -> usize {
         let identity = identity(&place.test());
-        if let Some((_, outer)) = self.inside.iter().find(|it| it.0.is_some() && it.0 == identity) {
+        if let Some((_, outer, depth)) =
+            self.inside.iter().find(|it| it.0.is_some() && it.0 == identity)
+        {
+            place.nest(*depth);
             return *outer;
         }
         let at = self.nodes.len();
-        self.nodes.push(Json::Null);
-        self.nodes[at] = self.describe(place, at);
+        self.nodes.push(json!({}));
+        self.describe(place, at);
         if self.nodes[at] == json!({}) {
             self.nodes.truncate(at);
             return PLAIN;
@@ -377,14 +477,16 @@ impl Observer {
         at
     }
 
-    fn describe(&mut self, place: &Place, at: usize) -> Json {
-        if self.inside.len() > MAX_DEPTH {
-            return self.opaque();
-        }
-        self.inside.push((identity(&place.test()), at));
-        let node = self.describe_parts(place).unwrap_or_else(|| self.opaque());
+    fn describe(&mut self, place: &Place, at: usize) {
+        self.inside.push((identity(&place.test()), at, place.path.len()));
+        let node = (self.inside.len() <= MAX_DEPTH + 1).then(|| self.describe_parts(place));
         self.inside.pop();
-        node
+        let mut node = node.flatten().unwrap_or_else(|| self.opaque());
+        // A type that contains itself has been named meanwhile.
+        if let Some(name) = self.nodes[at].get("type_name") {
+            node["type_name"] = name.clone();
+        }
+        self.nodes[at] = node;
     }
 
     /// `None` if the type cannot be made out.
@@ -412,7 +514,10 @@ impl Observer {
         if test(Value::Map(with(&[], "\0", Value::Nil))).is_ok() {
             return Some(with_catch_all(place));
         }
-        match full_sample(test, &[]) {
+        let sample = full_sample(test, &[]);
+        // A stored part must not look like a constant.
+        sample.iter().map(neighbour).chain(scalars()).for_each(|it| _ = test(it));
+        match sample {
             Some(Value::Integer(_)) => numbers(place),
             Some(Value::Array(items)) => self.list(place, items),
             Some(_) if as_list.is_empty() => self.list(place, Vec::new()),
@@ -443,10 +548,10 @@ impl Observer {
             if !required.is_empty() {
                 return Some(json!({}));
             }
-            let item = self.index(&place.part(Value::Array(vec![Value::Nil]), Step::Item(0)));
+            let item = self.named_index(&place.part(Value::Array(vec![Value::Nil]), Step::Item(0)));
             return Some(if item == PLAIN { json!({}) } else { json!({"items": item}) });
         };
-        let part = |at| self.index(&place.part(written.clone(), Step::Item(at)));
+        let part = |at| self.named_index(&place.part(written.clone(), Step::Item(at)));
         let positions = Vec::from_iter((0..all.len()).map(part));
         let defaults = (0..).zip(all).map(|(at, it)| (at >= required.len()).then(|| encode(it)));
         if all.len() <= required.len() && positions.iter().all(|it| *it == PLAIN) {
@@ -570,12 +675,12 @@ impl Observer {
         if misfit.map_or_else(|it| it.starts_with("unknown field"), is_ignored) {
             return;
         }
-        let values = self.index(&entry);
+        let values = self.named_index(&entry);
         if values != PLAIN || !is_map {
             node["values"] = values.into();
         }
         if let Some(value) = sample(&entry.test(), &[]).filter(|_| is_map && members.is_empty()) {
-            let keys = self.index(&place.part(Value::Map(vec![(key, value)]), Step::Key));
+            let keys = self.named_index(&place.part(Value::Map(vec![(key, value)]), Step::Key));
             if keys != PLAIN {
                 node["keys"] = keys.into();
             }

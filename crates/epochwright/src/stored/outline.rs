@@ -6,7 +6,7 @@
 //! parts. The notes exist only while a shape is made, so no other schema has them, nor has the version.
 
 use std::any::type_name;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -16,13 +16,19 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use super::constants::is_word;
 use crate::schema::Probe;
 
 /// The beginning of a key that refers to a note. Its index follows.
 const NOTE: &str = "x-note-";
 
+/// For each type without `#[value]` in an application's source, a hash of how it is customized.
+pub type Definitions = &'static [(&'static str, u64)];
+
 thread_local! {
     static NOTES: RefCell<Option<Vec<Note>>> = const { RefCell::new(None) };
+    /// Those of the application whose shapes are being made.
+    pub(crate) static DEFINITIONS: Cell<Definitions> = const { Cell::new(&[]) };
 }
 
 /// It is worked out later, because a transform gets no generator.
@@ -109,21 +115,45 @@ pub fn arguments(parameters: &[(&str, Value)]) -> Value {
 
 /// Adds the name of `T`, without modules, unless it is one of the standard library's.
 pub fn named<T: ?Sized>(schema: Value) -> Value {
-    let full = type_name::<T>();
+    own_name(type_name::<T>()).into_iter().fold(schema, |it, name| with(it, "x-type", name))
+}
+
+fn with(schema: Value, key: &str, value: impl Into<Value>) -> Value {
+    let mut schema = if schema.is_object() { schema } else { json!({}) };
+    schema[key] = value.into();
+    schema
+}
+
+/// Adds the hash of `T`'s definition, if the source has that. It decides where a shape `is_partial`.
+pub(crate) fn defined<T>(schema: Value, is_partial: bool) -> Value {
+    let names = type_name::<T>().split(|it| !is_word(it));
+    let hashes = names.filter_map(|name| DEFINITIONS.get().iter().find(|it| it.0 == name));
+    let hash = hashes.map(|it| it.1).reduce(u64::wrapping_add);
+    hash.into_iter().fold(schema, |it, hash| with(it, "x-definition", json!([hash, is_partial])))
+}
+
+/// For a `#[value]` that has been observed. Its own notes describe the parts that showed nothing.
+pub fn supplement(mut schema: Value) -> Value {
+    let nodes = schema.get_mut("x-observed").and_then(Value::as_array_mut).into_iter().flatten();
+    nodes.filter_map(Value::as_object_mut).for_each(|node| _ = node.remove("is_opaque"));
+    schema
+}
+
+pub(super) fn own_name(full: &str) -> Option<String> {
     let root = full.split_once("::").map(|(root, _)| root);
     let is_own = |root: &str| !["core", "alloc", "std"].iter().any(|it| root.ends_with(it));
     if !root.is_some_and(is_own) || full.starts_with(['(', '[']) {
-        return schema;
+        return None;
     }
     let words = full.split_inclusive(['<', '>', ',', '(', '[']);
-    let name = String::from_iter(words.filter_map(|word| word.rsplit("::").next()));
-    let mut schema = if schema.is_object() { schema } else { json!({}) };
-    schema["x-type"] = name.into();
-    schema
+    Some(words.filter_map(|word| word.rsplit("::").next()).collect())
 }
 
 /// A type whose outline is known in full, however it is spelled.
 pub trait Outlined {
+    /// It has parameters, which its own code cannot observe.
+    const IS_GENERIC: bool = false;
+
     fn outline(generator: &mut SchemaGenerator) -> Value;
 }
 
@@ -164,30 +194,47 @@ impl<T: Outlined, const N: usize> Outlined for [T; N] {
 
 /// This and the traits below are chosen as [`Probe`] describes.
 pub trait WithOutline {
+    fn is_outlined(&self) -> bool;
+
     fn outline(
         &self,
         generator: &mut SchemaGenerator,
         schema: impl FnOnce(&mut SchemaGenerator) -> Value,
+        observe: impl FnOnce(Value) -> Value,
     ) -> Value;
 }
 
 impl<T: Outlined + ?Sized> WithOutline for Probe<T> {
+    fn is_outlined(&self) -> bool {
+        !T::IS_GENERIC
+    }
+
     fn outline(
         &self,
         generator: &mut SchemaGenerator,
         _: impl FnOnce(&mut SchemaGenerator) -> Value,
+        observe: impl FnOnce(Value) -> Value,
     ) -> Value {
-        T::outline(generator)
+        if T::IS_GENERIC {
+            supplement(observe(T::outline(generator)))
+        } else {
+            T::outline(generator)
+        }
     }
 }
 
 pub trait WithoutOutline<T: ?Sized> {
+    fn is_outlined(&self) -> bool {
+        false
+    }
+
     fn outline(
         &self,
         generator: &mut SchemaGenerator,
         schema: impl FnOnce(&mut SchemaGenerator) -> Value,
+        observe: impl FnOnce(Value) -> Value,
     ) -> Value {
-        named::<T>(schema(generator))
+        named::<T>(observe(schema(generator)))
     }
 }
 
@@ -200,12 +247,9 @@ pub trait WithObservation<T> {
 impl<T: Serialize + DeserializeOwned> WithObservation<T> for Probe<T> {
     /// Adds what can be [observed](super::observe) to the schema of a type without `#[value]`.
     fn observed(&self, schema: Value, print: impl Fn(&T) -> String) -> Value {
-        let Some(nodes) = super::observe::observe(&print, schema != json!({})) else {
-            return schema;
-        };
-        let mut schema = if schema.is_object() { schema } else { json!({}) };
-        schema["x-observed"] = nodes;
-        schema
+        let seen = super::observe::observe(&print, schema != json!({}));
+        let schema = seen.nodes.into_iter().fold(schema, |it, nodes| with(it, "x-observed", nodes));
+        defined::<T>(schema, seen.is_partial)
     }
 }
 

@@ -192,6 +192,7 @@ impl<'a> Nodes<'a> {
                 "observed",
                 schema.get("x-observed").or(self.notes.on(schema, "observed").next()).cloned(),
             ),
+            ("definition", schema.get("x-definition").cloned()),
             ("untagged", Some(titles.collect()).filter(|it| !list(it).is_empty())),
             ("variants", Some(variants).filter(|it| !list(it).is_empty())),
             ("is_signed", is_signed.map(|it| (it == 1).into())),

@@ -1696,15 +1696,161 @@ fn unchanged_code_is_recognized_by_the_version_that_it_had_before() {
     }
 }
 
-/// A known issue: see journal/bugs/L24.md.
 #[test]
-#[should_panic = "it was accepted"]
 #[rustfmt::skip]
 fn a_plain_type_keeps_the_default_of_a_skipped_member() {
     fn five() -> u8 {
         5
     }
     let mut cluster = Cluster::new(storing!("1", struct T { #[serde(skip)] _a: u8 }), "{}");
-    let changed = storing!("2", struct T { #[serde(skip, default = "five")] _a: u8 });
-    assert!(cluster.try_upgrade(changed).is_err(), "it was accepted");
+    let first = cluster.history.last_version().unwrap();
+    let changed = || storing!("2", struct T { #[serde(skip, default = "five")] _a: u8 });
+    cluster.refuse(changed(), "`T._a` is not stored, and was 0");
+    cluster.upgrade(changed().same_types_as(&format!("{first:016x}")));
+
+    macro_rules! check {
+        ($value:expr, $($item:item)+) => {{
+            let old = shape_of!(const USUAL: u8 = 0; fn usual() -> u8 { USUAL } plain! { $($item)+ });
+            let new = shape_of!(const USUAL: u8 = 5; fn usual() -> u8 { USUAL } plain! { $($item)+ });
+            compare($value, &old, &old).unwrap();
+            assert!(compare($value, &old, &new).unwrap_err().contains("is not stored"));
+        }};
+    }
+    check!(r#"{"a":[{"b":""}]}"#,
+        struct T { a: Vec<U> } struct U { b: String, #[serde(skip, default = "usual")] _c: u8 });
+    check!("[1,2]", struct T(u8, #[allow(dead_code)] #[serde(skip, default = "usual")] u8, u8););
+    check!(r#"{"t":"B"}"#, #[serde(tag = "t")] enum T { A { _c: u8 }, B { #[serde(skip, default = "usual")] _c: u8 } });
+    check!("1", #[serde(transparent)] struct T { a: u8, #[serde(skip, default = "usual")] _c: u8 });
+    fn always(_: &u8) -> bool {
+        true
+    }
+    check!("{}", struct T { #[serde(flatten)] u: U }
+        struct U { #[serde(rename = "z", default = "usual", skip_serializing_if = "always")] b: u8 });
+
+    let old = shape_of!(plain! { struct T { a: u8, #[serde(skip)] _b: u8, c: U } struct U {} });
+    let renamed = shape_of!(type T = V; plain! { struct V { a: u8, #[serde(skip, default = "five")] _b: u8, c: U } struct U {} });
+    let stored = shape_of!(plain! { struct T { a: u8, #[serde(default = "five")] _b: u8, c: U } struct U {} });
+    let grown = shape_of!(plain! {
+        struct T { #[serde(skip)] _d: char, a: u16, #[serde(skip)] _b: u32, c: U } struct U { e: Option<u8> } });
+    let results = [renamed, stored, grown].map(|new| compare(r#"{"a":1,"c":{}}"#, &old, &new).is_ok());
+    assert_eq!(results, [false, false, true]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_stored_member_is_not_taken_for_a_skipped_one() {
+    macro_rules! check {
+        ($($item:item)+) => {{
+            let old = shape_of!(plain! { $($item)+ });
+            assert!(!old.contains("constants"), "{old}");
+        }};
+    }
+    check!(#[serde(rename_all = "snake_case")] enum T { One, Sum(Box<T>, Box<T>) });
+    check!(#[serde(rename_all = "camelCase")] struct T { its_kind: U } enum U { Only });
+    check!(enum T { At(std::net::Ipv4Addr, u128, char) });
+}
+
+#[test]
+#[rustfmt::skip]
+fn the_types_inside_a_plain_type_keep_their_places() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+    struct Row(u8);
+    #[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+    #[serde(transparent)]
+    struct Seat(u8);
+    macro_rules! check {
+        ($value:expr, $($item:item)+) => {{
+            let old = shape_of!(type A = Row; type B = Seat; $(#[derive(serde::Serialize, serde::Deserialize)] $item)+);
+            let new = shape_of!(type A = Seat; type B = Row; $(#[derive(serde::Serialize, serde::Deserialize)] $item)+);
+            let bare = shape_of!(type A = Row; type B = u16; $(#[derive(serde::Serialize, serde::Deserialize)] $item)+);
+            assert!(compare($value, &old, &new).unwrap_err().contains("has changed its place"));
+            compare($value, &old, &bare).unwrap();
+        }};
+    }
+    check!("[1,2]", struct T(A, B););
+    check!(r#"{"a":[[1,[2]]]}"#, struct T { a: Vec<(Option<A>, Vec<B>)> });
+    check!(r#"{"n":0,"a":[1,2]}"#, struct T { n: u8, #[serde(flatten)] u: U } struct U { a: (A, B) });
+    check!(r#"{"At":[1,2]}"#, enum T { Nowhere, At(A, B) });
+    check!(r#"{"t":"At","c":[1,2]}"#, #[serde(tag = "t", content = "c")] enum T { At(A, B) });
+    check!(r#"{"1":2}"#, struct T(BTreeMap<A, B>););
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_plain_type_is_observed_wherever_a_marked_one_has_it() {
+    macro_rules! check {
+        ($value:expr, $($item:item)+) => {{
+            let shape = |outline: fn(&mut schemars::SchemaGenerator) -> serde_json::Value| epochwright::glue::shape(outline);
+            macro_rules! with {
+                ($stage:ty) => {{
+                    #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+                    struct P { #[schemars(with = "u16")] s: $stage }
+                    $(#[value] $item)+
+                    shape(<T as epochwright::glue::outline::Outlined>::outline)
+                }};
+            }
+            let old = with!(PlainStage);
+            compare($value, &old, &with!(PlainLonger)).unwrap();
+            assert!(compare($value, &old, &with!(PlainShifted)).unwrap_err().contains("`Held`"));
+        }};
+    }
+    check!(r#"{"s":1}"#, struct T { #[serde(flatten)] p: P });
+    check!(r#"{"t":"B","s":1}"#, #[serde(tag = "t")] enum T { A, B(P) });
+    check!(r#"{"g":{"it":{"s":1}}}"#, struct T { g: G<P> } struct G<X> { it: X });
+    check!(r#"{"p":{"s":1}}"#, struct T { #[serde(deserialize_with = "serde::Deserialize::deserialize")] p: P });
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_marked_type_that_is_observed_needs_no_declaration() {
+    #[value] #[serde(into = "u16", from = "u16")] enum Code { Large }
+    impl From<Code> for u16 { fn from(_: Code) -> Self { 5000 } }
+    impl From<u16> for Code { fn from(number: u16) -> Self { assert_eq!(number, 5000); Self::Large } }
+    #[value] enum Open { Known(u8), #[serde(other)] Other }
+    #[value] struct Pair<X>(X, Open);
+    #[value] struct T { pair: Pair<Code>, #[serde(deserialize_with = "serde::Deserialize::deserialize")] open: Open }
+    let shape = epochwright::glue::shape(<T as epochwright::glue::outline::Outlined>::outline);
+    assert!(!shape.contains("is_opaque"), "{shape}");
+}
+
+#[test]
+fn a_type_without_debug_is_compared_by_its_definition() {
+    macro_rules! defined_as {
+        ($hash:literal $(, $derive:ident)?) => {{
+            #[derive(Clone, serde::Serialize, serde::Deserialize $(, $derive)?)]
+            struct Place {
+                row: u8,
+            }
+            #[entity]
+            struct Purse {
+                it: Option<Place>,
+            }
+            #[functions]
+            impl Purse {
+                pub fn set(&mut self, value: Place) {
+                    self.it = Some(value);
+                }
+            }
+            Application::new("1").with_package(($hash, 0, &[("Place", $hash)])).with::<Purse>()
+        }};
+    }
+    let mut cluster = Cluster::new(defined_as!(1), r#"{"row":1}"#);
+    cluster
+        .upgrade(defined_as!(1).with_version("2"))
+        .refuse(defined_as!(2), "its definition has changed");
+    cluster.upgrade(defined_as!(1, Debug).with_version("3")).upgrade(defined_as!(2, Debug));
+}
+
+/// A known issue: see journal/bugs/L24.md.
+#[test]
+#[should_panic = "it was accepted"]
+#[rustfmt::skip]
+fn a_type_without_debug_or_source_keeps_the_default_of_a_skipped_member() {
+    macro_rules! with_default {
+        ($default:literal) => {{
+            fn usual() -> u8 { $default }
+            shape_of!(#[derive(serde::Serialize, serde::Deserialize)] struct T { #[serde(skip, default = "usual")] _a: u8 })
+        }};
+    }
+    assert!(compare("{}", &with_default!(0), &with_default!(5)).is_err(), "it was accepted");
 }
