@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from . import _ambient, _native, _schema
+from . import _ambient, _arithmetic, _native, _schema
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
 from ._sorted_map import SortedMap
@@ -30,6 +30,7 @@ def application(
     functions = [f for name in sorted(by_name) for f in declare(by_name[name]).values()]
     _ambient.own_modules.update(entity.__module__ for entity in by_name.values())
     _ambient.guard()
+    _arithmetic.adopt()
     natives = [function.native for function in functions]
     fields = {
         name: (

@@ -16,7 +16,7 @@ from typing import NoReturn
 
 import msgspec
 
-from . import _ambient, _check_limit, _native, _output
+from . import _ambient, _arithmetic, _check_limit, _native, _output
 from ._application import application, is_entity_type, log
 from ._declaration import declare
 from ._entity import Entity
@@ -162,6 +162,7 @@ def _load(sources: Sources) -> tuple[_native.Application, str, bool]:
     _ambient.own_modules.update(sources.modules)
     variables, setters = environment.finish(matters, *influence.words())
     read = [*variables, *data.finish(sources.packages, matters, setters)]
+    read += [f"decimal {it}" for it in _arithmetic.changes().items()]
     imported = [module for name, module in sys.modules.copy().items() if name not in before]
     release = getattr(module, "__version__", "0")
     version, early_version = (

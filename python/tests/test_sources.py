@@ -502,6 +502,7 @@ def test_what_no_function_depends_on_is_not_in_the_version(
         ("FEE = os.path.expandvars('$' + chr(88))", "FEE"),
         ("FEE = '{X}'.format(**os.environ)", "FEE"),
         ("import decimal\ndecimal.DefaultContext.prec = int(read())", "decimal.Decimal(1) / 3"),
+        ("import decimal\ndecimal.getcontext().prec = int(read())", "decimal.Decimal(1) / 3"),
         ("import rates\nFEE = rates.setting('X')", "FEE"),
         ("import rates\nclass All(rates.Settings): x: str\nALL = All()", "ALL.x"),
         ("import rates\nclass All(rates.Settings): fee: str\nALL = All('RATE_')", "ALL.fee"),
