@@ -1,6 +1,7 @@
 //! A replicated store on its own, for tests.
 
 use std::fs::{self, File};
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -27,7 +28,7 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// A store in a temporary folder, on free ports. Dropping it kills and deletes everything.
 ///
 /// Its nodes are `mon-N`, `osd-N` and `s3-N`, for N from 0 to 2. There may be more OSDs. As under
-/// `up`, a node that ends by itself is restarted. One that the test kills stays dead.
+/// `up`, a node that ends by itself is restarted, and that is printed. One that the test kills stays dead.
 pub struct TestStore {
     nodes: Vec<Node>,
     gateways: Vec<SocketAddr>,
@@ -238,7 +239,12 @@ fn supervise(spec: &CephNode, state: &Mutex<State>, log: &File, log_file: &Path)
             State::Dead => return,
             state => *state = State::Preparing,
         }
-        eprintln!("a node stopped by itself: {error:#}\n{}", crash::log_summary(log_file));
+        // Unlike `eprintln!`, this also shows in the output of a test that passes.
+        let (node, summary) = (spec.site().dir.display(), crash::log_summary(log_file));
+        let _ = writeln!(
+            io::stderr(),
+            "RESTARTING {node}, which stopped by itself: {error:#}\n{summary}"
+        );
         std::thread::sleep(RESTART_DELAY);
         if matches!(*lock(state), State::Dead) {
             return;
