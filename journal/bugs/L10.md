@@ -12,22 +12,45 @@ No rule that sees only two disks can tell a disk that went back with its notes f
 The note of lengths is there, and so is the time at which the node stopped. A shell outside the node's process group and children records that time when the node's end of a pipe closes (`testing/infra/src/disk/downtime.rs`).
 A disk on which any file has a later change time needs both peers, and so does one without these notes. If the shell was killed too, the sidecar's last sign of life and 3 s stand in for the stop.
 
+The note of lengths is taken from outside, so it missed whatever a broker had acknowledged since the sidecar's last look. We froze the sidecar, committed a deposit, cut it off the frozen broker's logs, and killed the broker. All three brokers lost the deposit.
+Now Kafka's own logger writes a line to `/dev/shm` for each append, after the write and before anyone can learn of it (`testing/infra/src/kafka/appends.rs`). A disk with a log that ends before its last line needs both peers. In the same trial, all three brokers kept the deposit.
+
 **Test.** `a_lost_tail_is_taken_from_a_peer_before_kafka_starts` and `a_lost_tail_makes_no_majority_with_a_node_that_is_behind`, in `crates/log/tests/log/kafka.rs`.
-So is `a_disk_that_went_back_with_its_notes_makes_no_majority_with_a_node_that_is_behind`. Those of the notes are in `lengths.rs` and `downtime.rs`, in `testing/infra/src/disk`.
+So is `a_disk_that_went_back_with_its_notes_makes_no_majority_with_a_node_that_is_behind`. `a_tail_that_the_sidecar_never_saw_makes_no_majority_with_a_node_that_is_behind` fails without Kafka's lines.
+Those of the notes are beside their code, in `appends.rs`, `lengths.rs` and `downtime.rs`.
 
 **Cost.** A broker no longer starts while both others are down, so its JVM's start does not overlap with that wait. A restart takes up to 2 s longer beside two running peers, and up to 3 s longer beside one.
 With all three killed and two restarted, appends paused for 7 to 12 s in 15 of 16 trials on a busy machine. One took 20 s, and we do not know why.
 A start reads its own logs up to three times instead of once, and each peer that compares reads them too. That was 1.3 s per GiB for one reading; we have not timed gigabytes again.
 A node that is killed just after truncating a log needs both peers, and so does the first start of a folder from before this fix. The launchers of one cluster must be upgraded together.
 A restart that empties `/dev/shm`, as that of a container may, counts as a reboot. So may a crash just after the machine's clock was set back, and one of a node and its shell together in the middle of a slow start. Each replica has one more process, a waiting shell.
+Kafka's lines take up to 2 MB of memory for each broker. At 5,000 calls a second, the brokers used the same CPU time with them as without. The machine was too busy to compare latency.
 
-**Still open.** Your own Kafka compares no disks, so a broker with an old one can still outvote the only intact one. No client can prevent that, since Kafka elects and truncates without asking it.
-The workers then stop instead of going on without the records ([L7](L7.md)). `testing/known-bugs/own-kafka-trusts-an-old-disk.py` shows it.
+**Limits.** Only the last 1 to 2 MB of Kafka's lines are kept, which is at least 5,000 appends. A log with no append among them relies on the note of lengths, so its sidecar must have had one look meanwhile.
+A node that only crashed keeps its own branch if the replicas fork and nothing proves which was confirmed.
 
-The bundled Kafka can still lose records if one node is behind, another stays away, and the third loses records without a trace. That now takes a machine that is restored with its memory, or a loss that has both of these marks:
-it happens below the file system or before the node's process has ended, and it leaves every log at least as long as it was 10 ms before the crash, or longer ago on a starved machine.
-`testing/known-bugs/broker-goes-back-with-its-memory.py` shows the first case.
-Likewise, a node that only crashed keeps its own branch if the replicas fork and nothing proves which was confirmed.
+**Still open.** The bundled Kafka can lose records if one node is behind, another stays away, and the third is on a machine that is restored with its memory. `testing/known-bugs/broker-goes-back-with-its-memory.py` shows it.
+Your own Kafka compares no disks, so there any old disk can do the same. `testing/known-bugs/own-kafka-trusts-an-old-disk.py` shows that.
+In both cases the workers stop instead of going on without the records, if they or the store know of them ([L7](L7.md)).
+While the intact broker is still down, [an operator can get the records back](../../docs/operations/local-cluster.md#if-two-brokers-went-on-without-committed-calls). We tried that once, on the first script's cluster.
+
+**Why no fix is possible.** Call the replicas A, B and C, and let C be down. Compare two histories.
+
+1. A's machine pauses. B fails for good. A resumes, and C returns.
+2. A snapshot is taken of A's machine. A and B confirm a call. B fails. A resumes from the snapshot, and C returns.
+
+A and C have the same disks and the same memory in both, and get the same messages from then on. So they must act alike. In the first history they hold everything and are a majority, so commits must resume.
+In the second, going on loses the call. No rule keeps both promises. Only B knows the difference, and to wait for B is to need all three replicas after any pause. The same holds if A crashes after the snapshot, and the first history has a crash too.
+We looked at four ways around this.
+
+- *Notice the jump in time.* A paused machine has the same jump, and a restored one has it only once its clock has been set. If C was only cut off, the two elect a leader at once, and no launcher is asked.
+  Linux tells a process of a restore only on some hypervisors, and does not hold Kafka back until the process has acted.
+- *Ask the workers.* They know what was confirmed, but a committed call must survive the loss of all their disks, and they may be on A's machine. So their silence proves nothing, and A and C must go on without them.
+  A worker that does know already refuses the log. It cannot act sooner, because Kafka answers no client until it has elected a leader.
+- *Have the workers write the records again.* They would need a synced copy of all input since the last checkpoint. That is a fourth replica, on disks that may be lost at the same time.
+- *Have B refuse to be cut short.* B cannot tell whether its last record was confirmed, since that record is the same either way. If B was only frozen or cut off, Kafka cuts it without a launcher. And by then A and C may have confirmed other calls in the same places.
+
+The last three also cover your own Kafka, where no launcher of ours runs at all.
 
 **Attacked.** An independent check tried to get a loss past the note of lengths, by reading. It found three ways, which are mended: a note that was gone or unreadable vouched for the disk,
 the note followed a log that was cut beside a running broker, and a shortened disk still kept its own branch of a fork. It then ran the tests of lost tails and of two nodes that go on alone.

@@ -20,7 +20,16 @@ Each monitor has a sidecar process. The first start of a monitor's folder from b
 
 **Limits.** The counter shows a file that went back as a whole, by more than a tenth of a second, or more on a starved machine. Old blocks among new ones show only by Ceph's checksums, or by their change time.
 
-**Still open.** A machine that is restored with its memory takes the notes back too, and a monitor has the same gap as a broker. [L10](L10.md) has both, and a test for a broker.
+**Still open.** Two losses leave no trace. Either matters only if one peer is behind and the other is away.
+
+A machine that is restored with its memory takes the notes back too. [L10](L10.md) shows why no fix is possible, and has a test for a broker.
+
+A running or frozen replica can also lose the writes since its sidecar's last look, if its files go back in place before its process has ended. That is a tenth of a second for an OSD and 10 ms for a monitor, or as long as the sidecar is stalled.
+`a_file_that_loses_the_writes_since_the_last_count_is_in_doubt` shows it, beside the counter. A power cut or a new mount cannot cause it, because the disk then needs both peers.
+
+**Why that stays.** Such a disk and its notes are those of a replica that crashed just before the write, and that one must be able to go on with one peer. Only a note that is written before each acknowledgement can tell them apart.
+For Kafka, its logger writes one. Ceph's log is written by another thread, which an acknowledgement does not wait for, so this would take a changed Ceph. Looking more often only shortens the gap.
+The log is trimmed no sooner than 2 s after a checkpoint, and only after an audit of it. So running workers notice the missing objects, and save them again from memory ([L8](L8.md)). If they have crashed too, the recovery stops and names an object.
 
 **Attacked.** An independent check tried a monitor whose write-ahead log is cut short. Nothing looked for that, and the note of lengths now does. It also put an old data file back under an OSD. That is now noticed, if the OSD was down.
 A second check rewrote the file under a frozen OSD, which change times cannot show, and the counter now does. It also injected write errors into the checks, which ruined monitors' databases ([H43](H43.md)).

@@ -14,8 +14,8 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | `--accept-replay-through` gives up the final replies since the last checkpoint. | **Unavoidable** for a system that logs calls. The first outcome of code that is not deterministic cannot be computed again. Without the option the workers stop, and no reply changes. |
 | A replica's disk counts as lost until its replacement has caught up. | **Unavoidable.** A write that two of three replicas confirmed has one copy until then, and a second loss can take that. |
 | Your own Kafka and S3 need a manual procedure when a disk is replaced. | **Unavoidable** for a client, and listed as a known issue. The replicas elect and truncate among themselves before any client can reach them, and a client sees only the result. It could keep the calls only by holding a replicated copy of its own. The cluster does not go on without them ([L7](L7.md), [L8](L8.md)), and [L10](L10.md) has a test. |
-| Some losses on a bundled replica's disk leave no trace. | **Known issue.** [L10](L10.md) to [L13](L13.md) narrowed it to the last moment of a running replica, or a machine that is restored with its memory, while one peer is behind and the other is away. |
-| A machine that is restored with its memory, or a mounted file system that is rolled back, is not noticed. | **Known issue** ([L10](L10.md)). |
+| Some losses on a bundled replica's disk leave no trace. | **Known issue.** [L10](L10.md) to [L13](L13.md) narrowed it to the last moment of a running Ceph replica, or a machine that is restored with its memory, while one peer is behind and the other is away. |
+| A machine that is restored with its memory, or a mounted file system that is rolled back, is not noticed. | **Known issue.** For the machine it is **unavoidable** ([L10](L10.md)). The file system is noticed at the replica's next start, except for Ceph's last moment ([L13](L13.md)). |
 | An old copy of the log is not noticed if no running node saw the newer records. | **Removed** by [L7](L7.md), if the store or any worker's folder knows of them. The rest is **unavoidable**: nothing is left that differs from a cluster which never got those calls. |
 | A file of the same name from another embedded log is not noticed. | **Removed** by [L7](L7.md). It is **unavoidable** for files that were mixed up while an earlier build had them, since nothing in those names their log. |
 | There is no recovery if the replay of a committed epoch always crashes. | **Unavoidable** for a system that logs calls. The call cannot be skipped, since it was confirmed, and only a run gives its effects. [H33](H33.md) has the argument. |

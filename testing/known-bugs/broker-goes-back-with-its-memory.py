@@ -20,7 +20,7 @@ with Replicated() as cluster:
     data = cluster.data("log-0")
     links = [link for place in ("/dev/shm", "/tmp") for link in glob.glob(f"{place}/epochwright-replicas-{os.geteuid()}/*/node")]
     [memory] = [os.path.dirname(link) for link in links if os.path.realpath(link) == os.path.dirname(data)]
-    notes = {path: open(path).read() for path in [f"{memory}/lengths.json", *glob.glob(f"{data}/*-offset-checkpoint")]}
+    notes = {path: open(path).read() for path in [f"{memory}/lengths.json", *glob.glob(f"{memory}/appends*"), *glob.glob(f"{data}/*-offset-checkpoint")]}
     sizes = {path: os.path.getsize(path) for path in glob.glob(f"{data}/[a-z]*/*.log")}
     deposit("only-on-two")
     cluster.kill("log-0", "log-1", *cluster.named("worker", "coordinator", "gateway"))

@@ -475,6 +475,7 @@ async fn a_lost_tail_is_taken_from_a_peer_before_kafka_starts() {
     cluster.kill(&ALL);
     cluster.lose_tail(leader);
     cluster.forget_lengths(leader);
+    cluster.forget_appends(leader);
     cluster.hide_changes(leader);
     let confirmed = cluster.control_bytes(peer);
     [leader, peer].into_iter().for_each(|node| cluster.launch(node));
@@ -490,7 +491,22 @@ async fn a_lost_tail_is_taken_from_a_peer_before_kafka_starts() {
 #[ignore = "slow: starts Kafka"]
 async fn a_lost_tail_makes_no_majority_with_a_node_that_is_behind() {
     let (cluster, traffic) = cluster_under_traffic().await;
-    damage_the_only_other_copy(&cluster, traffic, KafkaCluster::lose_tail).await;
+    let damage = |cluster: &KafkaCluster, node| {
+        cluster.lose_tail(node);
+        cluster.forget_appends(node);
+    };
+    damage_the_only_other_copy(&cluster, traffic, damage).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_tail_that_the_sidecar_never_saw_makes_no_majority_with_a_node_that_is_behind() {
+    let (cluster, traffic) = cluster_under_traffic().await;
+    let damage = |cluster: &KafkaCluster, node| {
+        cluster.lose_tail(node);
+        cluster.forget_lengths(node);
+    };
+    damage_the_only_other_copy(&cluster, traffic, damage).await;
 }
 
 /// Kafka would cut the damaged log short, elect it, and then cut the leader's log to match.
@@ -523,6 +539,7 @@ async fn a_disk_that_went_back_with_its_notes_makes_no_majority_with_a_node_that
     cluster.kill(&ALL);
     cluster.go_back_in_place(old);
     cluster.forget_lengths(old);
+    cluster.forget_appends(old);
     check_that_the_damaged_disk_waits(&cluster, traffic, [leader, behind, old]).await;
 }
 

@@ -208,6 +208,12 @@ impl KafkaCluster {
         fs::write(notes.join("lengths.json"), "{}").unwrap();
     }
 
+    /// Empties a dead node's note of its latest appends, as if other logs' appends had displaced them.
+    pub(crate) fn forget_appends(&self, node: usize) {
+        let notes = epochwright_infra::notes_folder(&self.folder(node)).unwrap();
+        ["appends", "appends.1"].iter().for_each(|file| fs::write(notes.join(file), "").unwrap());
+    }
+
     /// Puts back, in place, a dead node's logs and notes as they were at its backup.
     pub(crate) fn go_back_in_place(&self, node: usize) {
         let (folder, mut shell) = (self.folder(node), Command::new("sh"));

@@ -145,4 +145,20 @@ mod tests {
         fs::write(&file, new).unwrap();
         assert!(!is_trusted());
     }
+
+    /// A known issue: see journal/bugs/L13.md. Ceph acknowledges a write without waiting for a count.
+    #[test]
+    #[should_panic = "the last write is lost"]
+    fn a_file_that_loses_the_writes_since_the_last_count_is_in_doubt() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut node = NodeDir { dir: dir.path().into(), trust: Trust::Intact, uptime: None };
+        let file = dir.path().join("block");
+        fs::write(&file, [7; BLOCK_BYTES as usize]).unwrap();
+        drop(keep(&node, &file));
+        let old = fs::read(&file).unwrap();
+        File::options().write(true).open(&file).unwrap().write_all_at(b"new", 0).unwrap();
+        fs::write(&file, old).unwrap();
+        examine(&mut node, &file);
+        assert_ne!(node.trust, Trust::Intact, "the last write is lost");
+    }
 }
