@@ -175,9 +175,14 @@ pub(crate) fn start_watchdog(world: &Rc<World>, limit: Duration) -> Rc<()> {
 }
 
 pub(crate) async fn conclude(world: &World) {
-    world.await_events().await;
-    // Replies may still be on their way out.
-    world.sleep_random(500..1000).await;
+    // A timer can still run and emit meanwhile, if the cluster's time has stood still.
+    let mut timers = None;
+    while timers != Some(world.timers.borrow().runs.len()) {
+        timers = Some(world.timers.borrow().runs.len());
+        world.await_events().await;
+        // Replies may still be on their way out.
+        world.sleep_random(500..1000).await;
+    }
 
     let secret = world.log.borrow().control.view().expect("a view was accepted").secret;
     let mut oracle = Oracle::new(world.application.clone(), secret);

@@ -329,6 +329,11 @@ fn a_clock_that_agrees_with_the_last_cut_does_not_hold_the_time_back() {
 }
 
 #[test]
+fn the_check_waits_for_the_event_of_a_timer_that_runs_at_the_very_end() {
+    assert_eq!(epochwright_sim::timers(5_600_141, false).failure, None);
+}
+
+#[test]
 fn a_few_seeds_redo_what_was_spilled_in_pieces() {
     let survey = survey_of(epochwright_sim::pieces, 0..16, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
