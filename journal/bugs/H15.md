@@ -21,5 +21,9 @@ values in the store in the middle of an epoch. `testing/known-bugs/replay-of-lar
 Two simpler ways would not do, so we have not built them. A checkpoint between the epochs of a replay does not help with one epoch, in which every worker may write 64 MiB.
 A limit on the unsaved writes of all workers together comes too late for the same reason, and would let a whole cluster load data no faster than one worker.
 
+We also read the code for a third way, and did not build it: a replay that keeps its large values in the worker's scratch folder. That would change no outcome, but only moves the peak to the first checkpoint after the replay.
+A worker's part of a checkpoint is one object, which `Writer::encode` builds in memory and stores with one request, and preloads and mirrors rely on that object holding all the changes. So the values would all be in memory again,
+unless they compress, as those of the script happen to. A redo holds its batches in memory in the same way. A fix therefore also needs checkpoints of several objects, which is a new format of snapshots.
+
 **Attacked.** An independent check tried writes instead of reads. One worker of 512 MiB passed its limit while it replayed 1.4 GB
 that eight had written, 480 MB of it in one epoch.

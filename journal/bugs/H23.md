@@ -8,18 +8,26 @@ worker, although it then got its first reply.
 **Fix.** The root's owner remembers about its last two million calls, in 4 MiB. One that it has seen is held back for the check,
 and so is not run if it is a repeat.
 
-**Test.** `a_repeat_is_not_run` in `crates/engine/tests/limits.rs`.
+A worker that has loaded a partition has seen none of its calls, and that is just when clients repeat theirs. So it says in an epoch's first step that it wants the IDs checked first.
+If the epoch has new calls, it then takes one more step, in which nothing runs and the owners of IDs announce the repeats. Roots drop those, and remember them. Nothing else is held back in such an epoch. This goes on for 10,000 of them.
+A replay needs no such step, since its plan names the repeats.
+
+**Test.** `a_repeat_is_not_run` and `a_repeat_is_not_run_by_a_new_owner` in `crates/engine/tests/limits.rs`.
 
 **Cost.** 4 MiB for each worker, and one memory access for each call. One new call in 65,000 is mistaken for a repeat, and takes
-one more epoch.
+one more epoch. After a failover, a move or a restart, the next 10,000 epochs with new calls have one more step, which is 4 to 8 ms between machines. A busy cluster is through them in 20 s to a few minutes,
+and one with few calls after 10,000 calls. A step's summary has two more fields, in protocol 5.
 
-**Still open.** A repeat still runs first if its root's partition has been loaded by another process since, or if its slot has
-been taken by a later call. The root's owner could know every repeat only from a second list of all IDs ever used, or from the ID's owner. That adds a step to the three of an epoch, and every call would pay it.
-`testing/known-bugs/repeat-runs-after-restart.py` shows it. The repeat still gets its first reply, and has no effect.
+**Still open.** A repeat still runs first if those epochs are over, and its root's owner has never seen it or has given its slot to a later call. After 20,000 later calls to that worker, the slot is gone in one case in a hundred.
+The root's owner could know every repeat only from a second list of all IDs ever used, or by taking the additional step in every epoch. The latter is now a matter of one condition, and we chose against it.
+Every call would wait for four steps instead of three, for good, to spare one restart of a worker to a function that a new call can hang just as well.
+`a_much_later_repeat_is_not_run_either` is expected to fail. The repeat still gets its first reply, and has no effect.
 
-One attempt failed, and was undone. After a load, a worker held back its next 4,096 new calls for the check. So cuts admitted bad calls before any had run,
+A first form of the additional step still held back the calls that a root remembered. A poisonous call that had waited for a cold reply lookup was then admitted by a cut before it had ever run, and killed a worker in each later view. The simulator's `--poison` seeds found that.
+
+An earlier attempt failed, and was undone. After a load, a worker held back its next 4,096 new calls for the check. So cuts admitted bad calls before any had run,
 and each recovery met them again in its replay: beside hundreds of hanging calls, another call waited for 91 s. It also slowed every failover by an epoch, and a later repeat still ran.
 
-**Attacked.** An independent check tried a repeat after a restart, which does run. It read that a replay ignores the filter. The
+**Attacked.** An independent check tried a repeat after a restart, which ran until the additional step was added. It read that a replay ignores the filter. The
 filter had also hidden most repeats that run, and are then cancelled, from the tests. So about half of the seeds in
 `serializable.rs` now run a second time and empty it before each epoch, and the transcript `forgotten_repeat` has the earlier case of `repeat`.

@@ -31,6 +31,8 @@ The frames between workers have two more fields, in protocol 4. Spilled pieces a
 worker, which is over 30 s of work for twenty workers with calls of 1.8 s. `testing/known-bugs/one-worker-replays-for-many.py` shows it.
 Quick functions may always run for 3.3 s without cover, or a large, healthy cluster would stall between its checkpoints. If more than about eight such
 workers are replaced by one, and their redo logs are full or their spills lag, that replay can also take over 30 s.
+To bound the one epoch, worker 0 would have to keep back its cut until a spill or a snapshot covers it. After a gap only a snapshot can, and a snapshot is stored only once its epoch's cut is accepted. So the epoch would have to be abandoned instead,
+which today takes a new view, and its calls would come again and be as slow. We have not built that.
 
 **Attacked.** An independent check tried sixteen workers with calls of 1.5 s, a store that was down and a gap in a redo log. The one
 worker that returned had not resumed commits after 32 s. Without the outage and the gap it resumed after 17 s.

@@ -21,7 +21,6 @@ BUGS = [
     Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
     Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
-    Bug("H23", "repeat-runs-after-restart.py"),
     Bug("B5", "timers-of-one-function-need-many-topics.py"),
     Bug("B20", "timers-wait-for-a-full-outbox.py"),
     Bug("B18", "group-signal-leaves-no-checkpoint.py"),

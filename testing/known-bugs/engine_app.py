@@ -1,21 +1,7 @@
-"""The application of the scripts for H15, H23 and B5."""
+"""The application of the scripts for H15 and B5."""
 from datetime import timedelta
 
 from epochwright import Entity, internal, read_only
-
-
-class Queue(Entity):
-    waiting: list[str] = []
-
-    def join(self, fan: str) -> None:
-        self.waiting.append(fan)
-
-    def serve(self, fan: str) -> None:
-        """Moves those ahead of the fan to the back, and removes the fan. It never ends if the fan is not there."""
-        waiting = list(self.waiting)
-        while waiting[0] != fan:
-            waiting.append(waiting.pop(0))
-        self.waiting = waiting[1:]
 
 
 class Clock(Entity):

@@ -51,7 +51,7 @@ impl Lockstep {
         Self { engines: engines.collect(), epoch: 0, sent_bytes: 0 }
     }
 
-    /// Lets repeats run before their IDs are checked, as they do after a restart.
+    /// Lets repeats run before their IDs are checked, as they do once later calls have taken their slots.
     pub fn forget_calls(&mut self) {
         self.engines.iter_mut().for_each(Engine::forget_calls);
     }

@@ -62,6 +62,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_slow_requests: 4096,
         seen_requests: 1 << 21,
         seen_epochs: 8,
+        checked_epochs: 10_000,
         reach_for_hints: 16,
         max_hint_bytes: 1 << 20,
         max_lent_bytes: 128 << 20,
@@ -98,6 +99,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_unsent_replies: 1 << 20,
         identity_period_micros: 3_600_000_000,
         max_version_bytes: 64 << 20,
+        max_hold: Duration::from_secs(1),
     },
     replies: Replies {
         eviction_catch_up_bytes: 32 << 10,
@@ -260,6 +262,9 @@ pub(crate) struct Commit {
     pub(crate) seen_requests: usize,
     /// For how many epochs it can forget them again. Few epochs wait for their cuts at once.
     pub(crate) seen_epochs: usize,
+    /// After a partition is loaded, this many epochs with new calls take a step more, to check their
+    /// IDs first. They last at least 20 s, and so cover the repeats that a failure causes.
+    pub(crate) checked_epochs: u32,
     /// The plan lists the entities of a transaction that touches more than this many, since a
     /// replay would need many rounds to find them.
     pub(crate) reach_for_hints: u32,
@@ -350,6 +355,9 @@ pub(crate) struct Reads {
     /// The memory for overwritten entities. Beyond it the oldest generation is dropped, and its
     /// reads start again.
     pub(crate) max_version_bytes: usize,
+    /// For how long epochs wait for a read that has started again. Sent as a call, it could hold up
+    /// the serial lane for as long.
+    pub(crate) max_hold: Duration,
 }
 
 /// Replies, and the requests that wait for them.

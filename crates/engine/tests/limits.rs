@@ -1,10 +1,12 @@
 //! Transactions at the engine's limits: each gets the same reply on any placement and in a replay,
 //! and costs only itself.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use epochwright_engine::kind::FIELD;
 use epochwright_engine::limits::{
@@ -13,15 +15,28 @@ use epochwright_engine::limits::{
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput, EpochReport,
     FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json, Lockstep,
-    Partition, Placement, Progress, QuarantineDecision, Reply, Request, RequestHash, Scope, Secret,
-    Stamp, StepSummary, Stop, Stored, Unmonitored,
+    Monitor, Partition, Placement, Progress, QuarantineDecision, Reply, Request, RequestHash,
+    Scope, Secret, Stamp, StepSummary, Stop, Stored,
 };
 
 const MAP: FieldId = FieldId(100);
 /// Whether `gather` has gone on far beyond the limit.
 static HAS_RUN_ON: AtomicBool = AtomicBool::new(false);
-/// Whether `once` has run on the state that it left.
-static HAS_RUN_TWICE: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// Whether `once` has run on the state that it left.
+    static HAS_RUN_TWICE: Cell<bool> = const { Cell::new(false) };
+    /// Only `dawdle` takes any time.
+    static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+struct Clock;
+
+impl Monitor for Clock {
+    fn elapsed(&self) -> Duration {
+        CLOCK.get()
+    }
+}
 
 /// A function takes a number. The `Callee` calls another by name, and says whether it uses the result.
 type Body = fn(&mut dyn Scope, &Callee, usize) -> Result<String, Stop>;
@@ -209,13 +224,17 @@ const BODIES: &[(&str, Body)] = &[
         };
         keys.iter().enumerate().try_fold(0, next).map(|_| count.to_string())
     }),
+    ("dawdle", |scope, call, count| {
+        CLOCK.set(CLOCK.get() + Duration::from_millis(50));
+        done(call(scope, ("root", "wander", count), true).map(drop))
+    }),
     ("copy", |scope, call, length| {
         call(scope, ("original", "front", 0), true)?;
         scope.write(FieldId(0), &vec![0; length]);
         done(Ok(()))
     }),
     ("once", |scope, _, _| {
-        HAS_RUN_TWICE.fetch_or(length(scope, 0)? > 0, Relaxed);
+        HAS_RUN_TWICE.set(HAS_RUN_TWICE.get() || length(scope, 0)? > 0);
         scope.write(FieldId(0), &[1]);
         done(Ok(()))
     }),
@@ -240,7 +259,7 @@ fn engines(workers: u16) -> Lockstep {
         |name: &str| Function { entity: "it".into(), name: name.into(), internal: false };
     let (functions, bodies) = BODIES.iter().map(|(name, body)| (function(name), *body)).unzip();
     let application: Arc<dyn Application> = Arc::new(Functions(functions, bodies));
-    Lockstep::new(&application, &Placement::even(12, workers), || Box::new(Unmonitored))
+    Lockstep::new(&application, &Placement::even(12, workers), || Box::new(Clock))
 }
 
 fn batch<'a>(requests: impl IntoIterator<Item = (String, &'a str, &'a str, String)>) -> Batch {
@@ -563,7 +582,19 @@ fn read_beside_large_writes(function: &str) -> Option<String> {
     let call = Call { entity: "it", key: "root", function, arguments: b"60" };
     read.push(&Request { ticket: 9, id: "", action: Action::Run(call) });
     cluster.engines.engines[0].read(&Batch::verify(read.finish().into()).unwrap(), |_| None);
-    (0..60).find_map(|_| overwrite(&mut cluster))
+    let mut has_held = false;
+    (0..60).find_map(|_| {
+        let began = CLOCK.get();
+        let reply = overwrite(&mut cluster);
+        let took = CLOCK.get() - began;
+        let is_held = took > Duration::from_millis(500);
+        assert!(
+            took < Duration::from_millis(1500) && !(has_held && is_held),
+            "calls took {took:?}"
+        );
+        has_held |= is_held;
+        reply
+    })
 }
 
 #[test]
@@ -571,11 +602,16 @@ fn a_long_read_finishes_while_more_is_overwritten_than_owners_can_keep() {
     assert_eq!(read_beside_large_writes("walk").as_deref(), Some("61"));
 }
 
-/// A known issue: see journal/bugs/B2.md.
 #[test]
-#[should_panic = "no reply"]
 fn a_read_whose_keys_keep_changing_finishes_too() {
     assert_eq!(read_beside_large_writes("wander").expect("no reply"), "60");
+}
+
+/// A known issue: see journal/bugs/B2.md. It must hold up the calls only once.
+#[test]
+#[should_panic = "no reply"]
+fn a_slow_read_whose_keys_keep_changing_finishes_too() {
+    assert_eq!(read_beside_large_writes("dawdle").expect("no reply"), "0");
 }
 
 #[test]
@@ -701,5 +737,38 @@ fn a_repeat_is_not_run() {
         let twice = batch([(); 2].map(|()| ("id".into(), "root", "once", "0".into())));
         assert!(answers(&cluster.epoch(Some(twice))).values().eq(["0"; 2]));
     }
-    assert!(!HAS_RUN_TWICE.load(Relaxed));
+    assert!(!HAS_RUN_TWICE.get());
+}
+
+/// Sends a call again after its partition has gone to other workers, and `later` other calls have come.
+fn repeat_runs_after_a_move(later: usize) -> bool {
+    let call = |id: &str, key, function| batch([(id.into(), key, function, "0".into())]);
+    let mut cluster = Cluster::new(3);
+    cluster.epoch(Some(call("id", "root", "once")));
+    let mut heirs = Lockstep { epoch: cluster.engines.epoch, ..engines(2) };
+    for partition in cluster.engines.engines.iter_mut().flat_map(Engine::leave) {
+        heirs.engines[partition.id() as usize % 2].install(partition);
+    }
+    cluster.engines = heirs;
+    // Epochs without calls take no more steps, and do not count.
+    assert_eq!(cluster.epoch(None)[0].stats.steps, 2);
+    (0..later).for_each(|n| _ = cluster.epoch(Some(call(&n.to_string(), "other", "front"))));
+    for _ in 0..2 {
+        assert_eq!(answers(&cluster.epoch(Some(call("id", "root", "once"))))[&0], "0");
+    }
+    HAS_RUN_TWICE.get()
+}
+
+#[test]
+fn a_repeat_is_not_run_by_a_new_owner() {
+    assert!(!repeat_runs_after_a_move(0));
+    // The second repeat comes when IDs are no longer checked first.
+    assert!(!repeat_runs_after_a_move(9_999));
+}
+
+/// A known issue: see journal/bugs/H23.md.
+#[test]
+#[should_panic = "it ran"]
+fn a_much_later_repeat_is_not_run_either() {
+    assert!(!repeat_runs_after_a_move(10_000), "it ran");
 }

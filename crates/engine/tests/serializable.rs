@@ -79,7 +79,7 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
 }
 
 /// Each seed, and about half of them again with engines that forget their calls before each epoch.
-/// A repeat then runs before it is cancelled, as it does after a restart.
+/// A repeat then runs before it is cancelled, as an old one does.
 fn both_ways(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, bool)> {
     let all = seeds.flat_map(|seed| [(seed, false), (seed, true)]);
     all.filter(|&(seed, forgets)| !forgets || seed % 11 < 6)

@@ -5,6 +5,10 @@
 //!
 //! Each request has one slot, which holds a few bits of its hash until another request takes it. A
 //! request that is mistaken for a repeat only loses an epoch.
+//!
+//! A worker that has loaded a partition knows none of its calls, just when clients are repeating theirs.
+//! So for a while it asks for one more step in each epoch with new calls, in which nothing runs and
+//! every worker hears the checks.
 
 use std::collections::VecDeque;
 
@@ -15,12 +19,15 @@ pub(crate) struct SeenRequests {
     slots: Vec<u16>,
     /// The requests that each of the latest epochs has added. Those epochs may yet be abandoned.
     recent: VecDeque<(Epoch, Vec<RequestHash>)>,
+    /// For how many more epochs with new calls it asks that their IDs are checked first.
+    checks_left: u32,
 }
 
 impl Default for SeenRequests {
     fn default() -> Self {
         // The memory is taken only as it is used.
-        Self { slots: vec![0; TUNING.commit.seen_requests], recent: VecDeque::new() }
+        let slots = vec![0; TUNING.commit.seen_requests];
+        Self { slots, recent: VecDeque::new(), checks_left: 0 }
     }
 }
 
@@ -34,6 +41,24 @@ impl SeenRequests {
             self.recent.pop_front();
         }
         self.recent.push_back((epoch, Vec::new()));
+        if epoch == 1 {
+            // No call came before a cluster's first epoch.
+            self.checks_left = 0;
+        }
+    }
+
+    /// This worker has got a partition whose calls it has not seen.
+    pub(crate) fn note_load(&mut self) {
+        self.checks_left = TUNING.commit.checked_epochs;
+    }
+
+    /// An epoch has checked its IDs first.
+    pub(crate) fn note_check(&mut self) {
+        self.checks_left = self.checks_left.saturating_sub(1);
+    }
+
+    pub(crate) fn wants_check(&self) -> bool {
+        self.checks_left > 0
     }
 
     /// Returns whether it was there already.

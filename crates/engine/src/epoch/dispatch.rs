@@ -1,7 +1,7 @@
 //! An epoch's first step.
 //!
 //! A shard's reader sends each call to the owner of its ID and to the owner of its root at once. So
-//! a call runs before it is known to be new, and is cancelled if it was not: see
+//! a call usually runs before it is known to be new, and is cancelled if it was not: see
 //! [`dedup`](crate::epoch::dedup). Deferred calls come from the owners of their IDs, and the copies
 //! that they need from the owners of those entities.
 
@@ -67,6 +67,7 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
                 let is_traced = ticket & Request::TRACED != 0;
                 let history = DeferralHistory { is_traced, ..DeferralHistory::default() };
                 send_call(Order::new(slot), hash, history, call.into(), cx);
+                cx.outbox.summary.has_new_calls = true;
             }
             // A check goes last, so that it finds a first attempt that is in the same epoch.
             let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };

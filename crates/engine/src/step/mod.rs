@@ -58,6 +58,12 @@ pub struct EpochInput {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepSummary {
     pub(crate) stamp: Option<Stamp>,
+    /// New calls were sent to their roots.
+    pub(crate) has_new_calls: bool,
+    /// Some worker would not know a repeat, so new calls must wait a step for the check of their IDs.
+    pub(crate) wants_id_check: bool,
+    /// Some read has lost its state before, so the epoch must wait another step before it runs anything.
+    pub(crate) waits_for_read: bool,
     /// The calls that were not admitted.
     pub(crate) cancelled: Vec<Order>,
     /// The transactions with invalid visits.
@@ -95,6 +101,9 @@ impl StepSummary {
     /// Order and grouping do not matter, but each worker's summary must be merged exactly once.
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
+        self.has_new_calls |= other.has_new_calls;
+        self.wants_id_check |= other.wants_id_check;
+        self.waits_for_read |= other.waits_for_read;
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);
         self.late_failures.extend(&other.late_failures);

@@ -9,7 +9,7 @@
 //! | `call ID ENTITY FUNCTION [ARGUMENT..]` | add a call to the next epoch's input |
 //! | `epoch` | run an epoch, and print what the workers send, except calls and dispositions |
 //! | `epoch checks` | the same, and count the visits that owners run |
-//! | `forget` | make the roots' owners forget which calls they have seen, as a restart does |
+//! | `forget` | make the roots' owners forget which calls they have seen, as many later calls do |
 //! | `replay` | run every epoch again, with entities placed by their first letter, and print their steps |
 
 mod market;
