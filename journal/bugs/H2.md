@@ -8,7 +8,7 @@
 
 An upload shows no progress. So a worker whose large writes hang looks like one that has the largest part while the store is slow for all. We used to evict the first such worker, and to spare its heirs. That was wrong for the first if the store was slow, and for an heir if its writes hung too.
 Now the same rule holds for all of them. A late worker that passes its tests is spared for as long as its part would take at the others' rate, up to two minutes. But the rate of a small part says little about a large one.
-So once the part is 6 s late, the coordinators ask a member that has saved its own to write an object of the same size. If that takes under 6 s, plus 1 s for each 10 MiB, the late worker is no longer spared, and goes 7 s later. If not, one more member tries.
+So once the part is 6 s late, the coordinators ask a member that has saved its own to write an object of the same size. If that takes under 6 s, plus 1 s for each 10 MiB, the late worker is no longer spared, and goes 7 s later. If not, one more member tries. For a part of over 32 MiB, the test writes only that much, and needs the same rate.
 Uploads in parts would show progress, but need more of S3, and leave users' data in unfinished uploads. A large test by the late worker itself would only compete with its own upload.
 
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `ReadOnlyStore`, `StuckStore`, and `Outage(Store)`, which must evict nobody. `a_worker_that_may_have_the_only_copy_of_its_partitions_keeps_them_while_it_runs` covers the exception.
@@ -22,7 +22,7 @@ In a view's first checkpoint the others wait for the first worker's part, which 
 The two earlier tests of a slow store now also tell the rig that large tests fail, since the rig had no store. The two minutes now count from the start of the upload, so one of them expects its last eviction 5 s sooner.
 
 **Cost.** The store may hold one more object, `write-test`, of 10 kB. Each worker writes it once a second while an epoch or a checkpoint is over 2 s late.
-A checkpoint that is over 8 s late can cost the store two more writes as large as its late part, one at a time. The tester allocates as many zeros. The object can then stay that large until the next small test.
+A checkpoint that is over 8 s late can cost the store two more writes as large as its late part, of at most 32 MiB and one at a time. The tester allocates as many zeros. The object can then stay that large until the next small test.
 The heartbeat and its answer each have one more field.
 
 **Still open.** If the large writes of both testers hang or are slow too, the store looks slow. A worker whose uploads hang then stays for up to two minutes, if its part is many times as large as any other. That now holds for the first such worker too.

@@ -212,7 +212,7 @@ impl Coordinator {
             .any(|it| it.self_check.cpu_probe_slowdown > Some(TUNING.detection.slowdown))
     }
 
-    /// The size of the object with which this worker should test the store, if a late part calls for that.
+    /// The size of the late part for which this worker should test the store, if any.
     pub fn wants_large_test(&self, incarnation: u64) -> Option<u64> {
         let (tester, bytes) = self.suspicions.blame.large_test?;
         (tester == incarnation).then_some(bytes)

@@ -136,7 +136,7 @@ impl Heartbeat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatAnswer {
     pub wants_cpu_probe: bool,
-    /// The size of an object to test the store with.
+    /// The size of another member's late part, for which this one should test the store.
     pub wants_large_test: Option<u64>,
     pub clock: CoordinatorClock,
 }

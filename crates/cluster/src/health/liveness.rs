@@ -53,7 +53,7 @@ pub struct Tick {
     pub cpu_probe: bool,
     /// Write an object to the store and read it back, and then call [`Liveness::store_tested`].
     pub store_test: bool,
-    /// Write an object of this size, and then call [`Liveness::large_test_finished`], even if that is late.
+    /// Test the store for a late part of this size, and then call [`Liveness::large_test_finished`].
     pub large_test: Option<u64>,
     /// The peers, by incarnation, that have just stopped answering. Pass them to the worker.
     pub fallen_silent: Vec<u64>,

@@ -134,6 +134,8 @@ pub struct Detection {
     pub(crate) slow_save: Duration,
     /// How many members try that for one checkpoint. The first may have the same fault.
     pub(crate) max_large_tests: usize,
+    /// The most that such a test writes, since its worker may have little memory to spare.
+    pub(crate) max_large_test_bytes: u64,
     /// The longest that a slow store excuses a part.
     pub(crate) slow_store: Duration,
     /// An eviction for a stall counts as at least this many failures. The worker's probes may have
@@ -184,6 +186,7 @@ pub(super) const DETECTION: Detection = Detection {
     min_save_rate: 10 << 20,
     slow_save: ms(6000),
     max_large_tests: 2,
+    max_large_test_bytes: 32 << 20,
     slow_store: ms(120_000),
     stall_failures: 3,
     stall_relapse: ms(60_000),
@@ -197,8 +200,10 @@ impl Detection {
         Duration::from_secs(bytes / self.min_save_rate)
     }
 
-    /// How long a large test of the store may take.
-    pub fn large_test_timeout(&self, bytes: u64) -> Duration {
-        self.slow_save + self.save_allowance(bytes)
+    /// The size and the timeout of the test for a late part. A test that is smaller must have the same rate.
+    pub fn large_test(&self, part_bytes: u64) -> (u64, Duration) {
+        let bytes = part_bytes.min(self.max_large_test_bytes);
+        let share = bytes.max(1) as f64 / part_bytes.max(1) as f64;
+        (bytes, (self.slow_save + self.save_allowance(part_bytes)).mul_f64(share))
     }
 }

@@ -307,7 +307,7 @@ impl Rig {
             worker.liveness.large_test_finished(!worker.fails_large_tests);
         }
         if let Some(bytes) = tick.large_test {
-            let timeout = TUNING.detection.large_test_timeout(bytes);
+            let (bytes, timeout) = TUNING.detection.large_test(bytes);
             worker.large_test_ends =
                 Some(now + if worker.fails_large_tests { timeout } else { ROUND });
             worker.large_tests.push(bytes);

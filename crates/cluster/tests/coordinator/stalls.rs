@@ -1,7 +1,7 @@
 //! Whom a stall is blamed on. The simulator has the stalls that need real workers.
 
 use epochwright_cluster::EngineState::{Blocked, Calling, Computing, Responsive};
-use epochwright_cluster::{Activity, Wait};
+use epochwright_cluster::{Activity, TUNING, Wait};
 
 use crate::COORDINATORS;
 use crate::rig::Node::{Log, Store, Worker};
@@ -218,6 +218,12 @@ fn a_slow_store_evicts_nobody_and_gets_only_two_large_tests() {
     for (millis, count) in [(7000, 0), (5000, 1), (100_000, 2)] {
         assert_eq!((rig.run(millis), tests(&rig)), (0, vec![5_000_000; count]));
     }
+}
+
+#[test]
+fn the_test_for_a_huge_part_takes_little_memory_and_needs_the_same_rate() {
+    let (bytes, timeout) = TUNING.detection.large_test(1000 << 20);
+    assert_eq!((bytes >> 20, timeout.as_millis()), (32, 106_000 * 32 / 1000));
 }
 
 #[test]

@@ -52,7 +52,7 @@ struct Shared {
     was_member: AtomicBool,
     is_cut_off: AtomicBool,
     store_test_is_due: Notify,
-    /// The size of the last large test of the store that has fallen due.
+    /// The size of the last late part for which a large test of the store has fallen due.
     large_tests: watch::Sender<u64>,
     /// By address, the last clock that each coordinator has shown, and when it arrived.
     clocks: Mutex<BTreeMap<String, Option<(CoordinatorClock, Instant)>>>,
@@ -242,8 +242,7 @@ impl HealthReporter {
         let (shared, mut due) = (Arc::clone(&self.shared), self.shared.large_tests.subscribe());
         self.runtime.spawn(async move {
             while due.changed().await.is_ok() {
-                let bytes = *due.borrow_and_update();
-                let limit = TUNING.detection.large_test_timeout(bytes);
+                let (bytes, limit) = TUNING.detection.large_test(*due.borrow_and_update());
                 let passed = timeout(limit, test(bytes)).await == Ok(true);
                 tracing::info!(
                     bytes,
