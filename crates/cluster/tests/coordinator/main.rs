@@ -695,16 +695,16 @@ fn a_stuck_member_is_asked_again_after_both_coordinators_have_restarted() {
 #[test]
 fn restarted_coordinators_do_not_plan_a_move_that_does_not_fit_over_and_over() {
     let mut rig = Rig::running(3);
-    (rig.workers[1].preloads, rig.workers[1].lacks_memory) = (false, true);
-    (rig.workers[0].preloads, rig.workers[2].leaving) = (false, true);
+    rig.workers.iter_mut().for_each(|it| (it.preloads, it.lacks_memory) = (false, true));
+    rig.workers[2].leaving = true;
     rig.run(1000);
     (0..2).for_each(|coordinator| rig.restart_coordinator(coordinator));
     let mut plans = vec![rig.intent.clone().unwrap()];
-    for round in 0..30 {
+    for round in 0..10 {
         // The load keeps changing, and with it the best plan.
-        let work = |id: usize| if id / 342 == round % 2 { 9.0 } else { 1.0 };
+        let work = |id: usize| if id % 3 == round % 2 { 0.0 } else { 1.0 };
         rig.work = Some((0..1024).map(work).collect());
-        for _ in 0..50 {
+        for _ in 0..150 {
             assert_eq!(rig.run(100), 0);
             plans.extend(rig.intent.clone());
         }
