@@ -21,4 +21,4 @@ The new question is tested by `a_group_counts_only_once_it_has_peered_and_lacks_
 It read the new rule, and found no state in which an OSD that lacks an object counts. The cases that first showed L13, H25, H34, H35 and H36 still hold. That of H35 was run twice, since the first run did not see the moment for its power cut.
 Two tests had become less strict, and were mended. One could count the new OSD's start among the failed starts of the old one. The other looked only once for a damaged monitor, and could have missed it between two restarts.
 A second check read both mended tests, and found no new way for them to fail by chance. It did not run them.
-A third check compared both with commit 161bbe7c, and found them as strict. The old OSD must still start twice on its old disk, and the damaged monitor must not be seen running at any look in 5 s.
+A third check compared both with commit 161bbe7c, and found them as strict. The old OSD must still start twice on its old disk, and the damaged monitor must not be seen running at any look in 5 s. Both passed, in one run.
