@@ -26,7 +26,14 @@ pub(crate) fn hashes(files: impl IntoIterator<Item = TokenStream>) -> Vec<(Strin
     for mut file in files.into_iter().filter_map(|code| syn::parse2::<syn::File>(code).ok()) {
         source.visit_file_mut(&mut file);
     }
-    source.decoded.iter().map(|name| (name.clone(), source.hash(name))).collect()
+    let (items, names) = (source.link(), Vec::from_iter(source.items.keys()));
+    let index = |name: &String| names.binary_search(&name).ok();
+    let hash = |name: &String| {
+        let (inside, _) = reach(&items, Vec::from_iter(index(name)), true);
+        let customized = inside.iter().filter_map(|at| source.customized.get(names[*at]));
+        reach(&items, customized.flatten().filter_map(index).collect(), false).1
+    };
+    source.decoded.iter().map(|name| (name.clone(), hash(name))).collect()
 }
 
 #[derive(Default)]
@@ -105,35 +112,49 @@ impl Source {
         }
     }
 
-    fn hash(&self, name: &str) -> u64 {
-        let inside = self.reach([name].into(), |it, _| it.is_type);
-        let customized = inside.into_iter().filter_map(|it| self.customized.get(it)).flatten();
-        let counts = |it: &Definition, all: &BTreeSet<&str>| {
-            it.owner.as_ref().is_none_or(|owner| all.contains(&owner[..]))
+    /// Gives each definition the indexes of the names that it uses, which are far quicker to follow.
+    fn link(&self) -> Vec<Vec<Linked>> {
+        let indexes = BTreeMap::from_iter(self.items.keys().zip(0..));
+        let index = |name: &String| indexes.get(name).copied();
+        let link = |it: &Definition| Linked {
+            hash: it.hash,
+            is_type: it.is_type,
+            names: it.names.iter().filter_map(index).collect(),
+            owner: it.owner.as_ref().and_then(index),
         };
-        let all = self.reach(customized.map(|it| &it[..]).collect(), counts);
-        self.of(&all).filter(|it| counts(it, &all)).fold(0, |sum, it| sum.wrapping_add(it.hash))
+        self.items.values().map(|all| all.iter().map(link).collect()).collect()
     }
+}
 
-    fn of<'a>(&'a self, names: &BTreeSet<&str>) -> impl Iterator<Item = &'a Definition> {
-        names.iter().filter_map(|name| self.items.get(*name)).flatten()
-    }
+struct Linked {
+    hash: u64,
+    is_type: bool,
+    names: Vec<usize>,
+    owner: Option<usize>,
+}
 
-    /// These names, and all that their definitions lead to.
-    fn reach<'a>(
-        &'a self,
-        mut all: BTreeSet<&'a str>,
-        counts: impl Fn(&Definition, &BTreeSet<&str>) -> bool,
-    ) -> BTreeSet<&'a str> {
-        loop {
-            let named = self.of(&all).filter(|it| counts(it, &all)).flat_map(|it| &it.names);
-            let new = Vec::from_iter(named.map(|it| &it[..]).filter(|it| !all.contains(it)));
-            if new.is_empty() {
-                return all;
+/// All the names that those in `open` lead to, and the sum of their definitions' hashes.
+fn reach(items: &[Vec<Linked>], mut open: Vec<usize>, only_types: bool) -> (Vec<usize>, u64) {
+    let (mut all, mut sum, mut is_reached) = (Vec::new(), 0u64, vec![false; items.len()]);
+    // By the owner that has not been reached yet.
+    let mut waiting = BTreeMap::<usize, Vec<&Linked>>::new();
+    while let Some(name) = open.pop() {
+        if std::mem::replace(&mut is_reached[name], true) {
+            continue;
+        }
+        all.push(name);
+        let own = items[name].iter().filter(|it| it.is_type || !only_types);
+        for item in own.chain(waiting.remove(&name).unwrap_or_default()) {
+            match item.owner.filter(|owner| !is_reached[*owner]) {
+                Some(owner) => waiting.entry(owner).or_default().push(item),
+                None => {
+                    sum = sum.wrapping_add(item.hash);
+                    open.extend_from_slice(&item.names);
+                }
             }
-            all.extend(new);
         }
     }
+    (all, sum)
 }
 
 impl VisitMut for Source {
@@ -215,6 +236,7 @@ mod tests {
         impl From<u8> for Stage { fn from(_: u8) -> Self { numbering } }
         impl Display for Stage { fn fmt() { wording } }
         impl Line { fn usual() { namesake } }
+        struct Fees;
         fn checkout() { unrelated }
     "#;
 
