@@ -12,13 +12,20 @@ Before any of those runs, the gateway walks the JSON along with its types, and r
 **Cost.** The checks of such functions pass between two threads. They can no longer be sent `1e9999` as a `Decimal`. The walk took 0.03 s for each MB of ordinary records, and up to 0.35 s if each has a text that looks like an exponent.
 
 **A second fix.** Other C code that ignores signals still held the interpreter's lock until it ended, as when a check made the `Decimal` from a text. Now such checks run in another process (`_check_limit.py`).
-The signal still stops most. Otherwise the kernel ends that process 40 ms of CPU time later, or the gateway does if the check is blocked, and the call gets `retry`. So does a call whose check crashes.
+The signal still stops most. Otherwise the gateway has that process killed about 40 ms of CPU time later, and the call gets `retry`. So does a call whose check crashes.
 A new process is forked from a template, which was forked from the gateway before that had threads or sockets. Both end with the gateway. The limit now also covers a record's own `__hash__` and `__eq__`, and a dataclass's descriptors.
-The tests are `test_so_does_one_that_no_signal_stops_and_its_process_ends_with_the_gateway` and the one after it.
+The tests are `test_so_does_one_that_no_signal_stops_and_its_process_ends_with_the_gateway` and the two after it.
 
 It costs a gateway with such checks two more processes, which share most of its memory, and a message each way for each check. A replaced process starts with empty caches.
+On a busy machine, one gateway took 15,000 to 19,000 calls a second of a function with a trivial `__post_init__`, where it had taken about 35,000. Other functions are as fast as before.
 
-**Limits.** Threads that the application started while it loaded are not in the forked process, so a check that waits for one always gets `retry`. A gateway whose template was killed exits when it next needs it.
+**Limits.** Threads that the application started while it loaded are not in the forked process, so a check that waits for one always gets `retry`. A gateway whose template was killed exits at its next such check.
 Other calls still wait for a slow check, up to the reserve: 2 s of CPU time, or 20 s if it blocks.
 
-**Attacked.** Only by the author of the second fix. Four clients sent 160 different huge numbers, and each got `retry`. Other calls waited 3.2 s at most. The checking process was also killed and frozen from outside, and calls went on.
+**Attacked.** The author of the second fix had four clients send 160 different huge numbers, and each got `retry`. Other calls waited 3.2 s at most. The checking process was also killed and frozen from outside, and calls went on.
+An independent check killed, stopped and upgraded such a gateway, whose application had a thread, pydantic and NumPy. The two processes held no port, and 12 to 20 MB each. It found four faults, which are mended:
+
+- The CPU time of NumPy's spinning threads was charged to the check, so a valid call got `retry` for 8 s. Now only the main thread's counts.
+- A process that was killed from outside cost the whole reserve, so the next call waited 8 s. Now it costs the time that was used.
+- If all three processes were frozen and the gateway was then killed, `up` took the template for the gateway, and never restarted that. Now the kernel kills both with their parent.
+- Such calls were over four times slower than before, at 8,000 a second. The gateway's threads now ask the process themselves, in turn.

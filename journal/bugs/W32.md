@@ -12,3 +12,4 @@
 
 **Attacked.** An independent check tried 40 kinds of value. A dict whose keys were records made the export fail. The keys `1` and `"1"` got one name, and a `Raw` that held 53 was printed as 5, since its byte is also JSON.
 These are mended, and are in the test. A value that is nested too deep for the walk is encoded as before. Two keys that are both NaN still get one name.
+A second check confirmed, by reading, that only `export` calls the slower walk.

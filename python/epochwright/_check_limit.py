@@ -14,18 +14,20 @@ Retries would keep the reserve empty, so a stopped check runs again only once it
 import contextlib
 import functools
 import inspect
+import marshal
 import os
-import queue
+import select
 import signal
 import socket
 import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from multiprocessing.connection import Connection
+from pathlib import Path
 from types import FunctionType
-from typing import Any, NamedTuple, NoReturn
+from typing import NamedTuple
 
 from ._collisions import huge_decimal_finder
 from ._declaration import Function
@@ -41,6 +43,7 @@ _SHARE_OF_WALL_TIME = 0.1
 #: How long a check may go on beyond its time, before its process is ended.
 _GRACE_SECONDS = 2 * _ALLOWANCE_SECONDS
 _MAX_REMEMBERED = 1024
+_PR_SET_PDEATHSIG = 1
 #: Taken before they are guarded, since the signal's handler runs inside the check.
 _CLOCKS = (time.monotonic, time.thread_time)
 
@@ -83,31 +86,39 @@ def _has_hook(cls: type) -> bool:
     return getattr(getattr(cls, "_missing_", None), "__module__", "enum") != "enum"
 
 
-def run_beside(gateway: Callable[[], NoReturn], functions: Iterable[Function]) -> NoReturn:
-    """Starts the gateway, which ends the process, and has these functions' checks done for it."""
+def limit(functions: Iterable[Function]) -> None:
+    """Hands these functions' checks to a checker. It forks, so the gateway must start after it."""
     checks = {function.native: _check_of(function) for function in functions}
-    checker, reserve = _Checker([*checks.values()]), _Reserve()
-    # A queue takes them in turn, which a lock would not.
-    questions: queue.SimpleQueue[tuple[int, bytes, Any]] = queue.SimpleQueue()
+    checker, reserve, turns = _Checker([*checks.values()]), _Reserve(), _FairLock()
 
     def ask(index: int, arguments: bytes) -> str | None:
-        answers: queue.SimpleQueue[_Answer] = queue.SimpleQueue()
-        questions.put((index, arguments, answers))
-        if (answer := answers.get()).was_stopped:
+        with turns:
+            answer = reserve.answer(functools.partial(checker.run, index), arguments)
+        if answer.was_stopped:
             raise TimeoutError
         return answer.problem
 
     for index, function in enumerate(checks):
         function.limit_check(functools.partial(ask, index))
-    threading.Thread(target=gateway, daemon=True).start()
-    try:
-        while True:
-            index, arguments, answers = questions.get()
-            answers.put(reserve.answer(functools.partial(checker.run, index), arguments))
-    except BaseException as error:
-        print(f"error: cannot start a process to check arguments: {error!r}", file=sys.stderr)
-    finally:
-        os._exit(1)
+
+
+class _FairLock:
+    """Threads get it in the order of their asking, so one batch's checks starve no other's."""
+
+    def __init__(self) -> None:
+        self._guard = threading.Lock()
+        #: Each thread locks one of its own, which the next thread waits for.
+        self._last = self._holders = threading.Lock()
+
+    def __enter__(self) -> None:
+        (own := threading.Lock()).acquire()
+        with self._guard:
+            previous, self._last = self._last, own
+        previous.acquire()
+        self._holders = own
+
+    def __exit__(self, *_: object) -> None:
+        self._holders.release()
 
 
 def _check_of(function: Function) -> _Check:
@@ -156,39 +167,63 @@ class _Checker:
         self._template, theirs = _socket_pair()
         _fork(functools.partial(_fork_checkers, theirs, checks), self._template)
         theirs.close()
-        self._connection = self._replace()
+        self._start()
 
     def run(self, index: int, arguments: bytes, seconds: float) -> _Answer:
+        began = _CLOCKS[0]()
         with contextlib.suppress(OSError, EOFError):
-            self._connection.send((index, arguments, seconds))
-            if self._connection.poll((seconds + _GRACE_SECONDS) / _SHARE_OF_WALL_TIME):
-                return _Answer(*self._connection.recv())
+            self._connection.send_bytes(marshal.dumps((index, arguments, seconds)))
+            if self._answers_within(seconds + _GRACE_SECONDS):
+                return _Answer(*marshal.loads(self._connection.recv_bytes()))
         self._connection.close()
-        self._connection = self._replace()
-        return _Answer(None, True, seconds)
+        self._start()
+        return _Answer(None, True, min(_CLOCKS[0]() - began, seconds))
 
-    def _replace(self) -> Connection:
-        self._template.sendall(b".")
-        _, descriptors, _, _ = socket.recv_fds(self._template, 1, 1)
-        if not descriptors:
-            raise EOFError("its template has ended")
-        return Connection(descriptors[0])
+    def _answers_within(self, seconds: float) -> bool:
+        # The connection's own `poll` takes longer than most checks.
+        (link := select.poll()).register(self._connection, select.POLLIN)
+        began = None
+        while not link.poll(1000 * _ALLOWANCE_SECONDS):
+            now = (_CLOCKS[0](), _main_thread_seconds(self._process))
+            if _used(began := began or now, now) + _ALLOWANCE_SECONDS >= seconds:
+                return False
+        return True
+
+    def _start(self) -> None:
+        try:
+            self._template.sendall(b".")
+            process, (descriptor,), _, _ = socket.recv_fds(self._template, 32, 1)
+        except (OSError, ValueError):
+            print("error: cannot start a process to check arguments", file=sys.stderr)
+            os._exit(1)
+        self._process, self._connection = int(process), Connection(descriptor)
+
+
+def _main_thread_seconds(process: int) -> float:
+    """Its CPU time, without that of the threads that a library such as NumPy keeps spinning."""
+    fields = Path(f"/proc/{process}/task/{process}/stat").read_bytes().rpartition(b")")[2].split()
+    user, system = map(int, fields[11:13])
+    return (user + system) / os.sysconf("SC_CLK_TCK")
+
+
+def _used(began: Sequence[float], now: Sequence[float]) -> float:
+    """Each has a wall time and a CPU time."""
+    return max(now[1] - began[1], (now[0] - began[0]) * _SHARE_OF_WALL_TIME)
 
 
 def _fork_checkers(gateway: socket.socket, checks: list[_Check]) -> None:
     """Replaces the checker whenever the gateway asks, and ends with the gateway."""
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.SIG_IGN)
-    # The application's own handlers would keep a checker alive, or reap it.
-    for number in (signal.SIGPROF, signal.SIGCHLD):
-        signal.signal(number, signal.SIG_DFL)
+    # The application's own handler would reap a checker.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     is_wanted = gateway.recv(1)
     while is_wanted:
         ours, theirs = _socket_pair()
         checker = _fork(functools.partial(_serve, ours, checks), gateway, theirs)
         try:
             with ours, theirs:
-                socket.send_fds(gateway, [b"."], [theirs.fileno()])
+                socket.send_fds(gateway, [b"%d" % checker], [theirs.fileno()])
             is_wanted = gateway.recv(1)
         finally:
             os.kill(checker, signal.SIGKILL)
@@ -199,8 +234,8 @@ def _serve(link: socket.socket, checks: list[_Check]) -> None:
     gateway, timer = Connection(link.detach()), _Timer()
     signal.signal(signal.SIGALRM, timer.interrupt)
     while True:
-        index, arguments, seconds = gateway.recv()
-        gateway.send(tuple(timer.run(checks[index], arguments, seconds)))
+        index, arguments, seconds = marshal.loads(gateway.recv_bytes())
+        gateway.send_bytes(marshal.dumps(tuple(timer.run(checks[index], arguments, seconds))))
 
 
 def _socket_pair() -> tuple[socket.socket, socket.socket]:
@@ -217,12 +252,21 @@ def _fork(work: Callable[[], None], *not_for_it: socket.socket) -> int:
     try:
         for link in not_for_it:
             link.close()
+        _end_with_parent()
         with contextlib.suppress(EOFError, ConnectionError):
             work()
     except BaseException:
         traceback.print_exc()
     finally:
         os._exit(0)
+
+
+def _end_with_parent() -> None:
+    """A frozen process would not notice that its socket is closed, and `up` would adopt it."""
+    with contextlib.suppress(ImportError):
+        import ctypes
+
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
 
 
 class _Timer:
@@ -239,8 +283,6 @@ class _Timer:
         self._began = [clock() for clock in _CLOCKS]
         # The signal repeats, in case time is left or the code catches everything.
         signal.setitimer(signal.ITIMER_REAL, seconds, _ALLOWANCE_SECONDS)
-        # This one has no handler, so it ends the process.
-        signal.setitimer(signal.ITIMER_PROF, seconds + _GRACE_SECONDS)
         try:
             self._is_checking = True
             problem = check(arguments)
@@ -248,8 +290,7 @@ class _Timer:
             pass
         finally:
             self._is_checking = False
-        for timer in (signal.ITIMER_REAL, signal.ITIMER_PROF):
-            signal.setitimer(timer, 0)
+        signal.setitimer(signal.ITIMER_REAL, 0)
         return _Answer(problem, self._was_stopped, self._used())
 
     def interrupt(self, *_: object) -> None:
@@ -258,5 +299,4 @@ class _Timer:
             raise _TimeIsUp
 
     def _used(self) -> float:
-        wall, cpu = (clock() - began for clock, began in zip(_CLOCKS, self._began, strict=True))
-        return max(cpu, wall * _SHARE_OF_WALL_TIME)
+        return _used(self._began, [clock() for clock in _CLOCKS])

@@ -80,24 +80,21 @@ def main() -> NoReturn:
     _prepare_process()
     if "worker" in words:
         _output.divert()
-
-    def run() -> NoReturn:
-        succeeded = False
-        try:
-            succeeded = _native.main(app, ["epochwright", *words], sys.executable, again, copy)
-            sys.stdout.flush()
-        except BaseException:
-            traceback.print_exc()
-        finally:
-            # The runtime's threads may still be in the interpreter, so it must not be finalized.
-            os._exit(0 if succeeded else 1)
-
     if words[:1] == ["gateway"]:
         entities = filter(is_entity_type, _subclasses(Entity))
         functions = (it for entity in entities for it in declare(entity).values())
         if limited := [*filter(_check_limit.runs_own_code, functions)]:
-            _check_limit.run_beside(run, limited)
-    run()
+            _check_limit.limit(limited)
+
+    succeeded = False
+    try:
+        succeeded = _native.main(app, ["epochwright", *words], sys.executable, again, copy)
+        sys.stdout.flush()
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        # The runtime's threads may still be in the interpreter, so it must not be finalized.
+        os._exit(0 if succeeded else 1)
 
 
 def _fix_environment() -> None:

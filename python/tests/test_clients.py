@@ -124,6 +124,7 @@ def test_a_function_whose_calls_fill_the_client_holds_up_no_other(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr("epochwright._rooms.MAX_IN_FLIGHT", 1)
+    monkeypatch.setattr("epochwright._rooms._WAIT_SECONDS", None)
     with Client(NOBODY, timeout=2) as client:
         stuck = client.queue(Wallet, "ada").deposit(1)
         client.queue("wallet", "ada").other()

@@ -3,7 +3,10 @@
 import contextlib
 import functools
 import json
+import os
 import signal
+import subprocess
+import sys
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -118,12 +121,13 @@ def test_a_slow_check_gets_retry_and_other_calls_go_on(tmp_path: Path) -> None:
 def test_so_does_one_that_no_signal_stops_and_its_process_ends_with_the_gateway(
     tmp_path: Path,
 ) -> None:
-    def processes_with(line: bytes) -> int:
-        count = 0
+    def processes_with(line: bytes) -> list[int]:
+        found = []
         for file in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                count += (file / "cmdline").read_bytes() == line
-        return count
+                if (file / "cmdline").read_bytes() == line:
+                    found.append(int(file.name))
+        return found
 
     (app := tmp_path / "app.py").write_text(APP)
     with (
@@ -139,9 +143,38 @@ def test_so_does_one_that_no_signal_stops_and_its_process_ends_with_the_gateway(
                 assert json.load(reply)["outcome"] == "retry"
         assert door.count(number={"text": "2"}) == "2"
         line = Path(f"/proc/{cluster.node('gateway-0')['pid']}/cmdline").read_bytes()
-        assert processes_with(line) == 3
+        assert len(processes := processes_with(line)) == 3
+        for process in processes:
+            os.kill(process, signal.SIGSTOP)
         cluster.signal("gateway-0", signal.SIGKILL)
         wait_until(lambda: not processes_with(line))
+
+
+CHECKER = """
+import hashlib, os, threading
+from epochwright import _check_limit
+
+def check(arguments):
+    if arguments == b"crash":
+        os.kill(os.getpid(), 9)
+    work = ("sha256", b"", b"", 3_000_000)
+    (thread := threading.Thread(target=hashlib.pbkdf2_hmac, args=work)).start()
+    thread.join()
+
+_check_limit._SHARE_OF_WALL_TIME = 1e-6
+checker = _check_limit._Checker([check])
+"""
+
+
+@pytest.mark.parametrize(
+    "claim",
+    [
+        pytest.param("checker.run(0, b'crash', 100).seconds < 100", id="a crash"),
+        pytest.param("not checker.run(0, b'', 0.2).was_stopped", id="another thread"),
+    ],
+)
+def test_a_check_is_charged_only_for_its_own_time(claim: str) -> None:
+    subprocess.run([sys.executable, "-c", f"{CHECKER}assert {claim}"], check=True, timeout=120)
 
 
 def test_other_code_that_decoding_runs_is_limited_too() -> None:
