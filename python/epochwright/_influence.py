@@ -98,7 +98,7 @@ class Influence:
                 bound, mentioned = names.pop(statement)
                 needed |= mentioned | bound & changeable
         # Logging a lazy setting reads it, and functions then get the value that it has kept.
-        self._loggers = {
+        self._loggers: set[ast.stmt] = {
             statement
             for statement in names
             if isinstance(statement, ast.Expr)
@@ -106,6 +106,7 @@ class Influence:
             if isinstance(it, ast.Attribute) and it.attr in needed
             if needed & changeable & {*_mentioned(it, (), has_modules)}
         }
+        self._loggers |= _lazy_readers(names, live, needed)
         may_find_any = has_modules and not needed.isdisjoint(FINDS_FUNCTIONS)
         self._is_known = is_known and not sources.files and not may_find_any
 
@@ -121,6 +122,33 @@ class Influence:
         """Those of all its code, and those that can reach a function."""
         everything = _words(it for body in self._bodies.values() for it in body)
         return everything, _words(self._slice) if self._is_known else everything
+
+
+def _lazy_readers(
+    others: Mapping[ast.stmt, tuple[set[str], set[str]]], live: list[ast.stmt], needed: set[str]
+) -> set[ast.stmt]:
+    """Those of `others` that may run a property that functions use, also through other functions.
+
+    `others` are the statements outside the slice, with the names that they bind and mention.
+    """
+    methods = {
+        it.name
+        for statement in live
+        for it in ast.walk(statement)
+        if isinstance(it, ast.FunctionDef) and (it.decorator_list or it.name == "__getattr__")
+    }
+    lazy = needed if "__getattr__" in methods else needed & methods
+    readers: set[ast.stmt] = set()
+    found = {
+        statement
+        for statement in others
+        if any(isinstance(it, ast.Attribute) and it.attr in lazy for it in ast.walk(statement))
+    }
+    while found:
+        readers |= found
+        called = {name for it in found for name in others[it][0]}
+        found = {it for it, (_, mentioned) in others.items() if mentioned & called} - readers
+    return readers
 
 
 def _words(statements: Iterable[ast.stmt]) -> Words:

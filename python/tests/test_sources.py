@@ -517,6 +517,12 @@ def test_what_no_function_depends_on_is_not_in_the_version(
             "ALL = Lazy()\nlogging.debug('%s', ALL.fee)",
             "ALL.fee",
         ),
+        (
+            "import functools, logging\nclass Lazy:\n"
+            " @functools.cached_property\n def fee(self): return read()\n"
+            "ALL = Lazy()\ndef show(): logging.debug('%s', ALL.fee)\ndef start(): show()\nstart()",
+            "ALL.fee",
+        ),
         ("def get(): import settings as it; return it", "vars(get())['FE' + 'E']"),
         pytest.param(
             "FEES = [it for it in os.environ.items() if it[0].isupper()]",
@@ -663,14 +669,66 @@ def test_what_the_helm_chart_sets_for_each_pod_is_not_in_the_version(
     assert version(tmp_path / "app.py") == before
 
 
-@pytest.mark.xfail(strict=True, reason="W36: only the files that it reads count")
-@pytest.mark.parametrize("look", ["PATH.exists()", "[it.name for it in PATH.parent.glob('*.txt')]"])
+@pytest.mark.xfail(strict=True, reason="W5: what is only given to a logger does not count")
+def test_a_log_level_that_a_result_depends_on_is_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = "import logging, os\nlog = logging.getLogger()\nlog.setLevel(os.environ['LEVEL'])\n"
+    write(tmp_path, {"app.py": source + ENTITY.format("return log.isEnabledFor(10)")})
+    monkeypatch.setenv("LEVEL", "INFO")
+    before = version(tmp_path / "app.py")
+    monkeypatch.setenv("LEVEL", "DEBUG")
+    assert version(tmp_path / "app.py") != before
+
+
+NOT_SEEN = pytest.mark.xfail(strict=True, reason="W36: it is not seen")
+
+
+@pytest.mark.parametrize(
+    "look",
+    [
+        "PATH.exists()",
+        "os.path.isfile(PATH)",
+        "[it.name for it in PATH.parent.glob('*.txt')]",
+        "__import__('glob').glob('*.txt', root_dir=PATH.parent)",
+        "os.listdir(PATH.parent / 'flags')",
+        "[it.name for it in (PATH.parent / 'flags').iterdir() if it.is_file()]",
+        "[*os.walk(PATH.parent / 'flags')]",
+        "open(PATH.with_name('old'), 'r+').read()",
+        pytest.param("PATH.with_name('new').is_dir()", marks=NOT_SEEN),
+        pytest.param("os.listdir(PATH.parent)", marks=NOT_SEEN),
+        pytest.param("os.popen(f'cat {PATH.parent}/old').read()", marks=NOT_SEEN),
+    ],
+)
 def test_which_data_files_exist_is_in_the_version(tmp_path: Path, look: str) -> None:
     source = READING.format(look) + ENTITY.format("return FEES")
-    write(tmp_path, {"app.py": source, "bank/__init__.py": ""})
+    write(tmp_path, {"app.py": source, "bank/__init__.py": "", "bank/flags/a": "", "bank/old": "1"})
     before = version(tmp_path / "app.py")
-    write(tmp_path, {"bank/fee.txt": ""})
+    write(tmp_path, {"bank/fee.txt": "", "bank/flags/b": "", "bank/old": "2", "bank/new/a": ""})
     assert version(tmp_path / "app.py") != before
+
+
+def test_files_that_it_passes_over_or_makes_itself_are_not(tmp_path: Path) -> None:
+    source = """
+import os, pathlib
+HERE = pathlib.Path(__file__).parent
+def load():
+    if not (HERE / "logs").exists(): (HERE / "logs").mkdir()
+    if not (HERE / "ready").exists(): (HERE / "ready").touch()
+    found = [*HERE.glob("*.flag"), os.listdir(HERE), os.listdir(HERE / "logs")]
+    open(HERE / f"logs/{os.getpid()}.log", "a")
+    for it in HERE.glob("*.tmp"): it.unlink()
+    with open(HERE / "starts", "r+") as starts: starts.write(starts.read() + ".")
+    rules = (it for it in (HERE / "rules").iterdir() if it.is_file() and it.suffix == ".json")
+    return found, [it.read_text() for it in rules]
+FEES = load()
+IS_VERBOSE = (HERE / "verbose").exists()
+"""
+    write(tmp_path, {"app.py": source + ENTITY.format("return FEES")})
+    write(tmp_path, {"rules/a.json": "1", "a.flag": "", "a.tmp": "", "starts": ""})
+    before = version(tmp_path / "app.py")
+    write(tmp_path, dict.fromkeys(["notes", "verbose", "rules/a.json~", ".b.flag"], ""))
+    assert version(tmp_path / "app.py") == before
 
 
 def test_swapping_two_data_files_of_one_name_changes_the_version(tmp_path: Path) -> None:
@@ -697,8 +755,9 @@ class All(rates.Settings):
 FEES = [All("APP_").fee, os.environ["COST"], open("fee").read() if os.path.exists("fee") else 0]
 FEES += [it.read_text() for it in HERE.glob("rules/*")]
 FEES += [it for it in os.environ if it.startswith("RATE_")]
+FEES += [it for it in ("gone", "added") if (HERE / it).exists()]
 """
-    files = {".env": "COST=old", "fee": "old", "own-logs/app.log": ""}
+    files = {".env": "COST=old", "fee": "old", "own-logs/app.log": "", "gone": ""}
     files |= {f"rules/{it}": it for it in "cadb"}
     write(tmp_path, {"app.py": source + ENTITY.format("return FEES"), **files})
     write(tmp_path, {"site-packages/rates.py": RATES})
@@ -711,8 +770,10 @@ FEES += [it for it in os.environ if it.startswith("RATE_")]
         Client(cluster.gateways, timeout=60) as client,
     ):
         write(tmp_path, {".env": "COST=new", "fee": "new", "rules/e": "new"})
+        (tmp_path / "gone").rename(tmp_path / "added")
         for name in ("worker-0", "worker-1", "worker-2"):
             cluster.signal(name, signal.SIGKILL)
         for name in ("worker-0", "worker-1", "worker-2"):
             cluster.revive(name)
-        assert client.entity("till", "a").f() == [*["old"] * 3, *"abcd", "RATE_A", "RATE_B"]
+        fees = [*["old"] * 3, *"abcd", "RATE_A", "RATE_B", "gone"]
+        assert client.entity("till", "a").f() == fees
