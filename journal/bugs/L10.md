@@ -24,7 +24,8 @@ With all three killed and two restarted, appends paused for 7 to 12 s in 15 of 1
 A start reads its own logs up to three times instead of once, and each peer that compares reads them too. That was 1.3 s per GiB for one reading; we have not timed gigabytes again.
 A node that is killed just after truncating a log needs both peers, and so does the first start of a folder from before this fix. The launchers of one cluster must be upgraded together.
 A restart that empties `/dev/shm`, as that of a container may, counts as a reboot. So may a crash just after the machine's clock was set back, and one of a node and its shell together in the middle of a slow start. Each replica has one more process, a waiting shell.
-Kafka's lines take up to 2 MB of memory for each broker. At 5,000 calls a second, the brokers used the same CPU time with them as without. The machine was too busy to compare latency.
+Kafka's lines take up to 2 MB of memory for each broker. We ran 5,000 calls a second for 25 s, three times with them and three times without, on a machine whose other load varied.
+The brokers used 84, 94 and 103 s of CPU with them, and 84, 71 and 87 s without. In the two pairs whose epochs we counted, the CPU time for each epoch was 9% lower and 6% higher. The median latency was no worse, and the p99 varied too much to compare.
 
 **Limits.** Only the last 1 to 2 MB of Kafka's lines are kept, which is at least 5,000 appends. A log with no append among them relies on the note of lengths, so its sidecar must have had one look meanwhile.
 A node that only crashed keeps its own branch if the replicas fork and nothing proves which was confirmed.
