@@ -19,4 +19,4 @@ The copy has the answers of `exists`, so a restarted node gets the same ones. A 
 **Still open.** The version misses folders, anything outside the application's folder, what a library or a subprocess looks for, and the other names in a listing that has code, or a file that is read or written.
 Counting those would give ordinary applications a new version for each log or backup. Three cases of the first test are expected to fail. Read the file, or raise `__version__`.
 
-**Attacked.** Only by the author of the fix, with an application that makes its own folders, marks, logs and temporary files.
+**Attacked.** Only by the author of the fix, with applications that make their own folders, marks, logs, databases and temporary files. One that made a file and then asked about it had another version at its second start, which is mended.

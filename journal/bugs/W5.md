@@ -63,7 +63,7 @@ Commit 161bbe7 already gave nodes different versions for an unused member of a c
 The members of a class that only holds settings now count one by one (`test_a_member_of_a_class_of_settings_is_in_the_version_only_if_it_may_be_used`). `POD_NAME` and `POD_IP` are left out as `HOSTNAME` is, so nothing notices a result that depends on them.
 That check also took a package in an editable install through an edit, a crash and an upgrade, on data of commit 161bbe7. Each reply came from the right code.
 A sixth ran 44 small applications against that change, and three hid a setting from the version: through a function that was assigned as a method, through `mro()`, and in a lazy property that a top-level log line read first. These are mended, with the fifth fix.
-A seventh mended one more: a lazy property of the application's own that a log line first read inside a function. The record of copies was only read.
+A seventh ran 20 more against the fifth fix, and none hid a setting. It mended one that had been noted: a lazy property of the application's own that a log line first read inside a function. The record of copies was only read.
 For Rust, an independent check built a small workspace. Its hash followed a changed dependency, from a path and from a registry, in incremental builds. It stayed the same in another folder, in a release build, with vendoring, with a new lock file, and with an unrelated member changed.
 It missed a library whose root is not in `src`, and took a member's leftover `Cargo.lock` for the workspace's. Both are mended, and are in the test.
 A later check of that change (commit 2a8e3728) found three more misses: a folder in `src` that is a symbolic link, a binary whose root is outside `src`, and two files that change places. The sixth fix covers them. The last counts only if both declare a public item of one name, so that other applications keep their versions.

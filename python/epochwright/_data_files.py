@@ -187,7 +187,8 @@ class DataFiles:
         if any(self._is_own(it) and self._matters(it, matters) for it in written):
             return True
         # Or it would find other files.
-        if any(os.path.isfile(it) != was and matters(at) for it, was, at in self._lookups):
+        changed = {it for it, was, _ in self._lookups if os.path.isfile(it) != was} | self._written
+        if any(it in changed and matters(at) for it, _, at in self._lookups):
             return True
         is_searching = any(matters(at) for _, at in self._searches)
         return is_searching and any(map(self._in_own_folder, self._written))
@@ -195,7 +196,7 @@ class DataFiles:
     def _in_own_folder(self, file: Any) -> str:
         """Its absolute path, if it is in the application's folder and is not a folder itself."""
         folder = os.path.dirname(path := os.path.abspath(_path(file)))
-        is_own = _path(file) and self._is_own_folder(folder)
+        is_own = _path(file) and "\0" not in path and self._is_own_folder(folder)
         return path if is_own and not os.path.isdir(path) else ""
 
     def _matters(self, path: str, matters: Callable[[Place], bool]) -> bool:

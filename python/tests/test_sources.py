@@ -557,6 +557,13 @@ def test_the_start_that_fills_a_cache_has_the_version_of_the_next(tmp_path: Path
     assert version(tmp_path / "app.py") == version(tmp_path / "app.py")
 
 
+@pytest.mark.parametrize("make", ["PATH.touch()", "sqlite3.connect(PATH).execute('vacuum')"])
+def test_so_has_the_start_that_makes_a_file_that_it_looks_for(tmp_path: Path, make: str) -> None:
+    source = READING.format("") + f"if not PATH.exists(): {make}\nFEE = PATH.exists()\n"
+    write(tmp_path, {"app.py": source + ENTITY.format("return FEE"), "bank/__init__.py": ""})
+    assert version(tmp_path / "app.py") == version(tmp_path / "app.py")
+
+
 def test_reflection_on_objects_brings_no_setting_into_the_version(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
