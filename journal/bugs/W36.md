@@ -10,7 +10,7 @@ So an application that loaded `*.json` from its own folder, and kept its log the
 
 **Fix.** The second attempt watches what the application's own code calls while it loads: `exists`, `isfile`, `glob`, `iterdir`, `listdir`, `walk` and their kin (`_searches.py`).
 If such a search in its own folder can reach a function, the names of the files that it finds are in the version. That is not so if it then reads one of them, since it has picked what it needs, or if it writes to that folder while it loads.
-The copy has the answers of `exists`, so a restarted node gets the same ones. A file that is opened with `"r+"` counts by its contents, unless loading changes it.
+The copy has the answers of `exists`, so a restarted node gets the same ones. A file that is opened with `"r+"` counts by its contents, unless loading changes it. It is not copied, so a worker that restarts after an edit waits for the upgrade.
 
 **Test.** `test_which_data_files_exist_is_in_the_version` and the one after it, and `test_a_copy_loads_alike_from_any_folder_and_without_the_environment`, in `python/tests/test_sources.py`.
 
