@@ -10,6 +10,7 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -28,6 +29,7 @@ pub(super) struct Connector {
     config: ClientConfig,
     tls: Option<SslConnector>,
     has_sasl: bool,
+    read_timeout: Duration,
 }
 
 impl Connector {
@@ -35,7 +37,12 @@ impl Connector {
         let config = brokers.config();
         let protocol = config.get("security.protocol").unwrap_or_default().to_ascii_lowercase();
         let tls = protocol.ends_with("ssl").then(|| tls::connector(&config)).transpose()?;
-        Ok(Self { config, tls, has_sasl: protocol.starts_with("sasl") })
+        let read_timeout = TUNING.kafka.request_timeout;
+        Ok(Self { config, tls, has_sasl: protocol.starts_with("sasl"), read_timeout })
+    }
+
+    pub(super) fn with_read_timeout(self, read_timeout: Duration) -> Self {
+        Self { read_timeout, ..self }
     }
 
     /// Connects to the first of the configured brokers that answers. Each has a head start on the
@@ -61,7 +68,7 @@ impl Connector {
         let mut addresses = (host, port).to_socket_addrs()?;
         let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, timeout).ok());
         let socket = socket.context("cannot connect")?;
-        socket.set_read_timeout(Some(timeout))?;
+        socket.set_read_timeout(Some(self.read_timeout))?;
         socket.set_nodelay(true)?;
         let mut connection = Connection(match &self.tls {
             Some(tls) => Box::new(tls::connect(tls, &self.config, host, socket)?),
