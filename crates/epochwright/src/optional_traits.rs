@@ -48,6 +48,17 @@ pub trait WithoutDebug<T: ?Sized> {
 
 impl<T: ?Sized> WithoutDebug<T> for &Probe<T> {}
 
+/// Compares two `Debug` texts, with their parts in any order. A type may store a `HashMap` sorted, but it
+/// prints one in an order that would differ in a replay.
+pub fn is_same_text(a: &str, b: &str) -> bool {
+    fn parts(text: &str) -> Vec<&str> {
+        let mut parts = Vec::from_iter(text.split([',', '{', '}']).map(str::trim));
+        parts.sort_unstable();
+        parts
+    }
+    a == b || parts(a) == parts(b)
+}
+
 /// For the old type of a conversion.
 pub trait WithSerialize<T> {
     fn decode(&self, bytes: &[u8], unknown: Parts) -> Result<T, String>;

@@ -444,6 +444,24 @@ mod tests {
         assert_eq!(with_it.crates, hash("nothing", false)[0], "it is covered");
     }
 
+    /// A known issue: see journal/bugs/W5.md.
+    #[test]
+    #[should_panic = "it is not covered"]
+    fn covers_what_a_build_finds_in_its_environment() {
+        let with_fee = |fee: &str| {
+            let code = r#"env!("FEE"); include!(concat!(env!("OUT_DIR"), "/fee.rs"));"#;
+            let more = [
+                ("shop/src/table.in", code.into()),
+                (".cargo/config.toml", format!("[env]\nFEE = '{fee}'")),
+                ("target/debug/build/shop/out/fee.rs", format!("const FEE: u8 = {fee};")),
+            ];
+            let files = FILES.map(|(path, text)| (path, text.into())).into_iter().chain(more);
+            let package = of(files.map(|(path, text)| (path.into(), text)), false);
+            [package.crates, package.rest]
+        };
+        assert_ne!(with_fee("1"), with_fee("2"), "it is not covered");
+    }
+
     /// So its version is as it was before dependencies counted.
     #[test]
     fn an_application_that_uses_only_the_runtime_has_none() {

@@ -163,7 +163,8 @@ pub(crate) fn is_same(ty: &impl ToTokens) -> TokenStream {
         let __probe = &::epochwright::glue::Probe::<#ty>::NEW;
         // A value that holds a NaN, or lacks `PartialEq`, is not equal to itself.
         __probe.is_equal(__a, __b)
-            || !__probe.is_equal(__a, __a) && __probe.printed(__a) == __probe.printed(__b)
+            || !__probe.is_equal(__a, __a)
+                && ::epochwright::glue::is_same_text(&__probe.printed(__a), &__probe.printed(__b))
     })
 }
 

@@ -619,6 +619,23 @@ fn member_of_key(key: &str) -> &str {
     key.split_once('.').map_or(key, |(_, member)| member)
 }
 
+/// Whether a `Debug` text is as it was, but for new members of its structs.
+fn keeps_text(was: &str, is: &str) -> bool {
+    fn parts(text: &str) -> impl Iterator<Item = &str> {
+        text.split([',', '{', '}']).map(str::trim).filter(|it| !it.is_empty())
+    }
+    let is_member = |part: &str| {
+        part.contains(": ") && part.starts_with(|it: char| it.is_lowercase() || it == '_')
+    };
+    let (mut was, mut is_in_new_member) = (parts(was).peekable(), false);
+    let has_no_other = parts(is).all(|part| {
+        let is_old = was.next_if_eq(&part).is_some();
+        is_in_new_member = !is_old && (is_in_new_member || is_member(part));
+        is_old || is_in_new_member
+    });
+    has_no_other && was.next().is_none()
+}
+
 fn has_top_bit(stored: &Value) -> bool {
     matches!(stored, Value::Binary(bytes) if bytes.first() >= Some(&0x80))
 }
@@ -804,8 +821,8 @@ impl Shapes<'_> {
                 .filter(|it| member_of_key(it.0) == member && !old.constants.contains_key(it.0))
                 .peekable();
             let is_kept = match new.constants.get(key) {
-                Some(now) => now == text,
-                None if successors.peek().is_some() => successors.any(|it| it.1 == text),
+                Some(now) => keeps_text(text, now),
+                None if successors.peek().is_some() => successors.any(|it| keeps_text(text, it.1)),
                 None => is_stored(self.old) || !is_stored(self.new),
             };
             if !is_kept {

@@ -1854,3 +1854,73 @@ fn a_type_without_debug_or_source_keeps_the_default_of_a_skipped_member() {
     }
     assert!(compare("{}", &with_default!(0), &with_default!(5)).is_err(), "it was accepted");
 }
+
+/// A known issue: see journal/bugs/L24.md.
+#[test]
+#[should_panic = "it was accepted"]
+#[rustfmt::skip]
+fn a_type_whose_text_omits_a_skipped_member_keeps_its_default() {
+    macro_rules! with_default {
+        ($default:literal) => {{
+            fn usual() -> u8 { $default }
+            shape_of!(
+                #[derive(serde::Serialize, serde::Deserialize)] struct T { #[serde(skip, default = "usual")] _a: u8 }
+                impl std::fmt::Debug for T {
+                    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result { out.write_str("T") }
+                })
+        }};
+    }
+    assert!(compare("{}", &with_default!(0), &with_default!(5)).is_err(), "it was accepted");
+}
+
+/// A known issue: see journal/bugs/L24.md.
+#[test]
+#[should_panic = "it was accepted"]
+#[rustfmt::skip]
+fn a_type_without_debug_keeps_its_defaults_as_it_is_marked() {
+    fn five() -> u8 { 5 }
+    let old = shape_of!(#[derive(serde::Serialize, serde::Deserialize)] struct T { #[serde(skip)] _a: u8 });
+    #[value] struct T { #[serde(skip, default = "five")] _a: u8 }
+    let new = epochwright::glue::shape(<T as epochwright::glue::outline::Outlined>::outline);
+    assert!(compare("{}", &old, &new).is_err(), "it was accepted");
+}
+
+/// A known issue: see journal/bugs/L24.md.
+#[test]
+#[should_panic = "it was accepted"]
+#[rustfmt::skip]
+fn the_types_in_a_result_keep_their_places() {
+    plain! { struct Row(u8); struct Seat(u8); }
+    let (old, new) = (shape_of!(type T = Result<Row, Seat>;), shape_of!(type T = Result<Seat, Row>;));
+    assert!(compare(r#"{"Ok":1}"#, &old, &new).is_err(), "it was accepted");
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_struct_that_is_always_printed_alike_may_grow() {
+    macro_rules! check {
+        ($($item:item)+) => {{
+            let old = shape_of!(plain! { $($item)+ #[derive(Default)] #[serde(rename_all = "camelCase")] struct U {
+                #[serde(skip_serializing_if = "Option::is_none")] gift_note: Option<u8> } });
+            let new = shape_of!(plain! { $($item)+ #[derive(Default)] #[serde(rename_all = "camelCase")] struct U {
+                #[serde(skip_serializing_if = "Option::is_none")] due_day: Option<u8>,
+                #[serde(skip_serializing_if = "Option::is_none")] gift_note: Option<u8>, #[serde(skip)] _seen: (u8, u8) } });
+            compare(r#"{"a":1}"#, &old, &new).unwrap();
+        }};
+    }
+    check!(struct T { a: u8, #[serde(flatten)] u: U });
+    check!(struct T { a: u8, #[serde(skip)] _u: Box<U> });
+
+    // Its type is also stored, so only the text of the whole shows the default.
+    macro_rules! with_default {
+        ($cents:literal, $list:expr) => {{
+            plain! { struct U { cents: u8, list: Vec<u8> } }
+            fn usual() -> U { U { cents: $cents, list: $list.into() } }
+            shape_of!(plain! { struct T { price: Option<U>, #[serde(skip, default = "usual")] _fee: U } })
+        }};
+    }
+    let old = with_default!(0, [1, 2]);
+    for new in [with_default!(5, [1, 2]), with_default!(0, [1, 3, 2]), with_default!(0, [1])] {
+        assert!(compare("{}", &old, &new).unwrap_err().contains("is not stored"));
+    }
+}
