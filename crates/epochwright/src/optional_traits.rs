@@ -48,15 +48,24 @@ pub trait WithoutDebug<T: ?Sized> {
 
 impl<T: ?Sized> WithoutDebug<T> for &Probe<T> {}
 
-/// Compares two `Debug` texts, with their parts in any order. A type may store a `HashMap` sorted, but it
-/// prints one in an order that would differ in a replay.
-pub fn is_same_text(a: &str, b: &str) -> bool {
+/// Compares the `Debug` text of a value with that of what it is read back as. It ignores two things that
+/// could differ in a replay: the order of the parts, since a type may store a `HashMap` sorted, and the
+/// content of a lazy cell, which an earlier call may have filled in a shared value.
+pub fn is_same_text(written: &str, read: &str) -> bool {
+    const EMPTY_CELL: &str = "(<uninit>)";
     fn parts(text: &str) -> Vec<&str> {
         let mut parts = Vec::from_iter(text.split([',', '{', '}']).map(str::trim));
         parts.sort_unstable();
         parts
     }
-    a == b || parts(a) == parts(b)
+    if written == read {
+        return true;
+    }
+    if !read.contains(EMPTY_CELL) {
+        return parts(written) == parts(read);
+    }
+    let mut written = parts(written).into_iter();
+    parts(read).into_iter().all(|part| part.contains(EMPTY_CELL) || written.any(|it| it == part))
 }
 
 /// For the old type of a conversion.
