@@ -37,8 +37,9 @@ Shapes grow by about 30 bytes for each named part. The macro parses the source o
 **Still open.** Nothing shows these:
 
 - A type without `Debug` whose source the macro cannot read, because it comes from a registry or from another macro. `a_type_without_debug_or_source_keeps_the_default_of_a_skipped_member` is expected to fail. Two such types can behave alike in every test from outside, so only refusing them all would help.
-- A member that a hand-written `Debug` leaves out.
-- A change in the same upgrade in which a type without `Debug` gains `#[value]`, or in which a `#[value]` becomes the old type of a conversion and loses `Serialize`.
+- A member that a hand-written `Debug` leaves out (`a_type_whose_text_omits_a_skipped_member_keeps_its_default`, expected to fail).
+- A change in the same upgrade in which a type without `Debug` gains `#[value]`, or in which a `#[value]` becomes the old type of a conversion and loses `Serialize`. `a_type_without_debug_keeps_its_defaults_as_it_is_marked` shows the first, and is expected to fail.
+- `Result<Row, Seat>` that becomes `Result<Seat, Row>`, since any member or variant may get a type of another name (`the_types_in_a_result_keep_their_places`, expected to fail).
 
 **Attacked.** See [L21](L21.md). For the second fix, 160 pairs of types were generated: nine changes inside up to three of 18 containers, with and without `#[value]` and `JsonSchema`.
 That found the variants with content and a default under `flatten`, which are mended, and the untagged enum above. It refused harmless changes only inside untagged enums without a schema.
@@ -51,4 +52,7 @@ Five of the fix's tests were run on the code before it, and failed. On a busy ma
 
 Another check attacked that last change (commit 2a8e3728) along with the third fix. It compared 78 pairs of types: 26 of the standard library, `chrono`, `time`, `jiff`, `uuid`, `url`, `rust_decimal`, `semver`, `bitflags`, `indexmap` and `smallvec`, each in a growing struct and in a growing enum, and recursive, skipped and swapped ones.
 None needed a declaration under the second fix's rules. A draft of the third took some stored members for skipped ones, and refused seven harmless pairs. That is mended (`a_stored_member_is_not_taken_for_a_skipped_one`).
-`Result<Row, Seat>` may still become `Result<Seat, Row>`, since any member or variant may get a type of another name. No independent check has tried the third fix.
+
+A later check read the recorded texts of 20 types. A struct that is skipped, or flattened with renamed optional members, could not gain a member without a declaration. That is mended (`a_struct_that_is_always_printed_alike_may_grow`, which failed before).
+A skipped `Instant` or function pointer is printed differently in each process, so it needs a declaration in every upgrade. Some stored members are still recorded as constants, such as a renamed one that has only one value.
+Comments, line breaks and a new plain member left a definition's hash as it was. A `//!` comment inside a function that it names changes the hash, and so does a comma before a `>`.

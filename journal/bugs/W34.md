@@ -13,3 +13,4 @@
 **Limits.** A call by name sends the JSON that serde writes, which has `null` for `Some(None)`. `serde_json::json!` turns a NaN into `null` before the client sees it.
 
 **Attacked.** An independent check found that a call by name was refused if its type writes an infinity as text in JSON, and as a number otherwise. It now looks at the form for JSON (`a_client_sends_an_infinity_that_its_type_writes_as_text`). All three tests fail without their fix.
+Another check reran the first case on a cluster, and all three values were refused. It also made 11 calls by name. A NaN or an infinity was refused under `flatten`, under a tag, in variants, in a map and in a list of unknown length. A `u128`, an address, raw JSON and the largest floats were accepted.

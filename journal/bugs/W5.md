@@ -38,7 +38,7 @@ and the text of a file that only an earlier edition can split into tokens. It le
 The crate's own features are asked with `cfg!`, if the code depends on them. Those of its dependencies count as the manifests ask for them.
 The tests are `covers_just_the_files_that_are_built` and `covers_just_the_features_that_functions_may_depend_on`. An application with any of these gets a new version once, and its version under commit d99d4fe still counts as having the same types. Larkspur keeps its version.
 
-**Still open.** A Rust application's version does not cover the compiler, the profile, `env!`, or what a build script finds or writes. They must stay out, or two machines would disagree. A macro cannot expand another, so it misses a file whose name one puts together.
+**Still open.** A Rust application's version does not cover the compiler, the profile, `env!`, or what a build script finds or writes. They must stay out, or two machines would disagree (`covers_what_a_build_finds_in_its_environment` is expected to fail). A macro cannot expand another, so it misses a file whose name one puts together.
 Cargo tells a macro nothing about the features of other crates, and turns on more of them with `--workspace` than with `-p`. So one that only another crate or the command line turns on is missed (`covers_a_feature_that_only_another_crate_turns_on`).
 `Cargo.lock` does not say who wants an optional dependency, so another member of the workspace can change the version of the same code (`leaves_out_an_optional_dependency_that_only_another_member_turns_on`). That costs only an upgrade. Both tests are expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
 In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a log level that a result depends on (`test_a_log_level_that_a_result_depends_on_is_in_the_version`), a library's lazy setting that a function only logs while the module loads, and a member of a library's settings that is only used as part of the whole.
@@ -67,4 +67,8 @@ A seventh ran 20 more against the fifth fix, and none hid a setting. It mended o
 For Rust, an independent check built a small workspace. Its hash followed a changed dependency, from a path and from a registry, in incremental builds. It stayed the same in another folder, in a release build, with vendoring, with a new lock file, and with an unrelated member changed.
 It missed a library whose root is not in `src`, and took a member's leftover `Cargo.lock` for the workspace's. Both are mended, and are in the test.
 A later check of that change (commit 2a8e3728) found three more misses: a folder in `src` that is a symbolic link, a binary whose root is outside `src`, and two files that change places. The sixth fix covers them. The last counts only if both declare a public item of one name, so that other applications keep their versions.
-In a small workspace, the sixth fix's hash followed a feature, a data file, a `#[path]`, a link and a file of edition 2018 in incremental builds. It stayed the same for an unused feature, and in another folder. No independent check has tried it.
+In a small workspace, the sixth fix's hash followed a feature, a data file, a `#[path]`, a link and a file of edition 2018 in incremental builds. It stayed the same for an unused feature, and in another folder.
+An independent check built a package with odd layouts of modules, a loop of links, missing files behind `cfg`, and very long expressions. It compiled, and had one version in two folders, with and without optimization.
+With 70,000 lines in a dependency from a path, the unoptimized macro made the build take 5.0 s, where commit d99d4fe took 2.2 s.
+An application with serde's `derive` took over its cluster of commit d99d4fe after a clean stop. After a crash it refused, said why, and took over once the old build had run again.
+That feature cannot matter, but it still counts: such applications are the ones whose replay [L27](L27.md) may change, and a refusal is better than a replay that differs.
