@@ -111,6 +111,7 @@ fn indulge(vice: &str) {
         // SAFETY: it has no preconditions.
         "vanish" => unsafe { nix::libc::_exit(3) },
         "signal" => raise(Signal::SIGALRM).unwrap(),
+        "interrupt" => raise(Signal::SIGINT).unwrap(),
         "signal the process" => {
             kill(Pid::this(), Signal::SIGABRT).unwrap();
             indulge("spin");

@@ -31,11 +31,11 @@ const FATAL: [Signal; 6] = {
 };
 
 /// These end the process too, unless it has a use for them.
-const FATAL_BY_DEFAULT: [Signal; 11] = {
+const FATAL_BY_DEFAULT: [Signal; 12] = {
     use Signal::*;
     [
-        SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM, SIGXCPU, SIGVTALRM, SIGPROF, SIGIO,
-        SIGPWR,
+        SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM, SIGXCPU, SIGVTALRM, SIGPROF,
+        SIGIO, SIGPWR,
     ]
 };
 

@@ -227,7 +227,7 @@ fn a_call_that_gets_its_worker_killed() {
 
 #[test]
 fn calls_that_end_their_process_without_a_trace_are_set_aside() {
-    for vice in ["kill", "vanish", "signal", "signal the process"] {
+    for vice in ["interrupt", "kill", "vanish", "signal", "signal the process"] {
         let mut rig = Rig::start(2);
         rig.cluster.stop().unwrap();
         rig.cluster.start_again(&["--workers", "2"]).unwrap();
