@@ -375,3 +375,14 @@ def test_the_kit_passes_arguments_on_as_a_gateway_does() -> None:
         nested = {"in": nested}
     with pytest.raises(Rejected, match="bad_request"):
         fan().show(nested)
+
+
+def test_the_kit_rejects_the_keys_and_sizes_that_a_gateway_does() -> None:
+    kit = Kit(Fan, compare_processes=False)
+    assert kit.entity(Fan, "k" * 1024).show({}) == "{}"
+    with pytest.raises(Rejected, match="bad_request: a key must not be empty"):
+        kit.entity(Fan, "").show({})
+    with pytest.raises(Rejected, match="too_large: a key"):
+        kit.entity(Fan, "k" * 1025).show({})
+    with pytest.raises(Rejected, match="too_large: the arguments"):
+        kit.entity(Fan, "a").show({"x" * 2**20: 1})

@@ -241,7 +241,8 @@ fn calls_that_a_cluster_would_shed_are_sent_again() {
     let (kit, far) = (kit(), Vec::from_iter((0..8).map(|n| n.to_string().repeat(8000))));
     let calls = Vec::from_iter((0..150).map(|_| kit.queue::<TallySheet>("a").add_to_all(&far)));
     assert!(calls.iter().all(|call| call.outcome().is_ok()));
-    assert_eq!(count(&kit, &far[0]), 150);
+    // A client cannot name such a long key itself.
+    assert_eq!(kit.entity::<TallySheet>("a").add_to_all(&far), Ok(vec![151; 8]));
 }
 
 #[test]

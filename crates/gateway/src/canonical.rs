@@ -33,13 +33,6 @@ impl Invalid {
     }
 }
 
-/// The arguments that a function gets when a client sends `text`, or why a gateway rejects those.
-pub fn canonical_arguments(text: &str) -> Result<String, String> {
-    let mut canonical = String::new();
-    Canonicalizer::default().write(text, &mut canonical).map_err(|invalid| invalid.message())?;
-    Ok(canonical)
-}
-
 /// Scratch space, kept between calls so that they allocate nothing.
 #[derive(Default)]
 pub(crate) struct Canonicalizer {

@@ -67,12 +67,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-pub use canonical::canonical_arguments;
 pub use command::Args;
 pub use control::follow_control;
 pub use events::cursor_offsets;
 pub use http::{Access, serve_metrics};
 pub use openapi::openapi;
+pub use validate::canonical_arguments;
 
 use crate::backpressure::Backpressure;
 use crate::dispatch::Dispatcher;

@@ -122,11 +122,7 @@ impl<'a> Validator<'a> {
         if !is_read {
             self.caller.check_id(id)?;
         }
-        if key.is_empty() {
-            return Err(Refusal::bad_request("a key must not be empty"));
-        } else if key.len() > limits::KEY_BYTES {
-            return Err(Refusal::too_large("a key", limits::KEY_BYTES, "bytes"));
-        }
+        check_key(key)?;
         let function = self.catalog.find(entity, name);
         let flows = Flows::of(entity, key, name);
         if function.is_ok() && !is_read && !self.throttle.allows(flows, Instant::now) {
@@ -141,10 +137,7 @@ impl<'a> Validator<'a> {
             self.growth += (text.len() - start).saturating_sub(arguments.len());
             written.map_err(|invalid| Refusal::bad_request(invalid.message()))?;
             let canonical = &text.as_bytes()[start..];
-            if canonical.len() > limits::CALL_BYTES {
-                let what = "the arguments, with their numbers written out,";
-                return Err(Refusal::too_large(what, limits::CALL_BYTES, "bytes"));
-            }
+            check_size(canonical)?;
             let checked = match function {
                 Ok(function) => {
                     let fits = self.catalog.check_arguments(function, canonical);
@@ -190,6 +183,37 @@ impl<'a> Validator<'a> {
             Unchecked { id: &id, id_is_new, is_read, entity, key, function, arguments, parent };
         self.call(&call, if is_read { reads } else { calls })
     }
+}
+
+/// The arguments that a function gets when a client sends `text` for `key`. Fails with the code and
+/// the message of a rejection that does not depend on the application.
+pub fn canonical_arguments(key: &str, text: &str) -> Result<String, (&'static str, String)> {
+    let mut canonical = String::new();
+    let mut check = || {
+        check_key(key)?;
+        let written = Canonicalizer::default().write(text, &mut canonical);
+        written.map_err(|invalid| Refusal::bad_request(invalid.message()))?;
+        check_size(canonical.as_bytes())
+    };
+    check().map_err(|refusal| (refusal.code, refusal.message.into()))?;
+    Ok(canonical)
+}
+
+fn check_key(key: &str) -> Result<(), Refusal> {
+    if key.is_empty() {
+        return Err(Refusal::bad_request("a key must not be empty"));
+    } else if key.len() > limits::KEY_BYTES {
+        return Err(Refusal::too_large("a key", limits::KEY_BYTES, "bytes"));
+    }
+    Ok(())
+}
+
+fn check_size(canonical: &[u8]) -> Result<(), Refusal> {
+    if canonical.len() > limits::CALL_BYTES {
+        let what = "the arguments, with their numbers written out,";
+        return Err(Refusal::too_large(what, limits::CALL_BYTES, "bytes"));
+    }
+    Ok(())
 }
 
 pub(crate) fn check_id(id: &str) -> Result<(), Refusal> {

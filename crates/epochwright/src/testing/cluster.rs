@@ -210,7 +210,7 @@ fn on_engine_thread(run: impl FnOnce() + Send) {
     .unwrap_or_else(|payload| panic::resume_unwind(payload));
 }
 
-/// The checks that a gateway makes against the application. Returns the arguments as it passes them on.
+/// The checks that a gateway makes. Returns the arguments as it passes them on.
 fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<String> {
     let refuse = |code: &str, message| Refusal { code: code.into(), message };
     let Call { entity, function, .. } = *call;
@@ -219,12 +219,11 @@ fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<String> {
     else {
         return Err(refuse("unknown_function", format!("clients cannot call {entity}.{function}")));
     };
-    let bad_request = |problem| refuse("bad_request", problem);
-    let arguments =
-        canonical_arguments(&String::from_utf8_lossy(call.arguments)).map_err(bad_request)?;
+    let arguments = canonical_arguments(call.key, &String::from_utf8_lossy(call.arguments))
+        .map_err(|(code, message)| refuse(code, message))?;
     application
         .check_arguments(FunctionId(id as u16), arguments.as_bytes())
-        .map_err(bad_request)?;
+        .map_err(|problem| refuse("bad_request", problem))?;
     Ok(arguments)
 }
 
