@@ -10,7 +10,7 @@ before each call.
 **Fix.** An epoch gives isolated retries further runs only until they have taken 50 ms. The suspect is then deferred with the
 copies that it has found, and other calls commit. A run that has stopped still notes the entities of the calls that `gather` goes
 on to make, without running them, so those come in one round. One kill no longer leads to an isolated retry. Python saves a
-mutable field when its function ends or when a call comes back to its entity, and not before every call.
+mutable field when its function ends or when a call [comes back for it](H53.md), and not before every call.
 
 An isolated retry that needed a run for each of 20,000 entities outlasted its suspicion, and so was never set aside. A crash report now says how many calls and reads of maps the transaction had made, if it was 256 or more.
 A retry that lacks an entity then goes on once more with guesses, and stops short of that point. So it finds up to eight times as many entities with each run. A crash in such a run is no evidence, and moves the point back to an eighth.

@@ -2,18 +2,27 @@
 //!
 //! Finding out whether a list has changed takes time in proportion to its length. Doing that before
 //! every call would make a loop over a list field quadratic. But only a function of the same entity can
-//! see those fields, so they are saved when the transaction comes back to that entity, and not before.
+//! see those fields, so each is saved when a call that has come back first uses it, and not before.
 
 use std::cell::RefCell;
+use std::mem;
 
-use epochwright_engine::{Scope, Stop};
-use pyo3::prelude::*;
+use epochwright_engine::{FieldId, Stop};
 
 use crate::field::Fields;
+use crate::frame::Frame;
 
 thread_local! {
-    /// Outermost first, each with its entity's type and key.
-    static CALLERS: RefCell<Vec<(String, String, Fields)>> = const { RefCell::new(Vec::new()) };
+    /// Outermost first.
+    static CALLERS: RefCell<Vec<Waiting>> = const { RefCell::new(Vec::new()) };
+}
+
+struct Waiting {
+    entity_type: String,
+    key: String,
+    fields: Fields,
+    /// The fields that callees have used. The function cannot change them again while it waits.
+    saved: Vec<FieldId>,
 }
 
 /// Gives the fields back to their function, on return and on unwinding alike.
@@ -21,37 +30,34 @@ pub(crate) struct Caller<'a>(&'a mut Fields);
 
 impl<'a> Caller<'a> {
     pub(crate) fn wait(entity_type: &str, key: &str, fields: &'a mut Fields) -> Self {
-        let caller = (entity_type.into(), key.into(), std::mem::take(fields));
+        let (entity_type, key) = (entity_type.into(), key.into());
+        let caller = Waiting { entity_type, key, fields: mem::take(fields), saved: Vec::new() };
         CALLERS.with_borrow_mut(|callers| callers.push(caller));
         Self(fields)
     }
 
-    pub(crate) fn is_any_waiting() -> bool {
-        CALLERS.with_borrow(|callers| !callers.is_empty())
-    }
-
-    /// Saves the fields of this entity's innermost waiting function. Those of any outer one were saved
-    /// before that function began. `scope` is that of a function of the same entity.
-    pub(crate) fn save(
-        py: Python<'_>,
-        entity_type: &str,
-        key: &str,
-        scope: &mut dyn Scope,
-    ) -> Result<(), Stop> {
-        let found = CALLERS.with_borrow_mut(|callers| {
-            let place = callers.iter().rposition(|it| it.0 == entity_type && it.1 == key)?;
-            Some((place, std::mem::take(&mut callers[place].2)))
-        });
-        let Some((place, mut fields)) = found else { return Ok(()) };
-        let saved = fields.save(py, scope);
-        CALLERS.with_borrow_mut(|callers| callers[place].2 = fields);
-        saved
+    /// Saves a field of each waiting function of the running one's entity, outermost first. Without a
+    /// field, it saves all.
+    pub(crate) fn save(frame: &mut Frame<'_>, field: Option<FieldId>) -> Result<(), Stop> {
+        for place in 0..CALLERS.with_borrow(Vec::len) {
+            let fields = CALLERS.with_borrow_mut(|callers| {
+                let it = &mut callers[place];
+                let is_same = it.key == frame.key && it.entity_type == frame.entity_type;
+                is_same.then(|| (mem::take(&mut it.fields), mem::take(&mut it.saved)))
+            });
+            let Some((mut fields, mut saved)) = fields else { continue };
+            let is_chosen = |id| field.is_none_or(|it| it == id) && !saved.contains(&id);
+            let result = fields.save_chosen(frame.py, frame.scope, is_chosen);
+            saved.extend(field.filter(|it| !saved.contains(it)));
+            CALLERS.with_borrow_mut(|it| (it[place].fields, it[place].saved) = (fields, saved));
+            result?;
+        }
+        Ok(())
     }
 }
 
 impl Drop for Caller<'_> {
     fn drop(&mut self) {
-        let (.., fields) = CALLERS.with_borrow_mut(Vec::pop).expect("it was pushed");
-        *self.0 = fields;
+        *self.0 = CALLERS.with_borrow_mut(Vec::pop).expect("it was pushed").fields;
     }
 }

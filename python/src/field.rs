@@ -13,6 +13,7 @@ use pyo3::types::{PyBytes, PyDict, PyList};
 use smallvec::SmallVec;
 
 use crate::application::{bad_json, exit_if_out_of_memory};
+use crate::callers::Caller;
 use crate::frame::Frame;
 use crate::recursion::check_limit;
 
@@ -84,7 +85,7 @@ impl Field {
             return field.decode.call1(py, (&field.default,));
         }
         Frame::with(|frame| {
-            field.check_owner(frame, entity)?;
+            field.begin_use(frame, entity)?;
             frame.fields.get(this, frame.scope)
         })
     }
@@ -95,7 +96,7 @@ impl Field {
         value: Py<PyAny>,
     ) -> PyResult<()> {
         Frame::with(|frame| {
-            this.get().check_owner(frame, entity)?;
+            this.get().begin_use(frame, entity)?;
             frame.fields.set(this, value);
             Ok(())
         })
@@ -139,9 +140,14 @@ impl Field {
         self.watch.is_none()
     }
 
-    fn check_owner(&self, frame: &Frame<'_>, entity: &Bound<'_, PyAny>) -> Result<(), Stop> {
-        let message = || format!("`{}` was used while another entity's function ran", self.name);
-        if entity.is(frame.entity) { Ok(()) } else { Err(Stop::abort("bad_field", message())) }
+    /// Checks that it is the running function's, and saves what that function's callers did to it.
+    fn begin_use(&self, frame: &mut Frame<'_>, entity: &Bound<'_, PyAny>) -> Result<(), Stop> {
+        if !entity.is(frame.entity) {
+            let message = format!("`{}` was used while another entity's function ran", self.name);
+            return Err(Stop::abort("bad_field", message));
+        }
+        let is_in_use = frame.fields.current.iter().any(|slot| slot.field.get().id == self.id);
+        if self.is_immutable() || is_in_use { Ok(()) } else { Caller::save(frame, Some(self.id)) }
     }
 
     fn load(this: &Bound<'_, Self>, scope: &mut dyn Scope) -> Result<Slot, Stop> {
@@ -318,7 +324,16 @@ impl Fields {
     }
 
     pub(crate) fn save(&mut self, py: Python<'_>, scope: &mut dyn Scope) -> Result<(), Stop> {
-        for slot in &mut self.outdated {
+        self.save_chosen(py, scope, |_| true)
+    }
+
+    pub(crate) fn save_chosen(
+        &mut self,
+        py: Python<'_>,
+        scope: &mut dyn Scope,
+        is_chosen: impl Fn(FieldId) -> bool,
+    ) -> Result<(), Stop> {
+        for slot in self.outdated.iter_mut().filter(|slot| is_chosen(slot.field.get().id)) {
             if slot.has_changed(py)? {
                 let message = format!(
                     "a call came back and changed `{0}`, and then its old value was changed too; \
@@ -328,7 +343,7 @@ impl Fields {
                 return Err(Stop::abort("stale_field", message));
             }
         }
-        self.save_where(py, scope, |_| true)
+        self.save_where(py, scope, |field| is_chosen(field.id))
     }
 
     /// Saves only the fields that cannot change in place, which costs nothing unless one was assigned.
@@ -370,10 +385,15 @@ impl Fields {
         Ok(())
     }
 
-    /// Drops the values that a call has replaced. They were all saved before it came back here.
+    /// Drops the values that a call has replaced. Each was saved before the call used its field.
     pub(crate) fn expire(&mut self, py: Python<'_>, scope: &mut dyn Scope) -> Result<(), Stop> {
         for slot in std::mem::take(&mut self.current) {
             let field = slot.field.get();
+            if slot.set {
+                // It has not been saved, so the call did not use it.
+                self.current.push(slot);
+                continue;
+            }
             let is_current = match scope.read(field.id)? {
                 // It is still the default or of an earlier type, unless the entity was deleted.
                 None => {

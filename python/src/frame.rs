@@ -231,6 +231,7 @@ pub(crate) fn random() -> PyResult<u64> {
 #[pyfunction]
 pub(crate) fn delete() -> PyResult<()> {
     Frame::with(|frame| {
+        Caller::save(frame, None)?;
         frame.fields = Fields::default();
         frame.scope.delete();
         Ok(())

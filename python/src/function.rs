@@ -7,7 +7,6 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use serde_json::value::RawValue;
 
-use crate::callers::Caller;
 use crate::frame::{Frame, isolated};
 
 #[pyclass(frozen, module = "epochwright._native")]
@@ -127,9 +126,6 @@ impl Function {
 
     /// Runs the method, inside its frame.
     pub(crate) fn run(&self, py: Python<'_>, invocation: Invocation<'_>) -> PyResult<Json> {
-        if Caller::is_any_waiting() {
-            Frame::with(|frame| Caller::save(py, frame.entity_type, frame.key, frame.scope))?;
-        }
         let arguments = match self.parse(py, invocation.arguments) {
             Ok(arguments) => self.unpack_arguments.bind(py).call1((arguments,))?,
             Err(problem) => {
