@@ -416,3 +416,17 @@ Four errors were planted in the record of seed 41011, and the model caught three
 
 The check did not reach the containers (P132), a stored format with a valid but unknown number, or the data of earlier releases. Nor did it reach power cuts on Kafka and Ceph, or new variations of L1, L3, L5, L6, L9, W8, W10, W11, W20, V1, V3 to V7, H2 to H8 and H10 to H13.
 Its runs under faults lasted 30 to 70 s each, at about 500 requests a second or fewer.
+
+A later check of the same commit tried variations of some of those, on real clusters with the embedded log. It found two more bugs.
+
+| bugs | what ran | result |
+|---|---|---|
+| L5, L6 | 49 changes of a stored Python type, with generics, `TypedDict`s, flags and the keys of sorted maps. | None lost data in one upgrade. An enum that becomes an `int`, and then another enum, is not followed through both. Nor is a `NamedTuple` through a `tuple`. |
+| W10, W11, B9 | Timers of types that swap names or are dropped, nine upgrades to and from conversions, and a purge of converted and dropped fields, large and small. | held. A conversion whose body changes under its old name is not noticed, and the guide now warns of that. |
+| L3, V4 | Offsets in seven kinds of field, a timer and an event. Twelve ways for a `__post_init__` to fail in a gateway. | held |
+| W19 | 49 calls, both in the test kit and on a cluster. | [W38](bugs/W38.md) |
+| W20 | The command, the Python client and `curl` read a topic to its end while the gateways or the log were killed. | held |
+| L9, H6, H8 | A worker that joins with an empty or a copied store, three ways to refuse connections, and spares that keep crashing or stalling during a bootstrap. | held; the longest pause was 3.1 s |
+| B1, H12, H20 | Three chains in which every third call aborts, loops over large Python fields, and endless loops with and without `gather`. | [H53](bugs/H53.md). The chains took at most five epochs. With short keys, an endless loop passes `--call-time` before the transaction's limits, and is set aside. |
+
+It only read the fixes of L1, W8, W14, W15, V1, V3, V5 to V7, H3 to H5, H10, H11, H13, H14, H16 to H19, H21, B3, B4 and B6 to B8, and did not reach H2 and H7.
