@@ -428,5 +428,7 @@ A later check of the same commit tried variations of some of those, on real clus
 | W20 | The command, the Python client and `curl` read a topic to its end while the gateways or the log were killed. | held |
 | L9, H6, H8 | A worker that joins with an empty or a copied store, three ways to refuse connections, and spares that keep crashing or stalling during a bootstrap. | held; the longest pause was 3.1 s |
 | B1, H12, H20 | Three chains in which every third call aborts, loops over large Python fields, and endless loops with and without `gather`. | [H53](bugs/H53.md). The chains took at most five epochs. With short keys, an endless loop passes `--call-time` before the transaction's limits, and is set aside. |
+| L1, W8, W14, V6, H17, H19, B3 | With the fixes for W37, W38, H52 and H53: a pool of forked clients, sets in seven kinds of argument, four kinds of finalizer, five kinds of colliding key, a late import, a callee's exception, and timers that need an overloaded entity. | held |
+| H10, H13 | With those fixes too: 60 timers that each delete 30,000 entries under long keys, and 30 s of calls and timers whose callee's callee crashes. | held; the longest pause was 3.5 s |
 
-It only read the fixes of L1, W8, W14, W15, V1, V3, V5 to V7, H3 to H5, H10, H11, H13, H14, H16 to H19, H21, B3, B4 and B6 to B8, and did not reach H2 and H7.
+It only read the accounts of W15, V1, V3, V5, V7, H3 to H5, H11, H14, H16, H18, H21, B4 and B6 to B8, and did not reach H2 and H7. It ran no variation in Rust.
