@@ -55,6 +55,8 @@ pub(crate) struct Worker {
     pub(crate) clock_tolerance: Duration,
     /// A monotonic clock may run fast by one part in this many.
     pub(crate) clock_drift_divisor: u64,
+    /// A coordinator stops offering its time while the cuts stay this far behind it. It outlasts a slow epoch.
+    pub(crate) max_cut_lag: Duration,
     /// Machines that have left the view lose their votes on the time once the others' clocks have been
     /// right for this long.
     pub(crate) machine_memory: Duration,
@@ -150,6 +152,7 @@ pub(super) const WORKER: Worker = Worker {
     max_stamp_age: Duration::from_secs(1),
     clock_tolerance: Duration::from_secs(1),
     clock_drift_divisor: 10_000,
+    max_cut_lag: Duration::from_secs(10),
     machine_memory: Duration::from_secs(600),
     absent_clocks_timeout: Duration::from_secs(10),
     store_clock_step: Duration::from_secs(1),

@@ -103,7 +103,11 @@ pub(crate) struct Clock {
     /// The epoch and the time of the last cut.
     last_cut: (Epoch, u64),
     last_cut_read_at: Duration,
-    /// That cut's view, and how many machines it has.
+    /// By how much the last cut of all machines was behind the carried time.
+    cut_lag: u64,
+    /// Those cuts stay far behind, so its monotonic clock has run ahead.
+    is_contradicted: bool,
+    /// The last cut's view, and how many machines it has.
     view: (ViewNumber, u16),
     /// Since when it has been unsure while machines are absent.
     unsure_since: Option<Duration>,
@@ -182,6 +186,13 @@ impl Clock {
             self.anchor = Some((time, now.elapsed));
         } else if at_least > self.carried(now) {
             self.anchor = Some((at_least, now.elapsed));
+        }
+        if present >= usual {
+            // Cuts that are only read late, as after a pause, come closer one by one.
+            let lag = self.carried(now).saturating_sub(time);
+            let before = std::mem::replace(&mut self.cut_lag, lag);
+            self.is_contradicted = lag.min(before) > micros(TUNING.worker.max_cut_lag)
+                && (self.is_contradicted || lag >= before);
         }
         self.check(now);
     }
@@ -323,7 +334,7 @@ impl Clock {
     /// What a coordinator tells the workers.
     pub(crate) fn show(&mut self, now: Now) -> CoordinatorClock {
         self.check(now);
-        let carried = self.is_sure.then(|| self.carried(now));
+        let carried = (self.is_sure && !self.is_contradicted).then(|| self.carried(now));
         CoordinatorClock { kernel: now.kernel, wall: now.unix_micros, carried }
     }
 
@@ -837,6 +848,44 @@ mod tests {
     fn the_earlier_of_two_machines_cannot_hold_the_time_back_after_a_full_stop() {
         let errors = Cluster::new().with_coordinators(&[0]).resume(STOP, &[0, -3600]);
         assert_eq!(errors, [0], "one clock held the time back");
+    }
+
+    /// Both clocks of the first machine jump ahead, so many seconds before all workers are lost.
+    fn resume_after_a_jump(coordinators: usize, seconds: u64) -> Vec<i64> {
+        let mut cluster = Cluster::new().with_coordinators(&vec![0; coordinators]);
+        cluster.run(3, |_| vec![0, 0, 0]);
+        let (clock, error) = &mut cluster.coordinators[0];
+        clock.anchor.as_mut().unwrap().0 += YEAR as u64 * SECOND;
+        *error = YEAR;
+        cluster.run(seconds, |_| vec![YEAR, 0, 0]);
+        cluster.resume(0, &[YEAR, 0])
+    }
+
+    #[test]
+    fn a_coordinator_whose_monotonic_clock_has_jumped_cannot_move_the_time() {
+        for coordinators in 1..=3 {
+            assert_eq!(resume_after_a_jump(coordinators, 2), [0], "{coordinators}");
+        }
+    }
+
+    /// A known issue: see journal/bugs/W9.md. It looks like a long outage, in which the other clock stood still.
+    #[test]
+    #[should_panic = "one machine moved the time"]
+    fn a_monotonic_clock_that_jumps_during_an_outage_cannot_move_the_time() {
+        assert_eq!(resume_after_a_jump(2, 0), [0], "one machine moved the time");
+    }
+
+    #[test]
+    fn a_coordinator_that_reads_the_last_cuts_late_has_still_carried_the_time() {
+        let mut cluster = Cluster::new();
+        let (epoch, time) = cluster.last_cut;
+        cluster.second += 100;
+        let now = cluster.now(0);
+        for n in 1..=3 {
+            cluster.last_cut = (epoch + n, time + n * SECOND);
+            cluster.coordinators[0].0.take_cut(cluster.last_cut, [3, 3], now);
+        }
+        assert_eq!(cluster.resume(STOP, &[-3600, 0]), [0]);
     }
 
     /// A known issue: see journal/bugs/W9.md. The only coordinator shares that clock too.
