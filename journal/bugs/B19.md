@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Limits.** A gateway's address does not name a cluster. A program that reads `cluster.json` itself, as the benchmarks do, reaches whatever listens there. Give each cluster its own credentials to rule that out.
+
+**Attacked.** An independent check gave the folder as a relative path and through a symbolic link, with `up` running, frozen and killed, and with every node started again by hand. Each call committed. With all processes dead it was refused. Another user cannot read the folder at all.

@@ -18,4 +18,6 @@ and its checkpoints. If the log takes a topic's events more slowly than timers e
 it for any length of time, and memory and the store are finite. To stop all calls instead would keep the promise only by its
 letter. `testing/known-bugs/timers-wait-for-a-full-outbox.py` shows it.
 
-**Attacked.** Not yet.
+**Attacked.** An independent check ran 200 timers that repeat every 50 ms and emit to a refused topic, on two workers, with small events and with ones of 2 KB, which filled the outboxes. It killed one worker, and twice both, with their disks.
+The other calls that it timed took at most 32 ms, commits resumed within 0.5 s, and no worker passed 290 MB. Once the log took the topic, a call could emit to it after 0.5 s, and each of the 210,000 events was there once, in order.
+It did not try a log that is slow. By the code, calls lose their turns only while an append takes seconds, or timers emit more than the log can take.

@@ -12,3 +12,5 @@ From then on no new connection worked, so commits stopped for good at the next r
 **Cost.** A renewal needs `ca.pem` in its folder.
 
 **Limits.** A node that starts has no older files to keep. It starts, and logs why its links fail. `gateway.pem` is not compared with `ca.pem`, because it may be a public certificate.
+
+**Attacked.** An independent check took a running cluster through the three stages, then to an authority of its own with an intermediate certificate, and then trusted only the intermediate. It killed a worker after each step. Every reload was taken up, and calls committed.

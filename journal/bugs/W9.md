@@ -33,6 +33,9 @@ before it takes input. It moves on to what a coordinator has carried, or to the 
 Containers have addresses of their own, so a coordinator in one used to confirm the clock of a worker on the same machine. Every clock now comes with a hash of its kernel's boot ID. Coordinators on one kernel
 have one vote, and none if a worker shares it. To confirm a worker's clock, a coordinator must be as far from it as any that has answered.
 
+Catching up with a coordinator caused a new bug. If both clocks of its machine had once jumped ahead, the monotonic one too, the time followed at the next loss of all workers.
+A coordinator now offers no carried time while the cuts of all machines stay over 10 s behind it. Cuts that it only reads late come closer one by one, and do not count.
+
 **Test.** The tests in `crates/cluster/src/worker/epoch/clock.rs`, and `a_checkpoint_keeps_the_number_of_machines`. The simulator
 checks that a minority of clocks never moves the time ahead, also while it is alone in the view, and has a planted bug for that.
 `an_epoch_has_a_time_at_which_it_may_have_begun` runs that seed. `wrong_clock.rs`, in `testing/apps/rogue`, has real processes
@@ -62,6 +65,8 @@ original fault. It is not followed until more machines return, or the workers an
 The same holds for a worker's clock that is behind, while the right clocks in reach are on no more than half of all machines. They look exactly like half of the machines, or fewer, being ahead, and those
 must not move the time. `the_earlier_of_two_machines_cannot_hold_the_time_back_after_a_full_stop` is expected to fail. Two attempts let the store break a tie of exactly half. Both moved the time ahead where it had
 been right, when the store was on one of the wrong machines, and both made input wait for a store that was down. Neither is in the code.
+A coordinator cannot notice a jump of its monotonic clock while machines are absent, or during the outage itself. That looks exactly like a long outage in which another machine's clock stood still, which is far more common.
+So its time counts, and `a_monotonic_clock_that_jumps_during_an_outage_cannot_move_the_time` is expected to fail.
 
 **Limits.** Workers in containers count as several machines unless they have the same `--machine`, as the guide says. A sandbox that has a kernel of its own, and yet its host's clock, counts as a machine.
 
@@ -83,3 +88,8 @@ As before, a machine counts as wrong from its first jump on, and a majority excu
 The comparison of clocks and the boot IDs ran against the code without them, in 590,000 restarts on the model of the clocks. Those had two to five machines, up to three coordinators, and up to two wrong clocks.
 Where the wrong clocks were a minority, the time became right in 36,190 in which it had been behind, and in 2,258 in which it had been ahead. In none of those did it newly move ahead, or wait for the store.
 In 200 it fell behind where it had been right: a container had confirmed a right clock against the only other machine. In 296 the time now follows most machines' clocks, which were wrong.
+A sixth check restarted the workers of real processes on one kernel in 15 ways, with and without that comparison: coordinators that were frozen, dead or slow to answer, clocks ahead and behind, and full stops.
+Commits resumed no later than before, at most 13.5 s after the workers started. One case had become right. One had become a year ahead, after the jump of a monotonic clock, and is right again:
+see `a_coordinator_whose_monotonic_clock_has_jumped_cannot_move_the_time`. Three stay behind, as the known issue and the paragraph on jumps above describe.
+The original scripts of W1 and W9 hold, and the simulator still finds its three planted bugs of the time. The check accepted the 200 and the 296 cases: the first are the known issue, and the others have no promise.
+It also read the changed model, the transcript `dead_worker`, whose replies are the same and come an epoch later, and `--bursts`, which adds runs and removes none.
