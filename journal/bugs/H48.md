@@ -19,4 +19,4 @@ Behind 20,000 stuck calls, the next one waited 0.06 to 0.15 s, instead of their 
 
 **Attacked.** An independent check saw the test fail without the fix, and reran the first case. The other call waited 0.1 s.
 Another tried the second fix with room for 20 calls. It cancelled half of 5,000 waiting tasks at random, and forked and closed clients whose calls were stuck. No place was lost, no caller hung, and a full room grew by ten calls a second for each thread.
-The first fix's test had come to pass without separate rooms, so it now runs without the extra places.
+The first fix's test had come to pass without separate rooms, so it now runs without the extra places. A further check saw it fail again with one room for all functions.

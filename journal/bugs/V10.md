@@ -29,3 +29,5 @@ An independent check killed, stopped and upgraded such a gateway, whose applicat
 - A process that was killed from outside cost the whole reserve, so the next call waited 8 s. Now it costs the time that was used.
 - If all three processes were frozen and the gateway was then killed, `up` took the template for the gateway, and never restarted that. Now the kernel kills both with their parent.
 - Such calls were over four times slower than before, at 8,000 a second. The gateway's threads now ask the process themselves, in turn.
+
+A further check sent 4,000 valid and invalid calls from 24 threads while it killed the checking process ten times. Each got its own answer. A slow valid check passed, and calls went on after the template was killed. The test with three frozen processes fails without its fix.

@@ -3,20 +3,17 @@
 **How it showed.** An independent check gave an application a result that depended only on the names in a folder, or on whether a file existed. After a file was added, `upgrade` said that the cluster already ran this version, and the old result stayed.
 With `exists()`, a restarted worker saw the new file, and its replay differed. A file that was opened with `"r+"`, or read by a subprocess, was missed too.
 
-**Cause.** The version had only the contents of the files that the process itself opened for reading ([W5](W5.md)).
+**Cause.** The version has only the contents of the files that the process itself opens for reading ([W5](W5.md)).
 
 **Tried.** Putting each listing that can reach a function into the version. A listing has all of a folder's names, also those that `glob` then drops.
 So an application that loaded `*.json` from its own folder, and kept its log there, got another version at its second start, and `up` refused it. Any new file beside it changed the version too. That is worse than the bug, so it was left out.
 
-**Fix.** The second attempt watches what the application's own code calls while it loads: `exists`, `isfile`, `glob`, `iterdir`, `listdir`, `walk` and their kin (`_searches.py`).
-If such a search in its own folder can reach a function, the names of the files that it finds are in the version. That is not so if it then reads one of them, since it has picked what it needs, or if it writes to that folder while it loads.
-The copy has the answers of `exists`, so a restarted node gets the same ones. A file that is opened with `"r+"` counts by its contents, unless loading changes it. It is not copied, so a worker that restarts after an edit waits for the upgrade.
+A second attempt watched what the application's own code called while it loaded: `exists`, `glob`, `listdir` and their kin. The names that such a search found in its folder counted, unless it then read one of them or wrote there. A file that was opened with `"r+"` counted by its contents.
+That was taken back after the check below. Looking for a file that decides a result is the same call as looking after logs and locks, and a function that sets an application up often does both.
+Keeping the answers in the copy is not enough. A node on a machine of its own has no copy after a crash, and an application that is told of a deleted file fails when it uses that.
 
-**Test.** `test_which_data_files_exist_is_in_the_version` and the one after it, and `test_a_copy_loads_alike_from_any_folder_and_without_the_environment`, in `python/tests/test_sources.py`.
+**Still open.** All of the above. `test_which_data_files_exist_is_in_the_version`, in `python/tests/test_sources.py`, is expected to fail. Read the file, or raise `__version__`.
 
-**Cost.** An application that finds files without reading them gets a new version once. One that also writes in its folder while it loads is loaded twice at its first start.
-
-**Still open.** The version misses folders, anything outside the application's folder, what a library or a subprocess looks for, and the other names in a listing that has code, or a file that is read or written.
-Counting those would give ordinary applications a new version for each log or backup. Three cases of the first test are expected to fail. Read the file, or raise `__version__`.
-
-**Attacked.** Only by the author of the fix, with applications that make their own folders, marks, logs, databases and temporary files. One that made a file and then asked about it had another version at its second start, which is mended.
+**Attacked.** An independent check ran 26 small applications against the second attempt. Ten got another version for a file that decided no result, where they had kept theirs before.
+Six ran in a cluster, and four of those stopped: after a log was rotated, a log or an editor's backup was deleted, or a number was written to a lock file. A restarted worker then committed nothing, and `up` refused to recover from a crash.
+`test_nor_are_the_logs_and_locks_that_it_looks_after` now guards against that.

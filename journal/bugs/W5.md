@@ -41,7 +41,7 @@ The tests are `covers_just_the_files_that_are_built` and `covers_just_the_featur
 **Still open.** A Rust application's version does not cover the compiler, the profile, `env!`, or what a build script finds or writes. They must stay out, or two machines would disagree (`covers_what_a_build_finds_in_its_environment` is expected to fail). A macro cannot expand another, so it misses a file whose name one puts together.
 Cargo tells a macro nothing about the features of other crates, and turns on more of them with `--workspace` than with `-p`. So one that only another crate or the command line turns on is missed (`covers_a_feature_that_only_another_crate_turns_on`).
 `Cargo.lock` does not say who wants an optional dependency, so another member of the workspace can change the version of the same code (`leaves_out_an_optional_dependency_that_only_another_member_turns_on`). That costs only an upgrade. Both tests are expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
-In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a log level that a result depends on (`test_a_log_level_that_a_result_depends_on_is_in_the_version`), a library's lazy setting that a function only logs while the module loads, and a member of a library's settings that is only used as part of the whole.
+In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a log level that a result depends on (`test_a_log_level_that_a_result_depends_on_is_in_the_version`), a library's lazy setting that a function only logs while the module loads (an expected failure of `test_what_reaches_a_function_indirectly_is_in_the_version`), and a member of a library's settings that is only used as part of the whole.
 It takes in too much where one statement reads several settings, as a class `Config` with an `__init__` does. Then all of them count, and must be the same on every node. It also takes a function's local variable for a global one of the same name, which can bring in a log level. Both are expected failures in `test_sources.py`.
 Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
 A log record's time and a thread's name are not refused (`test_what_is_meant_for_a_log_cannot_become_a_result`). Nothing stops IO in Rust or in a C extension.
@@ -64,6 +64,8 @@ The members of a class that only holds settings now count one by one (`test_a_me
 That check also took a package in an editable install through an edit, a crash and an upgrade, on data of commit 161bbe7. Each reply came from the right code.
 A sixth ran 44 small applications against that change, and three hid a setting from the version: through a function that was assigned as a method, through `mro()`, and in a lazy property that a top-level log line read first. These are mended, with the fifth fix.
 A seventh ran 20 more against the fifth fix, and none hid a setting. It mended one that had been noted: a lazy property of the application's own that a log line first read inside a function. The record of copies was only read.
+An eighth found that this put log levels and passwords into the version of any application that had a `__getattr__`. Now only a statement counts that logs such a member of an object that functions use, along with its callers. All that those read counts, also a log level.
+It also found that the fifth fix took every `environ.get` for a call of a plain class's method `get`, with the same effect. Now a method is only reached through its class or an instance. The test of both is `test_nor_is_it_because_of_a_method_of_some_class`.
 For Rust, an independent check built a small workspace. Its hash followed a changed dependency, from a path and from a registry, in incremental builds. It stayed the same in another folder, in a release build, with vendoring, with a new lock file, and with an unrelated member changed.
 It missed a library whose root is not in `src`, and took a member's leftover `Cargo.lock` for the workspace's. Both are mended, and are in the test.
 A later check of that change (commit 2a8e3728) found three more misses: a folder in `src` that is a symbolic link, a binary whose root is outside `src`, and two files that change places. The sixth fix covers them. The last counts only if both declare a public item of one name, so that other applications keep their versions.

@@ -4,19 +4,15 @@ Those that can reach its functions are in its version, and in the copy of its co
 through `open`, which then gives out the copy. The others, such as an SQLite database, are only seen
 in an audit event. They are hashed, and stay where they are.
 
-A file may also matter only by being there. So if the application's own code looks for files in its
-folder, and then reads none of those that it finds, their names are in the version.
-
 The version has what this process has really read, so other data cannot pass for the copy's.
 """
 
-import functools
 import hashlib
 import io
 import os
 import sys
 import urllib.parse
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
@@ -35,10 +31,9 @@ class DataFiles:
         main: str,
         copies: dict[str, bytes],
         listings: dict[str, list[str]],
-        existence: dict[str, bool],
         is_library: Callable[[Path], bool],
     ):
-        self._listings, self._existence = listings, existence
+        self._listings = listings
         #: By absolute path, with where they were made.
         self._new_listings: list[tuple[str, list[str], Place]] = []
         self._main, self._copies, self._is_library = Path(main), copies, is_library
@@ -46,16 +41,6 @@ class DataFiles:
         self._hashes: dict[str, str] = {}
         self._others: set[str] = set()
         self._written: set[str] = set()
-        #: The files that were opened for both reading and writing, and when they were modified.
-        self._updatable: dict[str, int | None] = {}
-        #: The files that each of its searches has found, by absolute path.
-        self._searches: list[tuple[set[str], Place]] = []
-        #: The files that it has asked about one by one, and whether they were there.
-        self._lookups: list[tuple[str, bool, Place]] = []
-        self._listed: set[str] = set()
-        self._is_own_folder = functools.cache(
-            lambda it: Path(it).is_relative_to(self._main.parent) and self._is_own(f"{it}/any")
-        )
         #: Where each file was opened, by its absolute path.
         self._places: dict[str, set[Place]] = {}
         self._is_reading = False
@@ -90,27 +75,6 @@ class DataFiles:
         self._new_listings.append((path, found, place()))
         return found
 
-    def exists(self, file: Any, answer: bool) -> bool:
-        """Whether the file was there at first. `answer` is whether it is now."""
-        # What a search has found counts along with the rest of that search.
-        if (path := self._in_own_folder(file)) and path not in self._listed:
-            answer = self._existence.get(path, answer)
-            self._lookups.append((path, answer, place()))
-        return answer
-
-    def search(self) -> Callable[[Iterable[Any]], None]:
-        """Begins one, such as a `glob`. The result takes the paths that it finds."""
-        found: set[str] = set()
-        self._searches.append((found, place()))
-
-        def note(files: Iterable[Any]) -> None:
-            paths = [*filter(None, map(self._in_own_folder, files))]
-            self._listed.update(paths)
-            # Editors and file managers leave hidden files about.
-            found.update(it for it in paths if not os.path.basename(it).startswith("."))
-
-        return note
-
     def hear(self, event: str, args: tuple[Any, ...]) -> None:
         if event not in ("open", "sqlite3.connect") or self._is_reading:
             return
@@ -118,11 +82,7 @@ class DataFiles:
         if event == "sqlite3.connect" and path.startswith("file:"):
             path = urllib.parse.unquote(urllib.parse.urlparse(path).path)
         self._places.setdefault(os.path.abspath(path), set()).add(place())
-        flags = args[2] & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC) if event == "open" else 0
-        if flags == os.O_RDWR and self._is_own_file(path):
-            self._updatable.setdefault(os.path.abspath(path), _modified(path))
-            self._hash(path)
-        elif flags & os.O_ACCMODE:
+        if event == "open" and args[2] & (os.O_WRONLY | os.O_RDWR):
             self._written.add(os.path.abspath(path))
         elif path and path not in self._hashes and self._is_own_file(path):
             self._hash(path)
@@ -137,7 +97,6 @@ class DataFiles:
         `setters` have set variables that are in the version, perhaps from a file such as `.env`.
         """
         self.is_loading = False
-        self._written.update(it for it, time in self._updatable.items() if _modified(it) != time)
         self._listings |= {path: names for path, names, at in self._new_listings if matters(at)}
         modules = (sys.modules[name] for name in packages if name in sys.modules)
         folders = [folder for it in modules for folder in getattr(it, "__path__", ())]
@@ -158,46 +117,12 @@ class DataFiles:
         by_name: dict[str, dict[str, None]] = {}
         for path in sorted(self._hashes, key=os.path.abspath):
             by_name.setdefault(Path(path).name, {})[self._hashes[path]] = None
-        contents = [" ".join([name, *digests]) for name, digests in by_name.items()]
-        return [*contents, *{f"found {it}" for it in self._only_found(matters)}]
-
-    def _only_found(self, matters: Callable[[Place], bool]) -> Iterator[str]:
-        """The files that it has found and not read. What it changes itself is left out."""
-        outputs = {*map(os.path.dirname, self._written)}
-        searches = [
-            {*filter(os.path.exists, found)}
-            for found, at in self._searches
-            if matters(at) and outputs.isdisjoint(map(os.path.dirname, found))
-        ]
-        answers = {(path, is_there) for path, is_there, _ in self._lookups}
-        for path, is_there, at in self._lookups:
-            is_changed = path in self._written or (path, not is_there) in answers
-            if matters(at) and not is_changed and not os.path.isdir(path):
-                self._existence[path] = is_there
-                searches.append({path} if is_there else set())
-        read = {*map(os.path.abspath, self._hashes)}
-        for found in searches:
-            # Otherwise it has picked what it needs, and the rest may be anything, such as backups.
-            if found.isdisjoint(read) and not any(it.endswith(_CODE) for it in found):
-                yield from (os.path.relpath(it, self._main.parent) for it in found)
+        return [" ".join([name, *digests]) for name, digests in by_name.items()]
 
     def may_have_filled_a_cache(self, matters: Callable[[Place], bool]) -> bool:
         """The next process would read that file, and so have it in its version."""
         written = (it for it in self._written if not os.path.isdir(it))
-        if any(self._is_own(it) and self._matters(it, matters) for it in written):
-            return True
-        # Or it would find other files.
-        changed = {it for it, was, _ in self._lookups if os.path.isfile(it) != was} | self._written
-        if any(it in changed and matters(at) for it, _, at in self._lookups):
-            return True
-        is_searching = any(matters(at) for _, at in self._searches)
-        return is_searching and any(map(self._in_own_folder, self._written))
-
-    def _in_own_folder(self, file: Any) -> str:
-        """Its absolute path, if it is in the application's folder and is not a folder itself."""
-        folder = os.path.dirname(path := os.path.abspath(_path(file)))
-        is_own = _path(file) and "\0" not in path and self._is_own_folder(folder)
-        return path if is_own and not os.path.isdir(path) else ""
+        return any(self._is_own(it) and self._matters(it, matters) for it in written)
 
     def _matters(self, path: str, matters: Callable[[Place], bool]) -> bool:
         return any(map(matters, self._places.get(os.path.abspath(path), [()])))
@@ -237,10 +162,6 @@ class DataFiles:
             pass  # The application gets the error when it opens the file itself.
         finally:
             self._is_reading = False
-
-
-def _modified(path: str) -> int | None:
-    return os.stat(path).st_mtime_ns if os.path.exists(path) else None
 
 
 def _path(file: Any) -> str:

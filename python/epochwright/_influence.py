@@ -42,6 +42,7 @@ _REFLECTS = ("__dict__", "__getattribute__", "__setattr__")
 _LOGGING_LIBRARIES = ("loguru", "structlog")
 #: Using one of these in one statement changes nothing for another.
 _INERT = (str, bytes, int, float, type(None), PurePath, type(os.environ))
+_METHODS = (FunctionType, staticmethod, classmethod, property)
 
 #: A name and its value.
 _Variable = tuple[str, Any]
@@ -61,7 +62,18 @@ class Influence:
             if isinstance(node, ast.ClassDef) and not has_modules
             if type(cls := _variables(sys.modules[module]).get(node.name)) is type
         }
-        for node, holders in _namespaces(classes, values, live).items():
+        namespaces = _namespaces(classes, values, live)
+        inside = {it for node in namespaces for it in node.body}
+        owners = {name for holders in namespaces.values() for name, _ in holders}
+        # Only an owner leads to a method. So `environ.get` is not taken for a method `get`.
+        methods = {it.name: f"method {it.name}" for it in inside if isinstance(it, ast.FunctionDef)}
+
+        def with_methods(statement: ast.stmt, found: Iterable[str]) -> set[str]:
+            found = {*found}
+            may_pick = statement in inside or not owners.isdisjoint(found)
+            return found | {methods[it] for it in found & methods.keys() if may_pick}
+
+        for node, holders in namespaces.items():
             # As with a module, its members are followed by their names.
             parts = [header := copy.copy(node), *node.body]
             header.body, header.end_lineno = [], node.lineno
@@ -71,13 +83,20 @@ class Influence:
                     statements += parts
             values = [it for it in values if not any(it is one for one in holders)]
             members = (it for _, one in holders for it in _variables(one).items())
-            values += [it for it in members if not it[0].startswith("__")]
+            values += [
+                (methods[name] if isinstance(value, _METHODS) and name in methods else name, value)
+                for name, value in members
+                if not name.startswith("__")
+            ]
         changeable = {name for name, value in values if _is_changeable(value, sources)}
         logs = {"print", "logging", *(name for name, it in values if _is_logger(it))}
         logs -= changeable
         # Only a name's last value is known, and an earlier one may have been changeable.
         changeable |= {name for it in live for name in _replaced(it)} - logs
-        names = {it: ({*_bound(it)}, {*_mentioned(it, logs, has_modules)}) for it in live}
+        names = {
+            it: (with_methods(it, _bound(it)), with_methods(it, _mentioned(it, logs, has_modules)))
+            for it in live
+        }
         for statement, (_, mentioned) in names.items():
             # Whatever comes from one library may share its settings.
             libraries = {f"import {it}" for it in _libraries(statement, sources)}
@@ -98,15 +117,11 @@ class Influence:
                 bound, mentioned = names.pop(statement)
                 needed |= mentioned | bound & changeable
         # Logging a lazy setting reads it, and functions then get the value that it has kept.
-        self._loggers: set[ast.stmt] = {
-            statement
-            for statement in names
-            if isinstance(statement, ast.Expr)
-            for it in ast.walk(statement)
-            if isinstance(it, ast.Attribute) and it.attr in needed
-            if needed & changeable & {*_mentioned(it, (), has_modules)}
-        }
-        self._loggers |= _lazy_readers(names, live, needed)
+        shared = needed & changeable
+        loggers = {it for it in names if shared & with_methods(it, _mentioned(it, (), has_modules))}
+        lazy = _lazy_members(self._slice, needed)
+        self._loggers = _with_callers({it for it in loggers if _picks(it, lazy)}, names)
+        self._loggers |= {it for it in loggers if isinstance(it, ast.Expr) and _picks(it, needed)}
         may_find_any = has_modules and not needed.isdisjoint(FINDS_FUNCTIONS)
         self._is_known = is_known and not sources.files and not may_find_any
 
@@ -124,31 +139,31 @@ class Influence:
         return everything, _words(self._slice) if self._is_known else everything
 
 
-def _lazy_readers(
-    others: Mapping[ast.stmt, tuple[set[str], set[str]]], live: list[ast.stmt], needed: set[str]
-) -> set[ast.stmt]:
-    """Those of `others` that may run a property that functions use, also through other functions.
+def _picks(statement: ast.stmt, members: Container[str]) -> bool:
+    return any(isinstance(it, ast.Attribute) and it.attr in members for it in ast.walk(statement))
 
-    `others` are the statements outside the slice, with the names that they bind and mention.
-    """
+
+def _lazy_members(statements: Iterable[ast.stmt], names: set[str]) -> set[str]:
+    """Those of `names` that may run code of these statements when they are read, as a property."""
     methods = {
         it.name
-        for statement in live
+        for statement in statements
         for it in ast.walk(statement)
         if isinstance(it, ast.FunctionDef) and (it.decorator_list or it.name == "__getattr__")
     }
-    lazy = needed if "__getattr__" in methods else needed & methods
-    readers: set[ast.stmt] = set()
-    found = {
-        statement
-        for statement in others
-        if any(isinstance(it, ast.Attribute) and it.attr in lazy for it in ast.walk(statement))
-    }
+    return names if "__getattr__" in methods else names & methods
+
+
+def _with_callers(
+    found: set[ast.stmt], names: Mapping[ast.stmt, tuple[set[str], set[str]]]
+) -> set[ast.stmt]:
+    """`names` has the statements to search, with the names that each binds and mentions."""
+    callers: set[ast.stmt] = set()
     while found:
-        readers |= found
-        called = {name for it in found for name in others[it][0]}
-        found = {it for it, (_, mentioned) in others.items() if mentioned & called} - readers
-    return readers
+        callers |= found
+        called = {name for it in found for name in names[it][0]}
+        found = {it for it, (_, mentioned) in names.items() if mentioned & called} - callers
+    return callers
 
 
 def _words(statements: Iterable[ast.stmt]) -> Words:

@@ -20,7 +20,7 @@ import linecache
 import os
 import sys
 import sysconfig
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -28,7 +28,7 @@ from typing import Any
 
 import msgspec
 
-from . import _ambient, _native, _searches
+from . import _ambient, _native
 from ._data_files import DataFiles
 
 NOT_THE_APPLICATIONS = {*sys.stdlib_module_names, "epochwright"}
@@ -62,8 +62,6 @@ class Sources(msgspec.Struct):
     environment: dict[str, str | None] = {}
     #: By path: what was in the folders that it listed while loading.
     listings: dict[str, list[str]] = {}
-    #: By path: whether the files that it asked about were there.
-    existence: dict[str, bool] = {}
     #: The working directory, and the folders of `PYTHONPATH`.
     folder: str = ""
     python_path: list[str] = []
@@ -93,7 +91,7 @@ class Sources(msgspec.Struct):
     @contextlib.contextmanager
     def keeping_files(self) -> Iterator[DataFiles]:
         """Meanwhile, a file that is read by its path, as for `exec`, comes from the copy."""
-        data = DataFiles(self.main, self.data, self.listings, self.existence, _holds_libraries)
+        data = DataFiles(self.main, self.data, self.listings, _holds_libraries)
         get_code, open_file, open_code = SourceFileLoader.get_code, io.open, io.open_code
 
         def get_kept_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
@@ -112,21 +110,22 @@ class Sources(msgspec.Struct):
         def open_kept_code(path: str) -> Any:
             return open_code(path) if self._kept(path) is None else open_kept(path, "rb")
 
-        scandir = _Listing(data, os.scandir, self.modules)
-        stand_ins: list[_searches.StandIn] = [
-            (SourceFileLoader, "get_code", get_kept_code),
-            (builtins, "open", open_kept),
-            (io, "open", open_kept),
-            (io, "open_code", open_kept_code),
-            (os, "listdir", _Listing(data, os.listdir, self.modules)),
-            (os, "scandir", scandir),
-            *_searches.stand_ins(data, self.modules),
+        places = [
+            (SourceFileLoader, "get_code"),
+            (builtins, "open"),
+            (io, "open"),
+            (io, "open_code"),
+            (os, "listdir"),
+            (os, "scandir"),
         ]
+        stand_ins: list[Any] = [get_kept_code, open_kept, open_kept, open_kept_code]
+        stand_ins += [_Listing(data, os.listdir), _Listing(data, os.scandir)]
         # From Python 3.13, `Path.glob` has a reference of its own.
         if getattr(globber := getattr(glob, "_StringGlobber", glob), "scandir", 0) == os.scandir:
-            stand_ins.append((globber, "scandir", scandir))
+            places.append((globber, "scandir"))
+            stand_ins.append(stand_ins[-1])
         with contextlib.ExitStack() as undo:
-            for owner, name, stand_in in stand_ins:
+            for (owner, name), stand_in in zip(places, stand_ins, strict=True):
                 undo.callback(setattr, owner, name, getattr(owner, name))
                 setattr(owner, name, stand_in)
             undo.enter_context(_ambient.listening(data.hear))
@@ -314,19 +313,16 @@ class _Loader(SourceFileLoader):
 class _Listing:
     """Stands in for `listdir` or `scandir`. As a function it would bind `self` in a class."""
 
-    def __init__(self, data: DataFiles, original: Callable[..., Any], modules: Container[str]):
+    def __init__(self, data: DataFiles, original: Callable[..., Any]) -> None:
         functools.update_wrapper(self, original)
-        self._data, self._original, self._modules = data, original, modules
+        self._data, self._original = data, original
 
     def __call__(self, path: Any = None) -> Any:
         found = self._original(path)
         if not self._data.keeps_listing(folder := "." if path is None else path):
             return found
         entries = {os.fsdecode(getattr(it, "name", it)): it for it in found}
-        names = self._data.listing(folder, entries)
-        if _searches.is_called_by(self._modules):
-            self._data.search()(os.path.join(os.fsdecode(folder), it) for it in names)
-        kept = [entries[name] for name in names]
+        kept = [entries[name] for name in self._data.listing(folder, entries)]
         return kept if isinstance(found, list) else _Entries(kept)
 
     # For `os.scandir in os.supports_fd`.
