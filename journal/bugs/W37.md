@@ -13,4 +13,4 @@
 **Limits.** A test kit takes the settings that its thread has when the kit is made, and they hold for all kits of that process until the next is made. A context variable of your own still starts empty in each function; give it a `default`.
 
 **Attacked.** An independent check set seven contexts in the test kit, among them a precision of 3 and a trap on floats. Stored decimals kept all their digits, and no flag leaked into a function. A module that changes only `DefaultContext` gets the same results as before.
-One that changes `DefaultContext`, and then sets its own context back to Python's value, still gets the first.
+One that changes `DefaultContext`, and then sets its own context back to Python's value, still gets the first, as a new thread does in plain Python.
