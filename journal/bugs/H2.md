@@ -8,7 +8,7 @@
 
 An upload shows no progress. So a worker whose large writes hang looks like one that has the largest part while the store is slow for all. We used to evict the first such worker, and to spare its heirs. That was wrong for the first if the store was slow, and for an heir if its writes hung too.
 Now the same rule holds for all of them. A late worker that passes its tests is spared for as long as its part would take at the others' rate, up to two minutes. But the rate of a small part says little about a large one.
-So once the part is 6 s late, the coordinators ask a member that has saved its own to write an object of the same size. If that takes under 6 s, plus 1 s for each 10 MiB, the late worker is no longer spared, and goes 7 s later. If not, one more member tries. For a part of over 32 MiB, the test writes only that much, and needs the same rate.
+So once the part is 6 s late, the coordinators ask a member that has saved its own to write an object of the same size. If that takes under 6 s, plus 1 s for each 10 MiB, the late worker is no longer spared, and goes 7 s later. If not, all the others that have saved their parts try at once. For a part of over 32 MiB, the test writes only that much, and needs the same rate.
 Uploads in parts would show progress, but need more of S3, and leave users' data in unfinished uploads. A large test by the late worker itself would only compete with its own upload.
 
 **Test.** The simulator's `--stalls` runs, in `testing/sim/src/stalls.rs`: `ReadOnlyStore`, `StuckStore`, and `Outage(Store)`, which must evict nobody. `a_worker_that_may_have_the_only_copy_of_its_partitions_keeps_them_while_it_runs` covers the exception.
@@ -17,19 +17,26 @@ Uploads in parts would show progress, but need more of S3, and leave users' data
 
 We also ran four real workers, and one call wrote 900 kB. When the uploads of that part hung, its worker went after 16 s. Its heir used to be there still 49 s later, and now goes after 13 s.
 When all large writes took 30 s, a worker used to be evicted twice, and no checkpoint completed in 50 s. Now nobody is evicted, and the checkpoint completes.
-In a view's first checkpoint the others wait for the first worker's part, which the simulator does not report. With real workers, a first worker whose uploads hung went after 15 s, as before.
+In a view's first checkpoint the others wait for the first worker's part. With real workers, a first worker whose uploads hung went after 15 s, as before.
 
 The two earlier tests of a slow store now also tell the rig that large tests fail, since the rig had no store. The two minutes now count from the start of the upload, so one of them expects its last eviction 5 s sooner.
 
 **Cost.** The store may hold one more object, `write-test`, of 10 kB. Each worker writes it once a second while an epoch or a checkpoint is over 2 s late.
-A checkpoint that is over 8 s late can cost the store two more writes as large as its late part, of at most 32 MiB and one at a time. The tester allocates as many zeros. The object can then stay that large until the next small test.
+A checkpoint that is over 8 s late can cost the store one more write as large as its late part, of at most 32 MiB. If that fails, each other member makes one too, all at once. A tester allocates as many zeros. The object can then stay that large until the next small test.
 The heartbeat and its answer each have one more field.
 
-**Still open.** If the large writes of both testers hang or are slow too, the store looks slow. A worker whose uploads hang then stays for up to two minutes, if its part is many times as large as any other. That now holds for the first such worker too.
-`a_worker_whose_large_writes_hang_goes_although_those_of_both_testers_hang_too` shows that, and is expected to fail. Asking every member would make a slow store slower for as long as that takes.
+**Still open.** Several workers whose large writes hang go one at a time, 13 to 22 s apart, if each inherits the only large part. `workers_whose_large_writes_hang_are_all_gone_in_time_although_each_inherits_the_large_part` shows that, and is expected to fail.
+We do not evict a member for a failed large test. On a store that is just fast enough for one of several testers, that would evict healthy workers.
+If the large writes of all members hang, that counts as a slow store, and the late worker stays for up to two minutes.
 A store so slow that a part takes over two minutes still gets its worker evicted. So does a link that is so full that the worker fails its small test.
 
 **Attacked.** An independent check tried a store that is slow for the largest part. Its worker was evicted, and then each heir in turn. Now members that pass their tests are spared after such a part, until a checkpoint is prompt: `a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn`.
 Only the auditing worker reported a lost checkpoint, so a coordinator that could not hear it evicted a worker that might hold the only copy. Now all members report it: `a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkpoint`.
 Both tests failed without their change, and so did the earlier test of the exception. `--stalls` has the simulator's background faults and false alarms again, except the alarms that rightly forbid an eviction.
 A second check saw the test of a store that is slow for all parts fail once heirs were no longer spared.
+A third check attacked the large tests, which only two members made at first. With eight real workers on S3, of which both testers had the same fault, the late worker was still there after 36 s. Before there were large tests, it went after 15 s.
+Now all the others try after the first has failed: `a_worker_whose_large_writes_hang_goes_if_those_of_any_other_member_work` replaces the expected failure, and the test of a slow store counts five large tests instead of two.
+With real workers and one large part, its worker went after 15 s when one of two hung, and after 22 s when two of three or seven of eight hung. It also went after 22 or 23 s when the tester died, or the coordinator restarted during the tests.
+Nobody was evicted in 36 s when all large writes took 25 s, with two and with eight workers, or when the store refused them as full. A backup left a large `write-test` out. A purge ignores that name, which the check only read.
+The simulator's test had failed with the first worker as its victim, since simulated workers did not say that they wait for its part. They now do, and the test has that victim again. It passes even if large tests are ignored, so it guards only the older rule.
+The two changed tests of a slow store are as strict. Their stores used to be slow only by assumption, and the window for the last eviction is still 4 s wide.

@@ -37,3 +37,4 @@ A later check lost one of two coordinators just after a move had been planned ar
 Every coordinator now recognizes it in the log: `either_coordinator_asks_a_stuck_member_again`. The placement evens out once the member's reads work: `a_member_that_was_stuck_gets_its_share_once_its_reads_work`.
 Another check restarted the coordinators one by one during such a move. One restart does no harm. After both, the move was blocked for good, which is mended above.
 The check that mended it also read how a detour is recognized in the log. A false match costs only one more plan, and a coordinator that misses records in a trim is now covered like one that restarts.
+Another check read that mend and ran its tests. A restarted coordinator doubts only the first intent that it reads, and plans anew only if memory is lacking and the plan differs. It found nothing.

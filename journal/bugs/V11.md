@@ -14,3 +14,4 @@
 
 **Attacked.** An independent check tried eleven kinds of flag and of argument. Three still filled the memory: an `IntFlag` with a member for all bits, as `0xFFFFFFFF` or as `-1`, and a plain `Flag` with `boundary=KEEP`.
 They are mended, and `test_nor_with_a_member_that_has_all_bits_or_a_plain_flag_that_keeps_unknown_ones` failed before. Flags in a `Value`, in a tuple and as keys were already safe.
+A second check compared twelve operations on 600 values with plain Python 3.11, for both kinds of flag, each boundary and five sets of members. It found two differences, both where Python's own answer depends on the values that it met before: iterating over bits without a name of their own, and negative values of a `CONFORM` flag with a member `-1`.

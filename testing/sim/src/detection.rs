@@ -213,15 +213,21 @@ fn a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkp
 
 #[test]
 fn workers_whose_uploads_hang_one_after_another_are_each_gone_in_time() {
-    under_load(1, 1, async |world| {
-        for _ in 0..3 {
-            // Simulated workers never report that they wait for the first worker's part.
-            let victim = members(world)[1];
-            world.network.borrow_mut().troubles.push(NetworkFault::NoUploads(Node::Worker(victim)));
-            within(world, 30_000, "the eviction", || !members(world).contains(&victim)).await;
-        }
-        world.network.borrow_mut().troubles.clear();
-    });
+    for index in [0, 1] {
+        under_load(1, 1, async move |world| {
+            for _ in 0..3 {
+                // In a view's first checkpoint, the others wait for the part of the member at index 0.
+                let victim = members(world)[index];
+                world
+                    .network
+                    .borrow_mut()
+                    .troubles
+                    .push(NetworkFault::NoUploads(Node::Worker(victim)));
+                within(world, 30_000, "the eviction", || !members(world).contains(&victim)).await;
+            }
+            world.network.borrow_mut().troubles.clear();
+        });
+    }
 }
 
 #[test]

@@ -214,8 +214,7 @@ impl Coordinator {
 
     /// The size of the late part for which this worker should test the store, if any.
     pub fn wants_large_test(&self, incarnation: u64) -> Option<u64> {
-        let (tester, bytes) = self.suspicions.blame.large_test?;
-        (tester == incarnation).then_some(bytes)
+        self.suspicions.blame.large_tests.get(&incarnation).copied()
     }
 
     /// The longest recent stall that ended by itself. No timeout is less than a few times this.

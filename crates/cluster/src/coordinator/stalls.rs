@@ -18,7 +18,7 @@
 //!
 //! An upload shows no progress. So a worker whose large writes hang looks like one that has the
 //! largest part of a checkpoint while the store is slow for all, and both pass that small test. To
-//! tell them apart, a member that has saved its part is asked to write an object of the same size.
+//! tell them apart, members that have saved their parts are asked to write an object of the same size.
 //!
 //! Time counts from the last progress. Neither a new view nor a backoff lengthens it.
 
@@ -46,8 +46,8 @@ pub(super) struct Stalls {
     pub(super) doubts_log: bool,
     /// By incarnation and view, when a worker was last at an end of a stuck link.
     link_ends: BTreeMap<(u64, ViewNumber), Duration>,
-    /// The incarnation of the member that is asked for a large test of the store, and its size.
-    pub(super) large_test: Option<(u64, u64)>,
+    /// By incarnation, the members that are asked for a large test of the store, and its size.
+    pub(super) large_tests: BTreeMap<u64, u64>,
 }
 
 impl Stalls {
@@ -109,7 +109,8 @@ impl Stalls {
             }
             timed.insert(key, since);
         }
-        self.large_test = next_tester(&parts).zip(in_doubt);
+        self.large_tests =
+            testers(&parts).into_iter().filter_map(|it| Some((it, in_doubt?))).collect();
         timed
     }
 
@@ -311,13 +312,16 @@ fn expected_save_time(parts: &[(CheckpointPart, &Entry)]) -> Duration {
     Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
 }
 
-/// The incarnation of the member to ask for a large test. The tests take turns and are few, since they
-/// make a slow store slower.
-fn next_tester(parts: &[(CheckpointPart, &Entry)]) -> Option<u64> {
+/// The incarnations of the members to ask for a large test. One tries first, since tests make a slow store
+/// slower. If it fails, it may have the same fault, and so may any other. So they all try at once.
+fn testers(parts: &[(CheckpointPart, &Entry)]) -> Vec<u64> {
     let with = |test| parts.iter().filter(move |it| it.1.heartbeat.self_check.large_test == test);
-    let may_begin = with(StoreTest::Open).next().is_none()
-        && with(StoreTest::Failed).count() < TUNING.detection.max_large_tests;
-    let testers = with(StoreTest::NotNeeded)
-        .filter(|(part, it)| may_begin && part.is_saved && it.has_passed_store_test());
-    testers.max_by_key(|(part, _)| part.bytes).map(|(_, it)| it.heartbeat.member.incarnation)
+    let ready = with(StoreTest::NotNeeded)
+        .filter(|(part, it)| part.is_saved && it.has_passed_store_test())
+        .map(|(part, it)| (part.bytes, it.heartbeat.member.incarnation));
+    if with(StoreTest::Failed).next().is_some() {
+        return ready.map(|(_, tester)| tester).collect();
+    }
+    let first = ready.max().filter(|_| with(StoreTest::Open).next().is_none());
+    Vec::from_iter(first.map(|(_, tester)| tester))
 }

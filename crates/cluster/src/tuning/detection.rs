@@ -129,11 +129,9 @@ pub struct Detection {
     pub test_bytes: usize,
     /// A worker gets one more second to save its part of a checkpoint for each this many bytes.
     pub(crate) min_save_rate: u64,
-    /// Once a part is this late, although its worker passes its tests, another member tests the store with
+    /// Once a part is this late, although its worker passes its tests, other members test the store with
     /// as many bytes. That may take as long.
     pub(crate) slow_save: Duration,
-    /// How many members try that for one checkpoint. The first may have the same fault.
-    pub(crate) max_large_tests: usize,
     /// The most that such a test writes, since its worker may have little memory to spare.
     pub(crate) max_large_test_bytes: u64,
     /// The longest that a slow store excuses a part.
@@ -185,7 +183,6 @@ pub(super) const DETECTION: Detection = Detection {
     test_bytes: 10_000,
     min_save_rate: 10 << 20,
     slow_save: ms(6000),
-    max_large_tests: 2,
     max_large_test_bytes: 32 << 20,
     slow_store: ms(120_000),
     stall_failures: 3,

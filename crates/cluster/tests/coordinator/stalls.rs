@@ -210,12 +210,12 @@ fn with_one_large_part() -> Rig {
 }
 
 #[test]
-fn a_slow_store_evicts_nobody_and_gets_only_two_large_tests() {
+fn a_slow_store_evicts_nobody_and_gets_only_one_large_test_from_each_other_member() {
     let mut rig = with_one_large_part();
     slow_down_store(&mut rig);
     let tests =
         |rig: &Rig| Vec::from_iter(rig.workers.iter().flat_map(|it| it.large_tests.clone()));
-    for (millis, count) in [(7000, 0), (5000, 1), (100_000, 2)] {
+    for (millis, count) in [(7000, 0), (5000, 1), (100_000, 5)] {
         assert_eq!((rig.run(millis), tests(&rig)), (0, vec![5_000_000; count]));
     }
 }
@@ -245,13 +245,32 @@ fn a_worker_whose_large_writes_hang_goes_although_those_of_the_first_tester_hang
     assert_eq!((rig.run(23_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
 }
 
+#[test]
+fn a_worker_whose_large_writes_hang_goes_if_those_of_any_other_member_work() {
+    for healthy in 0..5 {
+        let mut rig = with_one_large_part();
+        slow_down_store(&mut rig);
+        rig.workers[healthy].fails_large_tests = false;
+        assert!(time_to_next_view(&mut rig) <= 23_000, "it stays, although {healthy} can write");
+        assert_eq!(rig.members(), [0, 1, 2, 3, 4]);
+    }
+}
+
 /// A known issue: see journal/bugs/H2.md.
 #[test]
-#[should_panic = "it stays"]
-fn a_worker_whose_large_writes_hang_goes_although_those_of_both_testers_hang_too() {
-    let mut rig = with_one_large_part();
+#[should_panic = "they go one at a time"]
+fn workers_whose_large_writes_hang_are_all_gone_in_time_although_each_inherits_the_large_part() {
+    let mut rig = Rig::running(6);
     rig.workers[3..].iter_mut().for_each(|worker| worker.fails_large_tests = true);
-    assert_eq!(rig.run(30_000), 1, "it stays");
+    let mut total = 0;
+    for heir in [5, 4, 3] {
+        rig.workers[heir].part_bytes = 5_000_000;
+        hold_up_checkpoint(&mut rig, heir);
+        total += time_to_next_view(&mut rig);
+        assert_eq!(rig.members(), Vec::from_iter(0..heir));
+        rig.kill(heir);
+    }
+    assert!(total < 30_000, "they go one at a time");
 }
 
 #[test]

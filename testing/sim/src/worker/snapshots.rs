@@ -1,6 +1,7 @@
 //! A worker's tasks on the store: loading, saving, looking up replies, compacting and cleaning up.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use epochwright_cluster::worker::{Event, Loss, LostStack, Snapshot, TrimPoint};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
@@ -15,6 +16,9 @@ use crate::log::Stream;
 use crate::scheduler::Scope;
 
 const KINDS: [u8; 8] = [DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID];
+
+/// As on a real node, a worker says that it waits for the first worker's part after this long.
+const FIRST_WORKER_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct StoreTasks {
     snapshots: Snapshots,
@@ -213,7 +217,11 @@ impl StoreTasks {
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
                     persist(&host, async || staged.store().await).await?;
                     let sees_first = async || writer.sees_first_worker(epoch).await;
+                    let began = host.world.scheduler.now();
                     while !is_shared && !persist(&host, &sees_first).await? {
+                        if host.world.scheduler.now() - began > FIRST_WORKER_WAIT {
+                            host.tell(Event::FirstSnapshotUnseen { view: view.number });
+                        }
                         host.world.sleep_random(1..20).await;
                     }
                     is_shared = true;
