@@ -40,3 +40,4 @@ With real workers and one large part, its worker went after 15 s when one of two
 Nobody was evicted in 36 s when all large writes took 25 s, with two and with eight workers, or when the store refused them as full. A backup left a large `write-test` out. A purge ignores that name, which the check only read.
 The simulator's test had failed with the first worker as its victim, since simulated workers did not say that they wait for its part. They now do, and the test has that victim again. It passes even if large tests are ignored, so it guards only the older rule.
 The two changed tests of a slow store are as strict. Their stores used to be slow only by assumption, and the window for the last eviction is still 4 s wide.
+The cases that first showed H1, H2, H6, H7 and H8 still hold.

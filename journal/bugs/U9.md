@@ -38,3 +38,4 @@ All 174 planted bugs were run, at or just after commit 161bbe7c, and two were no
 A later check compared more changed tests with commit 161bbe7c. The four that count workers were looser, since any earlier eviction excused any missing worker. Now a worker that was evicted alive must itself be missing. Without such an eviction they are as strict as at first.
 The coordinators' test rig only gained faults that are off by default, and the metadata that a restarted coordinator reads. `serializable.rs` and `upgrades.rs` each borrow a key differently in one line.
 `upgrades.rs` moved to `testing/apps/chains` unchanged, and still runs with the workspace's tests. All of these are as strict as before.
+Another check read that change, and ran the tests of `sale.rs` on the embedded log and store. They pass, and the count of workers is stricter than before.
