@@ -20,13 +20,13 @@ makes an epoch as long as the chain, and every other call waits for that. The ca
 It now starts again by fetching at once all the entities that it had come to, so each attempt gets further, and the last needs its state only while those copies are sent.
 The test is `a_long_read_finishes_while_more_is_overwritten_than_owners_can_keep` in `crates/engine/tests/limits.rs`.
 
-That did not help a read whose keys keep changing as well. State is lost only when an epoch closes, so a read that has started again now holds up the next epoch. That epoch takes steps in which nothing but reads run, until the read has finished.
-The read's time budget does not apply meanwhile. Each read gets one second of this, counted from the first step that it holds up. The test is `a_read_whose_keys_keep_changing_finishes_too`.
-The cost is that calls can wait a second for a read, as they could if it were sent as a call. That takes 64 MiB of overwrites on one worker while the read runs. A step's summary has one more field, in protocol 5.
-
-A read can still get `retry` if that second is not enough, or if it waits for large values, which are fetched from the store only between epochs. `a_slow_read_whose_keys_keep_changing_finishes_too` is expected to fail, and also checks that calls wait only once.
+A read can still get `retry` if its keys keep changing as well, or if 64 MiB are overwritten on one worker while its copies are sent. `a_read_whose_keys_keep_changing_finishes_too` is expected to fail.
 A read of one state that takes any time needs either all that is overwritten in that time, or no writes. So with bounded memory, either it or the calls must give way. Sent as a call, it finishes.
+
+One attempt let the calls give way, and was undone. A read that had started again held up the next epoch for up to a second, outside its time budget. That finished a quick read whose keys keep changing, but not a slow one.
 
 **Attacked.** An independent check tried only reading the fix and running its test. The clock decides how many rounds an epoch gets,
 but the plan records what was deferred, so a replay does not depend on it.
 A later check ran the long read's test and the engine's tests of serializability, and read that a restarted read takes all its copies from one state.
+A third check sent one slow read in every epoch, beside the test's large writes. Once owners hold their 64 MiB, almost every epoch drops some read's state, and each read had its own second.
+So 30 of the next 48 epochs took 1.1 s instead of 0.1 s, in up to 42 steps: a client that may only read could slow every call and timer for as long as it liked. That is why the attempt was undone. Both tests now also check that the read adds no step.

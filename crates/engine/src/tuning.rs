@@ -99,7 +99,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_unsent_replies: 1 << 20,
         identity_period_micros: 3_600_000_000,
         max_version_bytes: 64 << 20,
-        max_hold: Duration::from_secs(1),
     },
     replies: Replies {
         eviction_catch_up_bytes: 32 << 10,
@@ -355,9 +354,6 @@ pub(crate) struct Reads {
     /// The memory for overwritten entities. Beyond it the oldest generation is dropped, and its
     /// reads start again.
     pub(crate) max_version_bytes: usize,
-    /// For how long epochs wait for a read that has started again. Sent as a call, it could hold up
-    /// the serial lane for as long.
-    pub(crate) max_hold: Duration,
 }
 
 /// Replies, and the requests that wait for them.

@@ -9,7 +9,6 @@
 //! copies of that state in the messages of later steps, and runs again when they have arrived.
 //! Owners keep [what they overwrite](versions) meanwhile. So a read never conflicts. It starts
 //! over only if those versions take too much memory, and then fetches at once all that it had found.
-//! Such a read may also hold up the start of an epoch, for a limited time, and take its steps alone.
 //!
 //! ```text
 //! epoch 8, step 1   report.total runs, lacks two wallets, and is pinned to epoch 7
@@ -21,8 +20,8 @@
 //! Invariants:
 //!
 //! - Reads change nothing that an epoch produces. Their messages are added to the message batches
-//!   after the commit rule has filled those, and removed before it reads them. Only a read that has
-//!   started over adds steps. Those come before anything runs, and can change only what is deferred.
+//!   after the commit rule has filled those, and removed before it reads them, so they never add a
+//!   step.
 //! - Nothing here outlives a view. Gateways resend the reads that have no reply.
 //!
 //! Left out: when a read may begin, which is what makes it fresh.
@@ -236,7 +235,6 @@ impl Reads {
         let budget_key = BudgetKey { entity, function, order: transaction.order };
         match self.budget.admit(budget_key) {
             Ok(()) => {}
-            Err(_) if read.is_urgent(&*cx.runner.monitor) => {}
             Err(Cause::Overloaded) => return self.answer(read.waiter, &Answer::Shed),
             Err(_) => return self.postpone(read),
         }
@@ -343,8 +341,7 @@ impl Reads {
     }
 
     /// Runs the reads whose copies have come, and adds the reads' part to a step's outbox.
-    /// `may_hold` says that the epoch has run nothing yet.
-    pub(crate) fn send(&mut self, outbox: &mut Outbox, may_hold: bool, cx: &mut Context) {
+    pub(crate) fn send(&mut self, outbox: &mut Outbox, cx: &mut Context) {
         if !self.has_unfinished() && self.fetches.is_empty() {
             return;
         }
@@ -354,7 +351,6 @@ impl Reads {
         for read in self.unfinished.values_mut() {
             read.fetch(present, |key, message| builder.send(cx.state.owner(key.hash()), message));
             outbox.summary.pins.merge(Pins::of(read.snapshot.map(|snapshot| snapshot.epoch)));
-            outbox.summary.waits_for_read |= may_hold && read.holds_epoch(&*cx.runner.monitor);
         }
         for (worker, read) in self.isolated_retries.drain(..) {
             let Waiter { gateway, ticket, .. } = read.waiter;

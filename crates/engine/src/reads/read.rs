@@ -1,7 +1,5 @@
 //! One read, and the copies that it has gathered.
 
-use std::time::Duration;
-
 use super::Context;
 use super::messages::{Message, ReadId};
 use crate::model::extent::CopyExtent;
@@ -13,7 +11,7 @@ use crate::model::waiter::Waiter;
 use crate::run::{Run, RunMode, Runner};
 use crate::state::State;
 use crate::tuning::TUNING;
-use crate::{Epoch, Monitor, Span, Stamp, limits};
+use crate::{Epoch, Span, Stamp, limits};
 
 /// The state that an epoch left, with that epoch's time and seed.
 #[derive(Clone, Copy)]
@@ -35,20 +33,7 @@ pub(super) struct Read {
     awaited: usize,
     /// Some owner no longer has its snapshot.
     is_lost: bool,
-    /// All that it last asked for are large values that are only in the store.
-    awaits_store: bool,
     waits: u16,
-    hold: Hold,
-}
-
-/// Whether epochs wait for a read before they run anything, which keeps its state from being lost.
-#[derive(Clone, Copy)]
-enum Hold {
-    /// It has never started again.
-    NotNeeded,
-    Allowed,
-    /// A read has only one such period, so one that needs longer cannot keep slowing the calls.
-    Until(Duration),
 }
 
 /// What follows a run.
@@ -70,32 +55,14 @@ impl Read {
             wants: Vec::new(),
             awaited: 0,
             is_lost: false,
-            awaits_store: false,
             waits: 0,
-            hold: Hold::NotNeeded,
         }
     }
 
     /// Starts the read again, without its snapshot. Any later state is as valid. It asks at once for
     /// all that it has come to, so owners need to keep that state for far less time.
     pub(super) fn restarted(self) -> Self {
-        let Self { waiter, transaction, wants, waits, hold, .. } = self;
-        let hold = if matches!(hold, Hold::NotNeeded) { Hold::Allowed } else { hold };
-        Self { waits, wants, hold, ..Self::new(waiter, transaction) }
-    }
-
-    /// Whether an epoch that has run nothing yet should wait a step for the copies that are on their way.
-    pub(super) fn holds_epoch(&mut self, monitor: &dyn Monitor) -> bool {
-        let awaits_owners = self.awaited > 0 && !self.awaits_store;
-        if awaits_owners && matches!(self.hold, Hold::Allowed) {
-            self.hold = Hold::Until(monitor.elapsed() + TUNING.reads.max_hold);
-        }
-        awaits_owners && self.is_urgent(monitor)
-    }
-
-    /// Whether it is in the period in which epochs wait for it.
-    pub(super) fn is_urgent(&self, monitor: &dyn Monitor) -> bool {
-        matches!(self.hold, Hold::Until(end) if monitor.elapsed() < end)
+        Self { waits: self.waits, wants: self.wants, ..Self::new(self.waiter, self.transaction) }
     }
 
     pub(super) fn id(&self) -> ReadId {
@@ -156,9 +123,8 @@ impl Read {
         let was_sent = |(key, extent, spans): &(EntityKey, CopyExtent, Vec<u8>)| {
             spans.is_empty() && self.copies.get(key).is_some_and(|it| it.1 >= *extent)
         };
-        self.awaits_store = self.wants.iter().all(was_sent);
-        let gives_up =
-            self.awaits_store && (cx.store_is_late || !cx.is_early && self.waits_too_long());
+        let awaits_store = self.wants.iter().all(was_sent);
+        let gives_up = awaits_store && (cx.store_is_late || !cx.is_early && self.waits_too_long());
         if self.wants.is_empty() || gives_up {
             return Step::Shed;
         }

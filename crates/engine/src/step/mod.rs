@@ -62,8 +62,6 @@ pub struct StepSummary {
     pub(crate) has_new_calls: bool,
     /// Some worker would not know a repeat, so new calls must wait a step for the check of their IDs.
     pub(crate) wants_id_check: bool,
-    /// Some read has lost its state before, so the epoch must wait another step before it runs anything.
-    pub(crate) waits_for_read: bool,
     /// The calls that were not admitted.
     pub(crate) cancelled: Vec<Order>,
     /// The transactions with invalid visits.
@@ -103,7 +101,6 @@ impl StepSummary {
         self.stamp = self.stamp.or(other.stamp);
         self.has_new_calls |= other.has_new_calls;
         self.wants_id_check |= other.wants_id_check;
-        self.waits_for_read |= other.waits_for_read;
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);
         self.late_failures.extend(&other.late_failures);
