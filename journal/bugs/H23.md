@@ -21,6 +21,18 @@ and one with few calls after 10,000 calls. A step's summary has two more fields,
 **Still open.** A repeat still runs first if those epochs are over, and its root's owner has never seen it or has given its slot to a later call. After 20,000 later calls to that worker, the slot is gone in one case in a hundred.
 The root's owner could know every repeat only from a second list of all IDs ever used, or by taking the additional step in every epoch. The latter is now a matter of one condition, and we chose against it.
 Every call would wait for four steps instead of three, for good, to spare one restart of a worker to a function that a new call can hang just as well.
+We built that form and measured it with `larkspur bench sale` at 50,000 calls a second, on four workers of a development build that shared four cores of a busy machine:
+
+| | without the step | with it in every epoch |
+|---|---|---|
+| `--step-delay 5ms`, p50 of two runs | 52.5 and 52.3 ms | 67.7 and 70.5 ms |
+| the same, p99 | 86 and 91 ms | 104 and 113 ms |
+| the same, the workers' CPU time | 8.5 and 8.8 s | 10.0 and 9.3 s |
+| no delay, p50 of six runs | 7 to 16 ms | 7 to 20 ms |
+| the same, p99 | 23 to 59 ms | 32 to 73 ms |
+| the same, the workers' CPU time | 10.7 to 12.8 s | 10.6 to 12.5 s |
+
+Most of these epochs went from four steps to five. With the delay of a network, that adds about 30% to the median latency. Expect the same during the 10,000 epochs.
 `a_much_later_repeat_is_not_run_either` is expected to fail. The repeat still gets its first reply, and has no effect.
 
 A first form of the additional step still held back the calls that a root remembered. A poisonous call that had waited for a cold reply lookup was then admitted by a cut before it had ever run, and killed a worker in each later view. The simulator's `--poison` seeds found that.
@@ -31,3 +43,9 @@ and each recovery met them again in its replay: beside hundreds of hanging calls
 **Attacked.** An independent check tried a repeat after a restart, which ran until the additional step was added. It read that a replay ignores the filter. The
 filter had also hidden most repeats that run, and are then cancelled, from the tests. So about half of the seeds in
 `serializable.rs` now run a second time and empty it before each epoch, and the transcript `forgotten_repeat` has the earlier case of `repeat`.
+
+A second check attacked the additional step. It made the measurements above, and ran the simulator's seed tests, which include poisonous calls, IDs that expire and replays.
+It read that a call which waits for a cold reply lookup is cancelled like a repeat, so the step never waits for the store. It found no fault.
+
+The step changed the timing of the simulator's seed 5,600,141, which then lacked an event. That was a fault of the check: the timer that emitted it had run 0.4 s before the end, after the wait for events.
+The simulator now concludes only once no timer has run during its last wait, and the event is then there. The second check traced the seed both ways. A run in which no timer runs that late waits exactly as long as before.
