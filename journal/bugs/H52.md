@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Limits.** SIGTERM does not interrupt a call. One that sends it to its own process gets its usual reply, and that worker then hands over its partitions and stops, as it was asked to.
+
+**Attacked.** An independent check sent SIGINT from outside to the worker of a correct, slow Python call six times, four of them during isolated retries. The worker ended at once each time, and the call then committed once.
+SIGINT to `up` then stopped all nodes in 0.2 s, with status 0. The test also passes if it starts with SIGINT ignored, as a background job does.

@@ -14,3 +14,10 @@ That passed `--call-time`, restarted two workers, and aborted with `set_aside`. 
 **Limits.** A callee that uses the long field itself decodes it in each call, as the guide says of every mutable field.
 
 **Attacked.** The same check sent 6,000 random programs of nested calls to three workers, with large and converted fields, deletions, ignored results and three rounds of kills. Every reply and the final state matched plain Python.
+
+A second independent check, which did not write the fix, found no regression.
+
+- In the kit, 8,000 random programs got the same replies as at commit d99d4fe, and the 5,000 of them whose states were compared left the same ones. They nested up to five deep, and used held lists, nested records, converted and large fields, `gather`, generators, sorted maps, deletions and caught aborts.
+- On three workers that were killed twice, 1,800 such calls and 31 timers matched plain Python, apart from four `stale_field` aborts. The 1,200 calls that also ran in the kit got the same replies there.
+- 11 programs in the kit differed from plain Python, in both commits alike. Each held a field's default across a callee's deletion, and then changed it. The field is as it was, so the list still is the field and the change is stored. The guide now says so.
+- The first cases of W3, W8, W25 and H12 still hold. In the new test, 1,000 calls take 3 to 6 times as long as one, and 203 times at d99d4fe. The limit is 50.

@@ -11,3 +11,6 @@
 **Cost.** A test that relied on such a call now fails.
 
 **Limits.** A line of a batch also counts its ID and its names towards the 1 MiB, and the kit does not. So it still runs a call whose arguments are just below that limit.
+
+**Attacked.** An independent check ran the kit's tests of Larkspur in both languages, and those of the Python guide, tutorial and template. They pass.
+`calls_that_a_cluster_would_shed_are_sent_again` had read a key of 8,000 bytes directly. Its workload is unchanged, and it now checks all eight counts in place of one, so it is at least as strict.

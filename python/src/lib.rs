@@ -8,8 +8,8 @@
 //!
 //! - No mutable object outlives a run. A mutable field is decoded afresh for each one, and only
 //!   values that cannot change are shared.
-//! - Changed fields are written before every call, and read again after a call that came back to
-//!   the entity and changed them.
+//! - A changed field is written before a callee uses it, and read again after a call that came
+//!   back to the entity and changed it.
 //! - A function inherits no recursion depth, context variables or exception from its caller, since
 //!   it may also be run alone.
 //! - Code that only happens to run under a function, such as a finalizer or a module's top level,
