@@ -20,19 +20,17 @@ Also there is `a_leader_gets_no_second_chance_if_it_would_drop_its_followers_mea
 With the bundled Kafka's settings, the wait is 1 s. While appends are late, a process connects to each broker twice a second.
 If every broker is cut off from some node, a partition moves every few seconds. The feature `kafka` also needs the crate `openssl`.
 
-**A third fix.** A broker of your own Kafka with a slow disk stopped commits, and an election did not help: an append also waits for every in-sync follower, and one that catches up once in `replica.lag.time.max.ms` stays in sync.
-With syncs of 10 s, a call waited over 30 s. Replication throttles of 1 byte a second changed nothing, since Kafka applies them only to replicas that are not in sync.
-Now a node whose append is overdue asks each in-sync broker to describe the partitions' producers, which waits for a sync in progress. If the same one broker fails that twice, 6 s apart, and appends are still overdue, the node reassigns the partitions without it, and then with it again (`crates/log/src/kafka/slow_replica.rs`).
-It does so only for partitions whose other replicas are all in sync, and meet `min.insync.replicas`. Its view may be stale, but Kafka 4.4 holds back a removal until the others are in sync. We tried that with a second broker down, and no copy was deleted. We have not checked earlier versions, so they are left alone.
-So is a Kafka that drops followers within 5 s, like the bundled one. The tests are `appends_go_on_without_a_follower_whose_disk_is_slow` and `a_replica_is_removed_only_if_enough_others_are_all_in_sync`.
+**An attempt that was undone.** A node whose appends were overdue asked each broker to describe the partitions' producers, which waits for a sync in progress. If the same broker failed that twice, the node reassigned the partitions without it, and at once with it again. On Kafka 4.4, commits then went on.
+But a partition had only two replicas between the requests. If the node died then, or another node reordered the replicas for an election, it kept two for good. No running node noticed, and no node could start until an operator added the third.
+With three brokers, no order of requests avoids that: only a removal takes a replica out of the in-sync set, and there is no fourth to add first. Nor could another node safely finish the repair, since Kafka keeps no trace of a completed removal, and an operator's own removal looks the same.
+The removal also deleted the slow broker's copy of confirmed records. That is worse than the bug, which loses no copy, and ends when the broker is stopped.
 
-Its cost is that the slow broker loses its copy of those partitions, so there are two until it has caught up. No partition of those topics is moved by an election meanwhile. If it catches up while its disk is still slow, commits pause again.
-A partition has only two replicas assigned between the requests. A node that starts then is refused, and if the acting node dies then, or another reorders the replicas at that moment, an operator must add the third.
-
-**Still open.** Before Kafka 4.4, a broker with a slow disk can still stop commits. No test shows that, since the tests have only one version of Kafka.
+**Still open.** A broker of your own Kafka with a slow disk slows or stops commits, and an election does not help: an append also waits for every in-sync follower, and one that catches up once in `replica.lag.time.max.ms` stays in sync.
+With syncs of 10 s on a broker that had been restarted so that it led nothing, a call waited over 30 s. `testing/known-bugs/own-kafka-waits-for-a-slow-follower.py` shows it.
+Replication throttles of 1 byte a second changed nothing, since Kafka applies them only to replicas that are not in sync. Unregistering the broker would take it from all other users of that Kafka. A reassignment was built, and undone.
 A broker that nobody can connect to can also still stop commits until the cut ends, if no node manages an election within `replica.lag.time.max.ms`. That takes about 1.5 s if the nodes and the controllers are running.
 `testing/known-bugs/unreachable-leader-is-alone-in-sync.py` shows it, with a setting of 2 s and nodes that are paused for 4 s. In that state we tried the admin API. Kafka answered an unclean election with "not needed", and held back a reassignment to the two followers.
-Unregistering the broker let calls commit within a second. The nodes do not do that, because it takes the broker from all other users of that Kafka.
+Unregistering the broker let calls commit within a second. The nodes do not do that either.
 
 **Limits.** If Kafka has ACLs, the nodes need the rights `Alter` and `Describe` on the cluster. Without them no client can move a partition, and without `DescribeConfigs` the wait is always 3 s.
 Our connection knows the mechanisms PLAIN and SCRAM, and no OpenSSL engines or providers.
@@ -42,4 +40,4 @@ A second check ran the test of TLS with SCRAM-SHA-256 and with SCRAM-SHA-512 aga
 A third found that late topics were moved one after another, with three requests each. Many topics of events could so keep the input topic waiting until its leader had dropped its followers, and after a timeout the next topic took a late answer for its own. One election now moves them all.
 It then cut each broker's two ports, for clients and for controllers, twice under load and without the watchdog. A call that was sent 1 s after the cut committed within 6 s each time.
 A broker of the bundled Kafka that stalls for 1 s can now lose its place in the order of replicas. Kafka replaces it after the same time, and never moves leaders back, so that adds no failover.
-A fourth read the election for all topics, and found no fault. Trying the third fix showed two in it, both mended: a slow leader soon answers nothing at all and was not recognized, and a removal that Kafka had held back outlasted the order that added the replica again.
+A fourth read the election for all topics, and found no fault. A fifth read the reassignment, found no sound way to close its gap, and undid it.

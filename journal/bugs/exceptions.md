@@ -40,7 +40,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | Very large state takes over 30 s to recover. | **Unavoidable** for a system that loads its state, since that takes time in proportion to its size. Standby copies would double the memory, and would not help once all workers are lost. |
 | Starved machines take over 30 s. | **Unavoidable.** No time can be promised without CPU time. |
 | A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless fewer than a seventh of the busy workers are left, or slow calls have queued. Those are **known issues**. |
-| A broker of your own Kafka with a slow disk slows or stops commits. | It still slows them. That it stops them is **fixed** from Kafka 4.4 on, and a **known issue** before ([H30](H30.md)). |
+| A broker of your own Kafka with a slow disk slows or stops commits. | **Known issue.** [H30](H30.md) says why an election does not help, and why a reassignment was undone. |
 | A broker of your own Kafka that accepts no connections stops commits. | **Removed** by [H30](H30.md), if Kafka lets the nodes elect leaders, and the broker has not dropped its followers by then. That is a **known issue**. |
 | The watchdog does not help if only Epochwright's nodes cannot reach a broker. | **Removed** by [H30](H30.md). |
 | After a crash of all three brokers, your own Kafka may need all three. | **Known issue.** |
@@ -63,7 +63,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | exception | verdict |
 |---|---|
 | The replies of unexpired IDs remain. | **Unavoidable.** A repeat must get its first reply. |
-| Events remain. | **Unavoidable** unless `--events` drops them, since every committed event must appear. That the bytes of a quiet Kafka partition outlasted both is **fixed** ([L18](L18.md)). |
+| Events remain. | **Unavoidable** unless `--events` drops them, since every committed event must appear. That the bytes of a quiet Kafka partition outlasted both is **fixed**, unless the workers lack rights in Kafka. That is a **known issue** ([L18](L18.md)). |
 | Dropped fields, and the earlier values of converted ones, remain. | **Removed** by [B9](B9.md). A pending timer of a dropped type stays until it falls due. |
 | Backups, the nodes' output and freed blocks of disks remain. | **Unavoidable.** They are outside the log and the store, where the command has no access. |
 | An upload that arrives after the purge remains until the next clean-up. | **Unavoidable** with a store that cannot refuse a write in advance. [B16](B16.md) has the argument, and made that about 5 s. |

@@ -25,6 +25,7 @@ BUGS = [
     Bug("B20", "timers-wait-for-a-full-outbox.py"),
     Bug("B18", "group-signal-leaves-no-checkpoint.py"),
     Bug("H38", "one-worker-replays-for-many.py"),
+    Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
     Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),

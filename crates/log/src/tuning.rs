@@ -94,12 +94,6 @@ pub(crate) struct KafkaTuning {
     pub(crate) unreachable_for: Duration,
     /// The pause between checks that the brokers can be reached. It can add to that wait.
     pub(crate) doubt_pause: Duration,
-    /// A broker must be found slow twice, this far apart, before it loses its replicas. By then another
-    /// append is overdue, and Kafka's defaults have fenced a broker that is dead or frozen.
-    pub(crate) slow_replica_check: Duration,
-    /// How long to wait for the answer to a reassignment. It outlasts the request's own limit, so that
-    /// no removal takes effect after the addition that follows it.
-    pub(crate) reassignment_timeout: Duration,
     /// A topic's producer has threads and connections, so it is closed after this long without use.
     pub(crate) idle_publisher: Duration,
     /// A topic that has been empty for this long is left to Kafka's retention. A producer that has
@@ -163,8 +157,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         follower_for: Duration::from_secs(30),
         unreachable_for: Duration::from_secs(3),
         doubt_pause: Duration::from_millis(500),
-        slow_replica_check: Duration::from_secs(6),
-        reassignment_timeout: Duration::from_secs(90),
         idle_publisher: Duration::from_secs(300),
         quiet_topic: Duration::from_secs(30),
         note_renewal: Duration::from_secs(3600),

@@ -9,7 +9,6 @@ use std::io::{self, PipeReader};
 use std::os::fd::IntoRawFd;
 use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -85,12 +84,6 @@ impl Daemon {
                 unsafe { nix::libc::_exit(0) }
             }
         }
-    }
-
-    /// Adds to the daemon's environment, for tests.
-    pub fn with_environment(mut self, variables: &[(&str, PathBuf)]) -> Self {
-        self.command.envs(variables.iter().cloned());
-        self
     }
 
     /// Starts the daemon as a child, for tests. The tasks run on threads of this process.

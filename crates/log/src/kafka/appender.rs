@@ -23,9 +23,9 @@ use rdkafka::error::KafkaError;
 use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientContext, Message};
 
+use super::TopicPartition;
 use super::leader_search::LeaderSearch;
 use super::settings::{self, LoggingContext};
-use super::{TopicPartition, slow_replica};
 use crate::tuning::TUNING;
 use crate::{LogError, MAX_RECORD_BYTES, Offset};
 
@@ -116,7 +116,6 @@ fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
         }
         let abandoned = slot.strong_count() == 0;
         if waited > Some(TUNING.timeout) {
-            slow_replica::suspect(&place.brokers, &place.topic);
             break "an append is overdue".into();
         } else if abandoned && queue.lock().sent.is_empty() {
             return;

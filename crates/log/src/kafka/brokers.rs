@@ -13,14 +13,12 @@ use rdkafka::producer::{BaseProducer, DeliveryResult, Producer, ProducerContext}
 use rdkafka::{ClientConfig, ClientContext};
 
 use super::election::Doubts;
-use super::slow_replica::Overdue;
 use crate::tuning::TUNING;
 
 #[derive(Clone)]
 pub(super) struct Brokers {
     config: Arc<ClientConfig>,
     pub(super) doubts: Doubts,
-    pub(super) overdue: Overdue,
 }
 
 impl Brokers {
@@ -32,11 +30,7 @@ impl Brokers {
             text.and_then(|text| secure(&mut config, &text))
                 .map_err(|reason| format!("cannot use {}: {reason}", file.display()))?;
         }
-        Ok(Self {
-            config: Arc::new(config),
-            doubts: Doubts::default(),
-            overdue: Overdue::default(),
-        })
+        Ok(Self { config: Arc::new(config), doubts: Doubts::default() })
     }
 
     pub(super) fn config(&self) -> ClientConfig {

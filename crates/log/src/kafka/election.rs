@@ -97,27 +97,17 @@ fn remove_answering(
 /// in-sync set after `replica.lag.time.max.ms`, and then none can be elected. A broker that answers
 /// is asked for that setting.
 fn wait_before_election(broker: Option<(BrokerId, Connection)>) -> Duration {
-    let max_lag = broker.and_then(|(id, mut connection)| max_lag(id, &mut connection));
-    TUNING.kafka.unreachable_for.min(max_lag.unwrap_or(Duration::MAX) / 2)
-}
-
-/// How long a broker keeps a follower in sync that has not caught up.
-pub(super) fn max_lag(id: BrokerId, broker: &mut Connection) -> Option<Duration> {
     const BROKER_RESOURCE: i8 = 4;
-    let millis = broker.setting(BROKER_RESOURCE, &id.0.to_string(), "replica.lag.time.max.ms");
-    millis.map(Duration::from_millis)
-}
-
-impl Connection {
-    /// A setting that is a number.
-    pub(super) fn setting(&mut self, kind: i8, resource: &str, name: &'static str) -> Option<u64> {
+    let max_lag = broker.and_then(|(id, mut connection)| {
         let setting = DescribeConfigsResource::default()
-            .with_resource_type(kind)
-            .with_resource_name(resource.to_owned().into())
-            .with_configuration_keys(Some(vec![name.into()]));
+            .with_resource_type(BROKER_RESOURCE)
+            .with_resource_name(id.0.to_string().into())
+            .with_configuration_keys(Some(vec!["replica.lag.time.max.ms".into()]));
         let request = DescribeConfigsRequest::default().with_resources(vec![setting]);
-        self.call(1, request).ok()?.results.pop()?.configs.pop()?.value?.parse().ok()
-    }
+        connection.call(1, request).ok()?.results.pop()?.configs.pop()?.value?.parse().ok()
+    });
+    let max_lag = max_lag.map_or(Duration::MAX, Duration::from_millis);
+    TUNING.kafka.unreachable_for.min(max_lag / 2)
 }
 
 /// The leaders from which a reader has failed to get one record.

@@ -23,7 +23,6 @@ mod reader;
 mod replicas;
 mod roll;
 mod settings;
-mod slow_replica;
 #[cfg(test)]
 mod tests;
 mod topics;
@@ -74,10 +73,9 @@ pub(crate) async fn connect(
     prefix: &str,
     security: Option<&Path>,
 ) -> Result<Arc<dyn Log>, AttemptError> {
-    let mut brokers = Brokers::new(brokers, security).map_err(AttemptError::Permanent)?;
+    let brokers = Brokers::new(brokers, security).map_err(AttemptError::Permanent)?;
     let client = admin::create(&brokers).map_err(AttemptError::Permanent)?;
     let (control, input) = (format!("{prefix}-control"), format!("{prefix}-input"));
-    brokers.overdue.streams = [control.clone(), input.clone()].into();
     let shards = match topics::prepare(&client, &control, &input).await {
         Err(AttemptError::Transient(_)) if let Some(auth_error) = brokers.auth_error().await => {
             Err(AttemptError::Transient(auth_error))

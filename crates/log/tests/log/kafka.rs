@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use epochwright_link::IssueArgs;
-use epochwright_log::{Log, LogAddress, LogError, Stream, connect};
+use epochwright_log::{LogAddress, LogError, Stream, connect};
 use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
@@ -194,38 +194,6 @@ async fn a_record_that_is_damaged_on_its_leader_is_read_from_another_replica() {
         while batches.next().await.unwrap().unwrap().is_empty() {}
         file.write_all_at(&bytes[62..63], 62).unwrap();
     }
-}
-
-/// Kafka alone would keep waiting for the follower for longer than the test lasts.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-async fn appends_go_on_without_a_follower_whose_disk_is_slow() {
-    let folder = tempfile::tempdir().unwrap();
-    let [library, flag] = ["slow.so", "slow"].map(|name| folder.path().join(name));
-    let mut compiler = std::process::Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "tests/log/slow_sync.c", "-o"]).arg(&library);
-    assert!(compiler.status().unwrap().success());
-    let environment = vec![("LD_PRELOAD", library), ("SLOW_SYNC", flag.clone())];
-    let cluster =
-        KafkaCluster::start_steady_in("replica.lag.time.max.ms=600000\n", environment).await;
-    let log = connect(&cluster.address("test")).await.unwrap();
-    let other = connect(&cluster.address("test")).await.unwrap();
-    let follower = (cluster.await_health().await + 1) % 3;
-
-    fs::write(&flag, format!("kafka-{follower}/data/test-control-0/0")).unwrap();
-    let insist = async |log: &dyn Log| loop {
-        if let Ok(offset) = log.append(Stream::Control, conformance::numbered(1)).await {
-            return offset;
-        }
-    };
-    // Both nodes act at about the same time.
-    let both = async { tokio::join!(insist(&*log), insist(&*other)) };
-    let (offset, _) = timeout(Duration::from_secs(90), both).await.expect("appends wait for it");
-    fs::remove_file(&flag).unwrap();
-    // That takes three replicas in sync.
-    cluster.await_health().await;
-    let stored = conformance::read(&*log, Stream::Control, offset, 1).await;
-    assert_eq!(stored[0].bytes, conformance::numbered(1));
 }
 
 /// The brokers have a second listener, for which one of them gives an address where nobody listens.

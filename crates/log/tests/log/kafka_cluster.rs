@@ -45,7 +45,6 @@ pub(crate) const ALL: [usize; 3] = [0, 1, 2];
 pub(crate) struct KafkaCluster {
     brokers: Vec<String>,
     properties: Option<[PathBuf; 3]>,
-    environment: Vec<(&'static str, PathBuf)>,
     nodes: [Arc<Mutex<Node>>; 3],
     dir: TempDir,
     _turn: SemaphorePermit<'static>,
@@ -64,17 +63,10 @@ impl KafkaCluster {
 
     /// For a test in which no node stops, and so no request may fail.
     pub(crate) async fn start_steady() -> KafkaCluster {
-        Self::start_steady_in("", Vec::new()).await
-    }
-
-    pub(crate) async fn start_steady_in(
-        more_settings: &str,
-        environment: Vec<(&'static str, PathBuf)>,
-    ) -> KafkaCluster {
         let settings = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&settings, format!("{STEADY}{more_settings}")).unwrap();
+        fs::write(&settings, STEADY).unwrap();
         let properties = Some(ALL.map(|_| settings.path().to_owned()));
-        let cluster = Self::start_in(ALL.map(|_| free_address()), properties, environment).await;
+        let cluster = Self::start_with(ALL.map(|_| free_address()), properties).await;
         cluster.warm_up().await;
         cluster
     }
@@ -92,19 +84,11 @@ impl KafkaCluster {
         brokers: [String; 3],
         properties: Option<[PathBuf; 3]>,
     ) -> KafkaCluster {
-        Self::start_in(brokers, properties, Vec::new()).await
-    }
-
-    async fn start_in(
-        brokers: [String; 3],
-        properties: Option<[PathBuf; 3]>,
-        environment: Vec<(&'static str, PathBuf)>,
-    ) -> KafkaCluster {
         kafka::install(&tools::default_dir()).unwrap();
         let _turn = TURNS.acquire().await.unwrap();
         let (brokers, dir) = (brokers.to_vec(), TempDir::new().unwrap());
         let nodes = ALL.map(|_| Arc::new(Mutex::new(Node::Down)));
-        let cluster = KafkaCluster { brokers, properties, environment, nodes, dir, _turn };
+        let cluster = KafkaCluster { brokers, properties, nodes, dir, _turn };
         ALL.into_iter().for_each(|node| cluster.launch(node));
         let started = timeout(TIMEOUT, connect(&cluster.address("test"))).await;
         started.expect("Kafka did not start").unwrap();
@@ -166,9 +150,8 @@ impl KafkaCluster {
             insecure: Default::default(),
         };
         *node.lock() = Node::Launching;
-        let environment = self.environment.clone();
         std::thread::spawn(move || {
-            let java = kafka::prepare(&args).unwrap().with_environment(&environment);
+            let java = kafka::prepare(&args).unwrap();
             let mut node = node.lock();
             if matches!(*node, Node::Launching) {
                 *node = Node::Running(java.spawn(&output).unwrap());

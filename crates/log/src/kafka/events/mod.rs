@@ -29,7 +29,7 @@ use self::publisher::Publisher;
 use self::reader::Purpose;
 use super::admin::Admin;
 use super::brokers::Brokers;
-use super::{TopicPartition, ask_until_answered, election, slow_replica};
+use super::{TopicPartition, ask_until_answered, election};
 use crate::tuning::TUNING;
 use crate::{Digest, LogError, Message, Offset, TopicRecords, Topics};
 
@@ -119,13 +119,9 @@ impl Topics for KafkaTopics {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
-        let (mut attempt, began) = (pin!(self.send(topic, messages)), Instant::now());
+        let mut attempt = pin!(self.send(topic, messages));
         loop {
-            let outcome = timeout(TUNING.kafka.late, &mut attempt).await;
-            if began.elapsed() >= TUNING.timeout {
-                slow_replica::suspect(&self.brokers, &self.kafka_name(topic));
-            }
-            match outcome {
+            match timeout(TUNING.kafka.late, &mut attempt).await {
                 Ok(outcome) => return outcome,
                 Err(_) => election::doubt(&self.brokers, &self.kafka_name(topic)),
             }

@@ -10,7 +10,6 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -29,7 +28,6 @@ pub(super) struct Connector {
     config: ClientConfig,
     tls: Option<SslConnector>,
     has_sasl: bool,
-    read_timeout: Duration,
 }
 
 impl Connector {
@@ -37,12 +35,7 @@ impl Connector {
         let config = brokers.config();
         let protocol = config.get("security.protocol").unwrap_or_default().to_ascii_lowercase();
         let tls = protocol.ends_with("ssl").then(|| tls::connector(&config)).transpose()?;
-        let read_timeout = TUNING.kafka.request_timeout;
-        Ok(Self { config, tls, has_sasl: protocol.starts_with("sasl"), read_timeout })
-    }
-
-    pub(super) fn with_read_timeout(self, read_timeout: Duration) -> Self {
-        Self { read_timeout, ..self }
+        Ok(Self { config, tls, has_sasl: protocol.starts_with("sasl") })
     }
 
     /// Connects to the first of the configured brokers that answers. Each has a head start on the
@@ -68,7 +61,7 @@ impl Connector {
         let mut addresses = (host, port).to_socket_addrs()?;
         let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, timeout).ok());
         let socket = socket.context("cannot connect")?;
-        socket.set_read_timeout(Some(self.read_timeout))?;
+        socket.set_read_timeout(Some(timeout))?;
         socket.set_nodelay(true)?;
         let mut connection = Connection(match &self.tls {
             Some(tls) => Box::new(tls::connect(tls, &self.config, host, socket)?),
