@@ -37,3 +37,4 @@ Without a fault none of those requests failed, no event was missed or repeated, 
 By reading, it found that a failed attempt left a follower as the leader, that a topic which refuses the timestamp would have had an election every hour, and that a worker which may not see a partition's size would have done nothing, and said nothing. All three were mended before those runs, and have no test.
 It tried such a topic by hand. Missing rights and a broker that takes the batch were not tried.
 A fourth read the second fix, and found the two kinds of topic that kept their bytes without even a warning. The third fix covers them.
+A fifth read the third fix. Without the rights, `purge` succeeds although the bytes stay, which the README now lists. No test shows it, since the tests' Kafka has no ACLs.

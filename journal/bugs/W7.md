@@ -40,12 +40,12 @@ A request without a cursor asks for that hash in each partition that has dropped
 
 - A trim on Kafka keeps its last record, and fails, until that record's note is stored. Only damage or a missing right to the group lets it go on without.
 - A topic with an operator's own `retention.ms` keeps its last 100 notes, since Kafka may drop only the older segments.
-- The bundled Kafka syncs the offsets of groups.
+- The bundled Kafka syncs the offsets of groups, and never expires them. Our topics already synced each record, so the only new syncs are those of notes and of other consumers' offsets.
 
 A new reader's cursor says where a record was dropped without a note, with the mark `ffffffff`. It gets 410 if the log has a record there again.
 The tests are `a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events`, which was expected to fail, and new cases in the tests of the fourth and sixth fixes.
 
-The cost is a 410 for a reader that has missed nothing, if its last event is gone without a note. That takes missing rights, records that an operator deletes, a `retention.ms` that drops an event within a minute, a week without workers, or a power cut of an operator's brokers just after a trim.
+The cost is a 410 for a reader that has missed nothing, if its last event is gone without a note. That takes missing rights, records that an operator deletes, a `retention.ms` that drops an event within a minute, two trims of one partition whose notes cross, or with an operator's brokers a week without workers, a clock that is a week ahead, or a power cut just after a trim.
 On the embedded log it takes a record that was dropped while it was damaged or the disk was full. `purge --events` refuses such a cursor, and waits while Kafka takes no note.
 
 **Still open.** A cursor with the mark `ffffffff` is believed if the whole log went back to an older copy, and that partition has since grown and been dropped to exactly the same offset.
@@ -58,3 +58,5 @@ A webhook whose cursor was made before these fixes posts all kept events again, 
 Another put a whole replicated cluster back from a copy, let all four partitions grow to the offsets of a lost cursor, and purged them. The lost cursor got 410 and the new one 200. While a broker froze, the lost one got 503 or 410.
 A third read the fifth fix, and found no way in which a renewed or early note expires a good cursor: a note is the hash of the record that the cursor's reader had there. It found the gap that the sixth fix closes.
 A fourth read the sixth fix. A new reader's cursor still had no mark if there was no note, or if the log did not answer for one partition, and then skipped events that the older copy still kept. The seventh fix closes that.
+A fifth attacked the seventh fix with a reader that was up to date. On the embedded log it got no 410 with cursors of the previous build, after two purges at once, a purge during which a gateway, a worker or the log was killed, an expiry or a crash.
+On the bundled Kafka it got 410 after one broker's clock was eight days ahead during Kafka's check for old offsets, which deleted the notes. That Kafka now keeps offsets for good, and the test of the fourth fix checks the setting. Webhooks and restores were only read.

@@ -115,6 +115,11 @@ async fn each_partition_remembers_the_last_event_that_it_has_dropped() {
     timeout(wait, renewal).await.expect("the notes are not renewed");
     assert_eq!([last_dropped(0, 2).await, last_dropped(2, 1).await], expected[1..]);
 
+    // The bundled Kafka keeps it, however far ahead a broker's clock is.
+    let broker = admin.describe_configs(&[ResourceSpecifier::Broker(0)], &AdminOptions::new());
+    let broker = broker.await.unwrap().remove(0).unwrap();
+    assert_eq!(broker.get("offsets.retention.minutes").unwrap().value, Some(i32::MAX.to_string()));
+
     // Kafka itself will drop this topic's events.
     let mut theirs = NewTopic::new("new-events-theirs", 1, TopicReplication::Fixed(3));
     theirs.config = vec![("min.insync.replicas", "2"), ("flush.messages", "1")];
