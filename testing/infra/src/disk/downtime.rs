@@ -26,6 +26,7 @@ use super::marker::{changed, files};
 use super::memory;
 use crate::daemon::Lifetime;
 
+const STOP_FILE: &str = "stops";
 /// Each start and each stop appends a line to the stop file.
 const STARTED: &str = "started\n";
 const STOPPED: &str = "stopped\n";
@@ -94,6 +95,11 @@ pub(super) fn examine(dir: &Path, data: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Whether the last thing that a node's `notes` record is its stop.
+pub(super) fn has_stopped(notes: &Path) -> bool {
+    fs::read(notes.join(STOP_FILE)).is_ok_and(|lines| lines.ends_with(STOPPED.as_bytes()))
+}
+
 /// For tests: waits until the stop of the dead node in `dir` has been recorded.
 pub fn await_stop(dir: &Path) -> anyhow::Result<()> {
     let file = File::open(stop_file(dir)?)?;
@@ -107,7 +113,7 @@ pub fn hide_changes(dir: &Path) -> anyhow::Result<()> {
 }
 
 fn stop_file(dir: &Path) -> io::Result<PathBuf> {
-    Ok(memory::folder(dir)?.join("stops"))
+    Ok(memory::folder(dir)?.join(STOP_FILE))
 }
 
 #[cfg(test)]

@@ -11,6 +11,8 @@ use std::time::Duration;
 use nix::libc::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::downtime;
+
 /// The notes are in the first of these that can be used. `TMPDIR` may differ between two starts.
 const PLACES: [&str; 2] = ["/dev/shm", "/tmp"];
 
@@ -36,6 +38,13 @@ pub fn folder(dir: &Path) -> io::Result<PathBuf> {
         }
     }
     Ok(folder)
+}
+
+/// The notes of the nodes that have stopped, and whose own folders are gone or hidden.
+pub(crate) fn orphans() -> impl Iterator<Item = PathBuf> {
+    let all = private_folder().and_then(fs::read_dir).into_iter().flatten().flatten();
+    let is_gone = |notes: &PathBuf| matches!(notes.join(NODE).try_exists(), Ok(false));
+    all.map(|entry| entry.path()).filter(is_gone).filter(|notes| downtime::has_stopped(notes))
 }
 
 #[allow(unsafe_code)]

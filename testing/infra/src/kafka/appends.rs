@@ -28,8 +28,11 @@ pub(super) fn file(dir: &Path) -> PathBuf {
 }
 
 /// Call this once a new note of lengths has begun. A line that stays can only raise a needless doubt.
+/// The lines of deleted nodes go too, because a few clusters' would fill a container's `/dev/shm`.
 pub(super) fn forget(dir: &Path) {
-    FILES.iter().for_each(|file| _ = fs::remove_file(folder(dir).join(file)));
+    for notes in memory::orphans().chain([folder(dir)]) {
+        FILES.iter().for_each(|file| _ = fs::remove_file(notes.join(file)));
+    }
 }
 
 /// A node without a folder in memory needs both peers anyway.
@@ -111,6 +114,22 @@ mod tests {
         assert!(shows_loss(&appended("a-0", 2), &appended("a-0", 3)));
         assert!(shows_loss(&appended("a-0", 3), &appended("b-0", 0)));
         assert!(!shows_loss("", &appended("deleted-0", 3)));
+    }
+
+    #[test]
+    fn a_start_frees_the_lines_of_other_nodes_that_have_stopped_and_are_gone() {
+        for (has_stopped, is_gone) in [(false, true), (true, false), (true, true)] {
+            let [starting, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let lines = file(other.path());
+            fs::write(&lines, CREATED).unwrap();
+            let stops = if has_stopped { "started\nstopped\n" } else { "started\n" };
+            fs::write(lines.with_file_name("stops"), stops).unwrap();
+            if is_gone {
+                fs::remove_dir(&other).unwrap();
+            }
+            forget(starting.path());
+            assert_eq!(lines.exists(), !(has_stopped && is_gone));
+        }
     }
 
     #[test]
