@@ -24,10 +24,12 @@ With all three killed and two restarted, appends paused for 7 to 12 s in 15 of 1
 A start reads its own logs up to three times instead of once, and each peer that compares reads them too. That was 1.3 s per GiB for one reading; we have not timed gigabytes again.
 A node that is killed just after truncating a log needs both peers, and so does the first start of a folder from before this fix. The launchers of one cluster must be upgraded together.
 A restart that empties `/dev/shm`, as that of a container may, counts as a reboot. So may a crash just after the machine's clock was set back, and one of a node and its shell together in the middle of a slow start. Each replica has one more process, a waiting shell.
-Kafka's lines take up to 2 MB of memory for each broker. We ran 5,000 calls a second for 25 s, three times with them and three times without, on a machine whose other load varied.
+A broker that has lost only its last few records now waits for both peers, even if the one that is up has them. Before, it took them from that peer.
+Kafka's lines take up to 2 MB of memory for each broker, also while it is stopped. We ran 5,000 calls a second for 25 s, three times with them and three times without, on a machine whose other load varied.
 The brokers used 84, 94 and 103 s of CPU with them, and 84, 71 and 87 s without. In the two pairs whose epochs we counted, the CPU time for each epoch was 9% lower and 6% higher. The median latency was no worse, and the p99 varied too much to compare.
 
 **Limits.** Only the last 1 to 2 MB of Kafka's lines are kept, which is at least 5,000 appends. A log with no append among them relies on the note of lengths, so its sidecar must have had one look meanwhile.
+So does every log while `/dev/shm` is full, and every log of a stopped broker whose folder was hidden from another broker that started meanwhile.
 A node that only crashed keeps its own branch if the replicas fork and nothing proves which was confirmed.
 
 **Still open.** The bundled Kafka can lose records if one node is behind, another stays away, and the third is on a machine that is restored with its memory. `testing/known-bugs/broker-goes-back-with-its-memory.py` shows it.
@@ -59,3 +61,7 @@ A second check cut the logs of a frozen broker, and killed it 12 s later. The no
 It also looked for disks that are doubted wrongly. It killed all Kafka nodes, monitors and OSDs under load and started two of each: by process ID, frozen first, with their sidecars and shells, in new mount and PID namespaces, and after a sync.
 In 17 trials on a starved machine the notes raised no doubt, and calls committed again after 9 to 17 s. Twice a monitor's check of its database did, as [L13](L13.md) tells. With the folder in `/dev/shm` taken by another user, the notes went to `/tmp`.
 A third check only read the wait for Kafka's high watermarks, and found nothing. A clock that is set back only makes the note keep a length for longer.
+A fourth check looked for needless doubts from Kafka's lines, and saw none in about 20 kills under load. It killed one, two and all brokers, also during their start, after a purge, just after a truncation, and with `/dev/shm` full.
+No committed call was lost. After both truncations the note of lengths raised its doubt, as told under Cost, and commits waited for the third broker. A kill while the logger changes files was judged only by reading.
+It found that each deleted cluster left up to 6 MB in `/dev/shm` for an hour or more, which soon fills that of a container. A broker's start now frees those lines (`a_start_frees_the_lines_of_other_nodes_that_have_stopped_and_are_gone`).
+Three tests and a known bug's script now erase or restore the lines, as they do the other notes. The check found them as strict as before: no assertion changed, and each still tests the defence that it was written for.
