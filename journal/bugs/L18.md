@@ -28,7 +28,9 @@ Now every topic with `retention.ms=-1` has its empty partitions closed. If its s
 One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.
 Three more ways were weighed and not built. A transaction's marker would close the segment unseen, but it takes an offset, so every waiting reader's cursor would expire.
 Removing each replica and adding it again leaves the partition with two copies meanwhile. A short loan of a busy topic brings back the loss that this bug was about.
-An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
+
+**Still open.** An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
+And a quiet partition keeps its bytes after a purge, if the workers may not elect leaders, or may not configure an operator's topic that needs it. They log why. No test shows either.
 
 **Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.
 Another ran the first case again with four partitions, and no event was lost.

@@ -15,7 +15,7 @@ It counts work and not time, because workers make the same check and must agree.
 So a gateway now runs such checks there, with a time limit (`_check_limit.py`). A stopped check gives `retry`, which no worker can contradict. A batch yields to other connections every 20 ms.
 The test is `python/tests/test_slow_checks.py`. Each check of a function with such code now passes between two threads, and a check that always needs over 2 s of CPU time never passes.
 
-**Limits.** A C extension that ignores signals cannot be stopped. A set that a function builds from a client's list is the function's own work, like any other slow loop: a call that hangs a worker is set aside.
+**Limits.** A C extension that ignores signals could not be stopped, until [V10](V10.md). A set that a function builds from a client's list is the function's own work, like any other slow loop: a call that hangs a worker is set aside.
 
 **Attacked.** An independent check tried the tests on Python 3.12.1 and 3.13.0, and read the limit for ordinary arguments that it might refuse. Only members that differ and have the same hash use it up.
 A second check sent three valid calls whose checks took 1.1 s each. One never passed, because its own retries kept the reserve empty. Now a stopped check runs again only once it can get more time.

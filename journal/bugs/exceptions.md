@@ -39,14 +39,14 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 |---|---|
 | Very large state takes over 30 s to recover. | **Unavoidable** for a system that loads its state, since that takes time in proportion to its size. Standby copies would double the memory, and would not help once all workers are lost. |
 | Starved machines take over 30 s. | **Unavoidable.** No time can be promised without CPU time. |
-| A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless fewer than a seventh of the busy workers are left, or slow calls have queued. Those are **known issues**. |
+| A long outage of the store, followed by the loss of workers whose redo logs are missing, takes over 30 s. | **Removed** by [H37](H37.md) and [H38](H38.md), unless under an eighth of the busy workers are left. That is a **known issue**. |
 | A broker of your own Kafka with a slow disk slows or stops commits. | **Known issue.** [H30](H30.md) says why an election does not help, and why a reassignment was undone. |
 | A broker of your own Kafka that accepts no connections stops commits. | **Removed** by [H30](H30.md), if Kafka lets the nodes elect leaders, and the broker has not dropped its followers by then. That is a **known issue**. |
 | The watchdog does not help if only Epochwright's nodes cannot reach a broker. | **Removed** by [H30](H30.md). |
 | After a crash of all three brokers, your own Kafka may need all three. | **Known issue.** |
 | A rebooted bundled replica does not count until it has been checked. | **Known issue.** It is deliberate: the replica cannot tell a reboot from a rollback of its disk, and trusting it could lose data. |
 | A busy cluster may place partitions by load, up to 20% above the average. | **Unavoidable** if a skewed load is to be spread. With three hot partitions of 1,024 on eight workers, as in `hot_partitions_are_parted_once_and_counts_return_when_they_cool`, equal counts leave some worker 28% above the mean load. Counts stay equal under an even load, and become so again when the skew ends. |
-| An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). A call that has another process kill its worker is then only held, which is **unavoidable**: nothing tells that from an operator's kill. That one which crashes on a thread of its own is only held too is a **known issue**. |
+| An innocent call is set aside if its worker is killed during three of its retries. | **Removed** by [W2](W2.md). A call that has another process kill its worker is then only held, which is **unavoidable**: nothing tells that from an operator's kill. It is a **known issue** that one which crashes an older thread, or crashes so that no handler runs, is only held too. |
 | A worker stays within its memory limit only if that is at least 1 GiB. | **Unavoidable** for some minimum. With 256, 320 and 512 MiB, two workers stayed within the limit through a sale, 300 MB of profiles and a kill, in one run each. With 192 and 128 MiB they did too, but did not finish the loads. With 64 MiB they took 100. A limit below 512 MiB gets a warning. One below 256 MiB is refused ([B17](B17.md)). |
 
 ## Time, timers and events
@@ -55,7 +55,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 |---|---|
 | If most clocks jump ahead, IDs expire early. | **Unavoidable.** After a stop, that looks the same as time that has passed. [W9](W9.md) fixed the case of a minority of clocks. |
 | A timer is late if more are due than the cluster can run. | **Unavoidable.** [B3](B3.md), [B4](B4.md) and [B6](B6.md) fixed late timers that did not have this excuse. |
-| A timer is late while its topic is blocked. | **Removed** by [B20](B20.md), until a worker holds 32 MiB of events. Some such bound is **unavoidable**, since the timer could run only by losing its event or by keeping events without a bound. Our own limit of 256 topics is a **known issue** ([B5](B5.md)). |
+| A timer is late while its topic is blocked. | **Removed** by [B20](B20.md), until a worker holds 32 MiB of events. Some such bound is **unavoidable**, since the timer could run only by losing its event or by keeping events without a bound. That bound, and our own limit of 256 topics ([B5](B5.md)), are **known issues**. |
 | An entity's events have no order across a change of a Kafka topic's number of partitions. | **Removed** by [W24](W24.md). |
 
 ## Purging
@@ -73,7 +73,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | exception | verdict |
 |---|---|
 | An upgrade does not notice a float that rounds, or a set that drops duplicates. | **Removed** by [L5](L5.md). Such an upgrade is refused. |
-| The version does not cover dependencies and data files. | **Removed** for Python by [W4](W4.md) and [W5](W5.md), apart from the system's files. For Rust by W5, apart from what differs between builds of one source, which is a **known issue**. |
+| The version does not cover dependencies and data files. | **Removed** for Python by [W4](W4.md) and [W5](W5.md), apart from the system's files and [which files exist](W36.md). For Rust by W5, apart from what differs between builds of one source. Those are **known issues**. |
 | `Some(None)` is read back as `None`. | **Removed** by [L4](L4.md). The call aborts with `bad_field`. |
 | C extensions, environment variables and some kinds of IO are not detected. | **Known issue.** [W5](W5.md) removed it for the variables that a Python application reads itself. Detecting all of them would take a sandbox. |
 
@@ -84,5 +84,5 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | The Compose file and the Helm chart have never run on real Docker or Kubernetes. | **Known issue.** |
 | The bundled Kafka and Ceph are not secured. | **Examined**: no promise covers them, as [the security policy](../../SECURITY.md) says. Every port of their daemons and sidecars is on 127.0.0.1, and a test shows that they refuse any other address without `--insecure`. Other users of the same machine can reach them, even with `--credentials`. |
 | A gateway has no limits for each client. | **Removed** by [V1](V1.md), [V5](V5.md) and [V7](V7.md) for strangers, slow clients and large requests. A token's small calls and its connections have no share of their own: too many are an overload. |
-| Python's check of arguments has no time limit. | **Removed** by [V6](V6.md). |
+| Python's check of arguments has no time limit. | **Removed** by [V6](V6.md) and [V10](V10.md). |
 | A client can choose members that collide in a set which a Python function builds itself. | **Unavoidable** while functions are plain Python, whose integers hash to themselves. The runtime cannot know what a function will do with a list. A call that hangs a worker is set aside. |
