@@ -41,3 +41,4 @@ A third found that late topics were moved one after another, with three requests
 It then cut each broker's two ports, for clients and for controllers, twice under load and without the watchdog. A call that was sent 1 s after the cut committed within 6 s each time.
 A broker of the bundled Kafka that stalls for 1 s can now lose its place in the order of replicas. Kafka replaces it after the same time, and never moves leaders back, so that adds no failover.
 A fourth read the election for all topics, and found no fault. A fifth read the reassignment, found no sound way to close its gap, and undid it.
+It also ran the first cases again. On a heavily overloaded machine, the one without the watchdog once had no commit until the cut ended, and lost nothing. That fits the open case above, but the cause was not confirmed.
