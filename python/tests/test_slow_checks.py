@@ -174,7 +174,9 @@ checker = _check_limit._Checker([check])
     ],
 )
 def test_a_check_is_charged_only_for_its_own_time(claim: str) -> None:
-    subprocess.run([sys.executable, "-c", f"{CHECKER}assert {claim}"], check=True, timeout=120)
+    subprocess.run(
+        [sys.executable, "-P", "-c", f"{CHECKER}assert {claim}"], check=True, timeout=120
+    )
 
 
 def test_other_code_that_decoding_runs_is_limited_too() -> None:
