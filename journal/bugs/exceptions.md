@@ -63,7 +63,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 | exception | verdict |
 |---|---|
 | The replies of unexpired IDs remain. | **Unavoidable.** A repeat must get its first reply. |
-| Events remain. | **Unavoidable** unless `--events` drops them, since every committed event must appear. That the bytes of a quiet Kafka partition outlasted both is **fixed**, unless the workers lack rights in Kafka. That is a **known issue** ([L18](L18.md)). |
+| Events remain. | **Unavoidable** unless `--events` drops them, since every committed event must appear. That the bytes of a quiet Kafka partition outlasted both is **fixed**, unless the workers lack rights in Kafka. That is a **known issue**, and so is their return after a restart of the bundled Kafka ([L18](L18.md)). |
 | Dropped fields, and the earlier values of converted ones, remain. | **Removed** by [B9](B9.md). A pending timer of a dropped type stays until it falls due. |
 | Backups, the nodes' output and freed blocks of disks remain. | **Unavoidable.** They are outside the log and the store, where the command has no access. |
 | An upload that arrives after the purge remains until the next clean-up. | **Unavoidable** with a store that cannot refuse a write in advance. [B16](B16.md) has the argument, and made that about 5 s. |
