@@ -28,6 +28,7 @@ The heartbeat and its answer each have one more field.
 **Still open.** Several workers whose large writes hang go one at a time, 13 to 22 s apart, if each inherits the only large part. `workers_whose_large_writes_hang_are_all_gone_in_time_although_each_inherits_the_large_part` shows that, and is expected to fail.
 We do not evict a member for a failed large test. On a store that is just fast enough for one of several testers, that would evict healthy workers.
 If the large writes of all members hang, that counts as a slow store, and the late worker stays for up to two minutes.
+`a_worker_whose_large_writes_hang_goes_in_time_although_those_of_all_others_hang_too` shows that, and is expected to fail. It cannot pass along with the test of a slow store until something tells the two apart.
 A store so slow that a part takes over two minutes still gets its worker evicted. So does a link that is so full that the worker fails its small test.
 
 **Attacked.** An independent check tried a store that is slow for the largest part. Its worker was evicted, and then each heir in turn. Now members that pass their tests are spared after such a part, until a checkpoint is prompt: `a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn`.

@@ -14,8 +14,8 @@ The order of the text's parts does not count, nor does the content of a `OnceLoc
 
 **Still open.** A type with neither trait is still compared only by what it shows to serde. `a_type_that_shows_nothing_else_keeps_a_skipped_member` is expected to fail. Requiring one of the traits would stop applications from compiling that lose nothing.
 A member that a hand-written `Debug` leaves out is not seen either (`a_type_whose_text_omits_a_skipped_member_keeps_it`, expected to fail).
-A text that shows an address, a capacity or the time makes a correct call abort, until the type implements `PartialEq`. Nothing tells those from a member that is lost.
-A `#[value]` compares a `OnceLock` through its `PartialEq`, so the guide lists that with `Mutex` as not to be used in a field. No test shows that, or the text with an address.
+A text that shows an address, a capacity or the time makes a correct call abort, until the type implements `PartialEq`. Nothing tells those from a member that is lost (`a_capacity_in_a_text_does_not_count`, expected to fail).
+A `#[value]` compares a `OnceLock` through its `PartialEq`, so the guide lists that with `Mutex` as not to be used in a field. In a large value, an earlier read that fills the cell makes a write abort (`a_lazy_cell_in_a_large_value_does_not_count`, expected to fail).
 
 **Attacked.** The bug was found by writing 30 odd values, those of own types with and without `#[value]`. An independent check wrote nine kinds of value 30 times each, with this build and with commit d99d4fe.
 NaN, `-0.0`, a heap and times commit as before. A skipped `Instant` now aborts every call. It found two ways in which a correct call could commit on one worker and abort in a replay:

@@ -47,6 +47,7 @@ The tests are `a_cursor_expires_with_an_older_copy_although_the_log_forgets_drop
 
 The cost is a 410 for a reader that has missed nothing, if its last event is gone without a note. That takes missing rights, records that an operator deletes, a `retention.ms` that drops an event within a minute, two trims of one partition whose notes cross, or with an operator's brokers a week without workers, a clock that is a week ahead, or a power cut just after a trim.
 On the embedded log it takes a record that was dropped while it was damaged or the disk was full. `purge --events` refuses such a cursor, and waits while Kafka takes no note.
+`a_reader_that_has_missed_nothing_goes_on_although_the_log_forgets_its_last_event` shows that 410, and is expected to fail.
 
 **Still open.** A cursor with the mark `ffffffff` is believed if the whole log went back to an older copy, and that partition has since grown and been dropped to exactly the same offset.
 Neither the cursor nor the log then knows anything of the record before it, so nothing tells this from a partition in which nothing has happened. Refusing it would refuse every cursor that a new reader of such a partition is given.

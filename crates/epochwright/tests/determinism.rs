@@ -110,3 +110,43 @@ fn the_kit_catches_what_is_stable_only_within_a_process() {
     kit.entity::<Diver>("a").copy_table(false).unwrap();
     kit.compare_with_another_process();
 }
+
+#[entity]
+pub struct Spy {
+    seen: Option<String>,
+}
+
+#[functions]
+impl Spy {
+    pub fn read_file(&mut self, path: String) {
+        self.seen = std::fs::read_to_string(path).ok();
+    }
+
+    pub fn read_variable(&mut self, name: String) {
+        self.seen = std::env::var(name).ok();
+    }
+
+    pub fn has_seen(&self) -> bool {
+        self.seen.is_some()
+    }
+}
+
+/// A known issue: see journal/bugs/W5.md.
+#[test]
+#[should_panic = "it stored the file"]
+fn a_function_cannot_read_a_file() {
+    let kit = Kit::new(application!(Spy));
+    let spy = kit.entity::<Spy>("a");
+    _ = spy.read_file(concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml").into());
+    assert!(!spy.has_seen().unwrap(), "it stored the file");
+}
+
+/// A known issue: see journal/bugs/W5.md.
+#[test]
+#[should_panic = "it stored the variable"]
+fn a_function_cannot_read_an_environment_variable() {
+    let kit = Kit::new(application!(Spy));
+    let spy = kit.entity::<Spy>("a");
+    _ = spy.read_variable("PATH".into());
+    assert!(!spy.has_seen().unwrap(), "it stored the variable");
+}

@@ -273,6 +273,15 @@ fn workers_whose_large_writes_hang_are_all_gone_in_time_although_each_inherits_t
     assert!(total < 30_000, "they go one at a time");
 }
 
+/// A known issue: see journal/bugs/H2.md. It looks like a slow store, for which nobody should go.
+#[test]
+#[should_panic = "the late worker stays"]
+fn a_worker_whose_large_writes_hang_goes_in_time_although_those_of_all_others_hang_too() {
+    let mut rig = with_one_large_part();
+    rig.workers.iter_mut().for_each(|worker| worker.fails_large_tests = true);
+    assert!(time_to_next_view(&mut rig) < 30_000, "the late worker stays");
+}
+
 #[test]
 fn a_second_worker_whose_large_writes_hang_goes_although_it_has_much_the_largest_part() {
     let mut rig = with_large_parts();

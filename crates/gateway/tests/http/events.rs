@@ -270,6 +270,21 @@ async fn come_after_all_were_dropped(is_forgotten: bool, first_event: u64) {
     assert_eq!(client.get(&after).await.status, 410, "it skips two events");
 }
 
+/// A known issue: see journal/bugs/W7.md. It looks as if the log had gone back to an older copy.
+#[tokio::test]
+#[should_panic = "410 rejected cursor_expired"]
+async fn a_reader_that_has_missed_nothing_goes_on_although_the_log_forgets_its_last_event() {
+    let (cluster, gateway) = Cluster::start().await;
+    cluster.change(|state| state.forgets_dropped_events = true);
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    let cursor = client.get(ALL).await.lines()[3]["cursor"].as_str().unwrap().to_owned();
+
+    cluster.change(|state| state.first_event = 4);
+    let response = client.get(&format!("{ALL}&after={cursor}")).await;
+    assert_eq!(response.status, 200, "{}", response.summary());
+}
+
 #[tokio::test]
 async fn a_cursor_is_not_believed_while_damage_hides_its_last_event() {
     let (cluster, gateway) = Cluster::start().await;
