@@ -24,7 +24,7 @@ That costs three elections, which are logged as warnings, and the rights to desc
 Now every topic with `retention.ms=-1` has its empty partitions closed. If its settings for timestamps are not ours, worker 0 first makes them so, and goes on in the next pass.
 `a_purged_partition_of_an_operators_topic_keeps_no_bytes` tests all three kinds. The cost is that workers change those three settings in an operator's topic. Without the documented right to configure it, the bytes stay, and the log names the setting.
 
-**Still open.** Six purged events were served again to a new reader after `up --replicated` was stopped and started. The launcher removes `log-start-offset-checkpoint` ([L11](L11.md)), so trimmed records count again while their segment exists. It was seen once, and no fix has been tried and no test written.
+Purged events that came back after a restart are [W39](W39.md).
 
 **Limits.** It rests on an order of checks that Kafka does not promise. A broker that took the batch would store an empty record, which gateways skip but other consumers would see.
 One attempt gave a new topic a single partition, where any later event closes the old segment. It was undone, because it put a whole topic on one broker, and the case that first showed this bug could no longer run. An operator can still create such a topic beforehand.

@@ -90,6 +90,16 @@ pub trait Topics: Send + Sync {
         first: Offset,
     ) -> Result<Option<Digest>, LogError>;
 
+    /// The topic's `bounds` without any records that were trimmed. A Kafka broker that restarts may
+    /// show those again, until the next [`Self::expire`].
+    async fn without_dropped(
+        &self,
+        _topic: &str,
+        bounds: Vec<Range<Offset>>,
+    ) -> Result<Vec<Range<Offset>>, LogError> {
+        Ok(bounds)
+    }
+
     /// Tells the cluster's time since 1970, from which later messages take their age.
     fn set_time(&self, _now: Duration) {}
 

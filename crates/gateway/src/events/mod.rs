@@ -154,6 +154,7 @@ impl Events {
             }
             self.complete_bounds(log, topic).await
         };
+        let find = async { topics.without_dropped(topic, find.await?).await.ok() };
         let find = timeout(TUNING.replies.deadline, with_incarnation(&*topics, topic, find));
         let (bounds, incarnation) = find.await.ok().flatten().ok_or(UNAVAILABLE)?;
         if is_beyond(&bounds) {

@@ -4,6 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use epochwright_log::{Topics, connect, digest};
 use rdkafka::admin::{AdminOptions, AlterConfig, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use rdkafka::{ClientConfig, TopicPartitionList};
 use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::{ALL, KafkaCluster};
@@ -157,6 +159,58 @@ async fn each_partition_remembers_the_last_event_that_it_has_dropped() {
         }
     };
     timeout(wait, failure).await.expect("the earlier events are not dropped");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_trim_outlasts_a_restart_of_all_brokers() {
+    let cluster = KafkaCluster::start().await;
+    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
+    let messages = [0, 0, 0, 1, 2, 3].map(|partition| message(partition, 1));
+    publish(topics, "a", &messages).await;
+    while topics.trim("a", &[2, 0, 0, 0]).await.is_err() {}
+
+    // These notes are of another record, of another topic, and of no trim.
+    let id = loop {
+        if let Ok(Some(id)) = topics.incarnation("a").await {
+            break id as u32;
+        }
+    };
+    let digest = |at: usize| digest(&messages[at].value);
+    let untrue = [
+        format!("1:{}:{id}", !digest(3)),
+        format!("1:{}:{}", digest(4), !id),
+        format!("1:{}", digest(5)),
+    ];
+    let mut notes = TopicPartitionList::new();
+    for (partition, note) in (1..).zip(untrue) {
+        let mut entry = notes.add_partition("new-events-a", partition);
+        entry.set_offset(rdkafka::Offset::Offset(1)).unwrap();
+        entry.set_metadata(note);
+    }
+    let mut group = ClientConfig::new();
+    group.set("bootstrap.servers", cluster.broker(0)).set("group.id", "new-events-dropped");
+    while group.create::<BaseConsumer>().unwrap().commit(&notes, CommitMode::Sync).is_err() {}
+
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_health().await;
+    let (expected, now) = ([2..3, 0..1, 0..1, 0..1], SystemTime::UNIX_EPOCH.elapsed().unwrap());
+    let checks = async {
+        let served = loop {
+            if let Ok(shown) = topics.confirmed_bounds("a").await
+                && !shown.is_empty()
+                && let Ok(served) = topics.without_dropped("a", shown).await
+            {
+                break served;
+            }
+        };
+        assert_eq!(served, expected);
+        while !topics.confirmed_bounds("a").await.is_ok_and(|shown| shown == expected) {
+            let _ = topics.expire(now).await;
+        }
+    };
+    timeout(Duration::from_secs(60), checks).await.expect("the trim is not repeated");
 }
 
 /// The bytes of a partition's segments, on all nodes.

@@ -7,7 +7,12 @@
 //!
 //! An operator's own `retention.ms` drops records without warning. In such a topic each partition's
 //! newest record is noted in advance, since that is where the readers of a quiet partition wait.
+//!
+//! A broker that restarts may forget a trim, and show its records again. So a note also says whether
+//! it is that of a trim. Such a note counts only while the topic and its record are the same.
 
+use std::cmp::Reverse;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,9 +28,33 @@ use crate::kafka::settings::{self, LoggingContext};
 use crate::tuning::TUNING;
 use crate::{Digest, LogError, Offset, Topics, digest};
 
-/// Each has an offset, and the digest of the record before it. There are several, since a note is stored
-/// before its trim, which may then fail, or be left to Kafka.
-type Notes = Vec<(Offset, Digest)>;
+/// Where Kafka keeps the groups' offsets. It is made when a group is first asked for.
+const GROUPS_TOPIC: &str = "__consumer_offsets";
+
+/// There are several, since a note is stored before its trim, which may then fail, or be left to Kafka.
+type Notes = Vec<Note>;
+
+#[derive(Clone, Copy)]
+struct Note {
+    at: Offset,
+    /// That of the record before `at`.
+    digest: Digest,
+    /// Half of the topic's incarnation, if the records before `at` are to be dropped.
+    trimmed_in: Option<u32>,
+}
+
+impl Note {
+    fn parse(text: &str) -> Option<Note> {
+        let mut parts = text.split(':');
+        let (at, digest) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        Some(Note { at, digest, trimmed_in: parts.next().and_then(|it| it.parse().ok()) })
+    }
+
+    fn text(&self) -> String {
+        let trim = self.trimmed_in.map(|incarnation| format!(":{incarnation}"));
+        format!("{}:{}{}", self.at, self.digest, trim.unwrap_or_default())
+    }
+}
 
 /// When a topic's notes were last renewed, by the cluster's time, and what the topic held then.
 pub(super) type Renewal = (Duration, Bounds);
@@ -39,7 +68,70 @@ impl KafkaTopics {
         first: Offset,
     ) -> Result<Option<Digest>, LogError> {
         let notes = self.with_group(topic, partition, Group::load).await?;
-        Ok(notes.into_iter().find(|(at, _)| *at == first).map(|(_, digest)| digest))
+        Ok(notes.into_iter().find(|note| note.at == first).map(|note| note.digest))
+    }
+
+    /// Moves each start past the records of any trim that the brokers have forgotten.
+    pub(super) async fn skip_forgotten_trims(
+        &self,
+        topic: &str,
+        mut bounds: Bounds,
+    ) -> Result<Bounds, LogError> {
+        // Kafka cannot make that topic while a broker is down, so it must not be needed in vain.
+        if bounds.iter().all(Range::is_empty)
+            || matches!(self.topic_id(GROUPS_TOPIC.into()).await, Ok(None))
+        {
+            return Ok(bounds);
+        }
+        let partitions = 0..bounds.len() as i32;
+        let all = self.with_group(topic, 0, |group| group.load_each(partitions)).await?;
+        for (partition, mut notes) in all.into_iter().enumerate() {
+            let Range { start, end } = bounds[partition];
+            notes.retain(|note| note.trimmed_in.is_some() && start < note.at && note.at <= end);
+            notes.sort_by_key(|note| Reverse(note.at));
+            for note in notes {
+                if self.is_true(note, topic, partition, &bounds).await? {
+                    bounds[partition].start = note.at;
+                    break;
+                }
+            }
+        }
+        Ok(bounds)
+    }
+
+    /// Whether a trim's note is about the records that the partition has now.
+    async fn is_true(
+        &self,
+        note: Note,
+        topic: &str,
+        partition: usize,
+        bounds: &Bounds,
+    ) -> Result<bool, LogError> {
+        if self.incarnation(topic).await?.map(|it| it as u32) != note.trimmed_in {
+            return Ok(false);
+        }
+        let read = timeout(TUNING.timeout, self.digest_before(topic, partition, note.at, bounds));
+        match read.await.map_err(LogError::unavailable).flatten() {
+            Ok(digest) => Ok(digest == note.digest),
+            Err(LogError::Corrupt(_)) => Ok(false),
+            // The trim may have come just now.
+            Err(error) => {
+                let now = self.bounds(topic).await?;
+                now.get(partition).filter(|kept| kept.start >= note.at).map(|_| true).ok_or(error)
+            }
+        }
+    }
+
+    /// Repeats the trims that the brokers have forgotten, so that the bytes go too.
+    pub(super) async fn trim_again(&self, topic: &str) -> Result<(), LogError> {
+        let shown = self.confirmed_bounds(topic).await?;
+        let kept = self.skip_forgotten_trims(topic, shown.clone()).await?;
+        for (partition, (kept, shown)) in kept.iter().zip(shown).enumerate() {
+            if kept.start > shown.start {
+                self.admin.trim(&self.place(topic, partition), kept.start).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Drops a partition's records before `first`. The last of them stays for as long as its note fails,
@@ -54,7 +146,7 @@ impl KafkaTopics {
             Err(LogError::unavailable("the last event to drop cannot be read or noted"));
         let insist = async {
             loop {
-                noted = self.note_dropped(topic, partition, first).await;
+                noted = self.note_dropped(topic, partition, first, true).await;
                 if !matches!(noted, Err(LogError::Unavailable(_))) {
                     break;
                 }
@@ -90,8 +182,10 @@ impl KafkaTopics {
             if before.is_some_and(|before| before.end == kept.end) {
                 continue;
             } else if !is_ours && !kept.is_empty() {
-                let note =
-                    timeout(2 * TUNING.timeout, self.note_dropped(topic, partition, kept.end));
+                let note = timeout(
+                    2 * TUNING.timeout,
+                    self.note_dropped(topic, partition, kept.end, false),
+                );
                 note.await.map_err(LogError::unavailable)??;
             } else if kept.start > 0 {
                 let first = kept.start;
@@ -107,31 +201,46 @@ impl KafkaTopics {
         topic: &str,
         partition: usize,
         first: Offset,
+        is_trim: bool,
     ) -> Result<(), LogError> {
+        let incarnation = self.incarnation(topic).await?;
         let bounds = self.confirmed_bounds(topic).await?;
         let kept = bounds.get(partition).filter(|kept| kept.start < first && first <= kept.end);
         let Some(start) = kept.map(|kept| kept.start) else { return Ok(()) };
-        let mut from = Vec::from_iter(bounds[..partition].iter().map(|kept| kept.end));
-        from.push(first - 1);
-        let mut batches = self.peek(topic, &from);
-        let last = loop {
-            let records =
-                batches.next().await.ok_or(LogError::unavailable("its reader ended"))??;
-            if let Some((_, record)) = records.into_iter().find(|(at, _)| *at == partition) {
-                break digest(&record.bytes);
-            }
-        };
+        let digest = self.digest_before(topic, partition, first, &bounds).await?;
         let add = move |group: &Group| {
             let notes = group.load()?;
+            let same = notes.iter().find(|note| (note.at, note.digest) == (first, digest));
+            let trimmed_in = incarnation.filter(|_| is_trim).map(|it| it as u32);
+            let trimmed_in = trimmed_in.or(same.and_then(|note| note.trimmed_in));
             let oldest = notes.len().saturating_sub(TUNING.kafka.max_notes);
             let is_needed =
                 |index, at| at == start || (index >= oldest && at > start && at != first);
-            let needed = (0..).zip(notes).filter(|(index, (at, _))| is_needed(*index, *at));
+            let needed = (0..).zip(notes).filter(|(index, note)| is_needed(*index, note.at));
             let mut notes = Notes::from_iter(needed.map(|(_, note)| note));
-            notes.push((first, last));
+            notes.push(Note { at: first, digest, trimmed_in });
             group.save(first, &notes)
         };
         self.with_group(topic, partition, add).await
+    }
+
+    async fn digest_before(
+        &self,
+        topic: &str,
+        partition: usize,
+        first: Offset,
+        bounds: &Bounds,
+    ) -> Result<Digest, LogError> {
+        let mut from = Vec::from_iter(bounds[..partition].iter().map(|kept| kept.end));
+        from.push(first - 1);
+        let mut batches = self.peek(topic, &from);
+        loop {
+            let records =
+                batches.next().await.ok_or(LogError::unavailable("its reader ended"))??;
+            if let Some((_, record)) = records.into_iter().find(|(at, _)| *at == partition) {
+                return Ok(digest(&record.bytes));
+            }
+        }
     }
 
     async fn with_group<T: Send + 'static>(
@@ -159,15 +268,17 @@ struct Group {
 
 impl Group {
     fn load(&self) -> KafkaResult<Notes> {
+        Ok(self.load_each(self.partition..self.partition + 1)?.pop().unwrap_or_default())
+    }
+
+    fn load_each(&self, partitions: Range<i32>) -> KafkaResult<Vec<Notes>> {
         let mut wanted = TopicPartitionList::new();
-        wanted.add_partition(&self.topic, self.partition);
-        let parse = |note: &str| {
-            let (offset, digest) = note.split_once(':')?;
-            offset.parse().ok().zip(digest.parse().ok())
-        };
+        partitions.for_each(|partition| _ = wanted.add_partition(&self.topic, partition));
+        let parse = |text: &str| text.split(' ').filter_map(Note::parse).collect();
         let found = self.client.committed_offsets(wanted, TUNING.timeout / 2).and_then(|found| {
-            let entry = &found.elements()[0];
-            entry.error().map(|()| entry.metadata().split(' ').filter_map(parse).collect())
+            let mut entries = found.elements();
+            entries.sort_by_key(|entry| entry.partition());
+            entries.iter().map(|entry| entry.error().map(|()| parse(entry.metadata()))).collect()
         });
         // Nodes that have no right to the group must still serve their readers.
         found.or_else(|error| if is_refusal(&error) { Ok(vec![]) } else { Err(error) })
@@ -179,7 +290,7 @@ impl Group {
     }
 
     fn save(&self, first: Offset, notes: &Notes) -> KafkaResult<()> {
-        let notes = Vec::from_iter(notes.iter().map(|(at, digest)| format!("{at}:{digest}")));
+        let notes = Vec::from_iter(notes.iter().map(Note::text));
         let mut list = TopicPartitionList::new();
         let mut entry = list.add_partition(&self.topic, self.partition);
         entry.set_offset(rdkafka::Offset::Offset(first as i64))?;

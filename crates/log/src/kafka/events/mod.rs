@@ -78,6 +78,17 @@ impl KafkaTopics {
         TopicPartition { brokers, topic, partition: partition as i32, leaders: Default::default() }
     }
 
+    async fn topic_id(&self, name: String) -> Result<Option<u64>, LogError> {
+        let admin = self.admin.clone();
+        ask_until_answered(move || {
+            let client = admin.client()?;
+            let answers = requests::describe(&client, &name, &[requests::ANY_BROKER]);
+            let answer = answers.and_then(|mut it| it.next().expect("one broker was asked"));
+            Ok(admin.note(answer)?.map(|description| description.id))
+        })
+        .await
+    }
+
     async fn send(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
         let idle = self.idle.lock().remove(topic);
         let is_busy = idle.as_ref().is_some_and(|it| it.1.elapsed() < TUNING.kafka.quiet_topic);
@@ -108,14 +119,7 @@ impl Topics for KafkaTopics {
     }
 
     async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
-        let (admin, name) = (self.admin.clone(), self.kafka_name(topic));
-        ask_until_answered(move || {
-            let client = admin.client()?;
-            let answers = requests::describe(&client, &name, &[requests::ANY_BROKER]);
-            let answer = answers.and_then(|mut it| it.next().expect("one broker was asked"));
-            Ok(admin.note(answer)?.map(|description| description.id))
-        })
-        .await
+        self.topic_id(self.kafka_name(topic)).await
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
@@ -169,6 +173,10 @@ impl Topics for KafkaTopics {
         self.find_dropped(topic, partition, first).await
     }
 
+    async fn without_dropped(&self, topic: &str, bounds: Bounds) -> Result<Bounds, LogError> {
+        self.skip_forgotten_trims(topic, bounds).await
+    }
+
     fn set_time(&self, now: Duration) {
         *self.time.lock() = Some((now, Instant::now()));
     }
@@ -183,6 +191,9 @@ impl Topics for KafkaTopics {
         }
         // Dropping events matters more, so this comes last.
         for (topic, is_ours) in expired {
+            if let Err(error) = self.trim_again(&topic).await {
+                tracing::warn!(topic, %error, "cannot make sure that dropped events stay dropped");
+            }
             if let Err(error) = self.renew_notes(&topic, is_ours, now).await {
                 tracing::warn!(topic, %error, "cannot renew the notes of dropped events");
             }

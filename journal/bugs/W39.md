@@ -1,0 +1,17 @@
+# W39: purged events came back when Kafka restarted
+
+**How it showed.** After `purge --events` on `up --replicated`, a stop and a start, six purged events were served again to a reader without a cursor.
+
+**Cause.** A trim only moves a partition's start, which a broker stores now and then in `log-start-offset-checkpoint`. Any Kafka can lose that in a crash, and the launcher removes the file before each start ([L11](L11.md)). Trimmed records then count again while their segment exists.
+
+**Fix.** Each trim already had a durable note with the digest of its last record ([W7](W7.md)). That note now also names the topic's incarnation, which tells it from a note that is only made in advance.
+A gateway starts no reader below such a note, and worker 0 repeats the trim in its next pass. A note counts only if the topic is the same, and still has a record with that digest at that place. So neither an older copy nor a new topic loses events to it.
+
+**Test.** `a_trim_outlasts_a_restart_of_all_brokers` in `crates/log/tests/log/kafka_expiry.rs`. It also plants three notes that must not count.
+
+**Cost.** Once Kafka has any consumer group, each request for events or for their number first asks the group's coordinator. While that cannot answer, the request gets `unavailable`. Streams that are open go on. Each pass of expiry asks once for each topic.
+
+**Limits.** A trim has no such note if an earlier build made it, or if the nodes lack the right to the group. Nor does a note count if its record is damaged.
+Other consumers of the Kafka topic see the records until the next pass, about a minute after the start. So may a stream that was already open, and had not reached them when they were purged.
+
+**Attacked.** No independent check has tried it.
