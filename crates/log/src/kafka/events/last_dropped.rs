@@ -13,6 +13,7 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -249,19 +250,37 @@ impl KafkaTopics {
         partition: usize,
         work: impl FnOnce(&Group) -> KafkaResult<T> + Send + 'static,
     ) -> Result<T, LogError> {
-        let config = settings::group_client(&self.brokers, &format!("{}dropped", self.prefix));
-        let (topic, partition) = (self.kafka_name(topic), partition as i32);
+        let client = self.group_client().map_err(LogError::unavailable)?;
+        let group = Group { client, topic: self.kafka_name(topic), partition: partition as i32 };
         let run = move || {
-            let client = BackgroundDrop::new(config.create_with_context(LoggingContext)?);
-            work(&Group { client, topic, partition })
+            // Errors queue up in a client that is never polled.
+            while group.client.poll(Duration::ZERO).is_some() {}
+            work(&group)
         };
-        spawn_blocking(run).await.map_err(LogError::unavailable)?.map_err(LogError::unavailable)
+        let outcome = spawn_blocking(run).await.map_err(LogError::unavailable)?;
+        if outcome.is_err() {
+            *self.group.lock() = None;
+        }
+        outcome.map_err(LogError::unavailable)
+    }
+
+    /// Every new reader needs it, so it is shared until it fails.
+    fn group_client(&self) -> KafkaResult<GroupClient> {
+        let mut shared = self.group.lock();
+        if let Some(client) = &*shared {
+            return Ok(client.clone());
+        }
+        let config = settings::group_client(&self.brokers, &format!("{}dropped", self.prefix));
+        let client = BackgroundDrop::new(config.create_with_context(LoggingContext)?);
+        Ok(shared.insert(Arc::new(client)).clone())
     }
 }
 
+pub(super) type GroupClient = Arc<BackgroundDrop<BaseConsumer<LoggingContext>>>;
+
 /// The group's entry for one partition. All calls block.
 struct Group {
-    client: BackgroundDrop<BaseConsumer<LoggingContext>>,
+    client: GroupClient,
     topic: String,
     partition: i32,
 }

@@ -49,6 +49,7 @@ pub(super) struct KafkaTopics {
     time: Mutex<Option<(Duration, Instant)>>,
     /// By empty topic, its bounds and the cluster's time when they were first seen.
     empty: Mutex<BTreeMap<String, (Bounds, Duration)>>,
+    group: Mutex<Option<last_dropped::GroupClient>>,
     renewals: Mutex<BTreeMap<String, last_dropped::Renewal>>,
     /// By topic and partition, the end and the time of the last attempt to close its newest segment.
     closed: Mutex<BTreeMap<(String, usize), last_segment::Attempt>>,
@@ -64,6 +65,7 @@ impl KafkaTopics {
             idle: Mutex::default(),
             time: Mutex::default(),
             empty: Mutex::default(),
+            group: Mutex::default(),
             renewals: Mutex::default(),
             closed: Mutex::default(),
         }
