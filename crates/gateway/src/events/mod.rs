@@ -154,9 +154,10 @@ impl Events {
             }
             self.complete_bounds(log, topic).await
         };
-        let find = async { topics.without_dropped(topic, find.await?).await.ok() };
         let find = timeout(TUNING.replies.deadline, with_incarnation(&*topics, topic, find));
         let (bounds, incarnation) = find.await.ok().flatten().ok_or(UNAVAILABLE)?;
+        let kept = timeout(TUNING.replies.deadline, topics.without_dropped(topic, bounds)).await;
+        let bounds = kept.ok().and_then(Result::ok).ok_or(UNAVAILABLE)?;
         if is_beyond(&bounds) {
             return Err(cursor::deleted());
         }
