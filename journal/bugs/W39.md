@@ -10,7 +10,7 @@ A gateway starts no reader below such a note, and worker 0 repeats the trim in i
 **Test.** `a_trim_outlasts_a_restart_of_all_brokers` in `crates/log/tests/log/kafka_expiry.rs`. It also plants three notes that must not count. The first case was run again by hand: a new reader got eight events before the fix, and only the two unpurged ones after it.
 
 **Cost.** Once Kafka has any consumer group, each request for events or for their number first asks the group's coordinator. While that cannot answer, the request gets `unavailable`. Streams that are open go on. Each pass of expiry asks once for each topic.
-When 200 requests came at once on an overloaded machine, up to half got `unavailable`, where none had before. The question then got a deadline of its own, which has not been measured.
+When 200 requests came at once on an overloaded machine, up to half got `unavailable`, where none had before. The question then got a deadline of its own, and in one more run none did.
 
 **Limits.** A trim has no such note if an earlier build made it, or if the nodes lack the right to the group. Nor does a note count if its record is damaged.
 Other consumers of the Kafka topic see the records until the next pass, about a minute after the start. So may a stream that was already open, and had not reached them when they were purged.
