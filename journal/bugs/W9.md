@@ -93,3 +93,6 @@ Commits resumed no later than before, at most 13.5 s after the workers started. 
 see `a_coordinator_whose_monotonic_clock_has_jumped_cannot_move_the_time`. Three stay behind, as the known issue and the paragraph on jumps above describe.
 The original scripts of W1 and W9 hold, and the simulator still finds its three planted bugs of the time. The check accepted the 200 and the 296 cases: the first are the known issue, and the others have no promise.
 It also read the changed model, the transcript `dead_worker`, whose replies are the same and come an epoch later, and `--bursts`, which adds runs and removes none.
+
+Mixed seed 94,009,221 then reported that a minority had moved the time. Its trace shows two clocks of three years ahead, and all three voting in an epoch of a view that the log had already replaced. That is a true majority.
+The simulator had counted wrong clocks at an epoch's beginning only in the log's newest view. It now counts them in the view that begins the epoch, and still excuses only more than half of all machines.

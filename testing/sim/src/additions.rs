@@ -35,6 +35,8 @@ pub(crate) struct Clocks {
     was_outnumbered: bool,
     /// They have made up half of the cluster, or of its first view, so its time may be anything.
     may_have_misled: bool,
+    /// The machines of each view. Its workers go on until they have read the next one.
+    pub(crate) hosts: BTreeMap<ViewNumber, BTreeSet<String>>,
     /// When the last worker began each epoch that has no cut yet.
     began: BTreeMap<(ViewNumber, Epoch), Duration>,
 }
@@ -82,9 +84,8 @@ impl World {
         let (log, mut clocks) = (self.log.borrow(), self.clocks.borrow_mut());
         clocks.began.insert((view, epoch), at);
         let is_new = !log.cuts.contains_key(&epoch);
-        if let Some(view) = log.control.view().filter(|it| is_new && it.number == view) {
-            let hosts = BTreeSet::from_iter(view.members.iter().map(|member| member.machine()));
-            let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
+        if let Some(hosts) = clocks.hosts.get(&view).filter(|_| is_new) {
+            let wrong = hosts.intersection(&clocks.wrong).count();
             clocks.may_have_misled |= 2 * wrong > hosts.len().max(log.control.machines().into());
         }
     }

@@ -165,6 +165,10 @@ impl World {
                 let names = Vec::from_iter(view.members.iter().map(|member| &member.name));
                 self.trace(format_args!("{from:?}: view {} {verdict}: {names:?}", view.number));
                 self.count(if counts { "views" } else { "views ignored" });
+                if counts {
+                    let hosts = view.members.iter().map(|member| member.machine().into());
+                    self.clocks.borrow_mut().hosts.insert(view.number, hosts.collect());
+                }
                 if counts && view.members.iter().any(|member| member.version != view.version()) {
                     self.fail(format!("view {} has workers of two versions", view.number));
                 }

@@ -328,6 +328,12 @@ fn a_clock_that_agrees_with_the_last_cut_does_not_hold_the_time_back() {
     assert_eq!(additions(17_242_002_608, false).failure, None);
 }
 
+/// Two clocks of three jump, and their workers begin an epoch before they have read the next view.
+#[test]
+fn the_check_counts_the_wrong_clocks_of_a_view_that_has_been_replaced() {
+    assert_eq!(epochwright_sim::events(6_267_281, false).failure, None);
+}
+
 #[test]
 fn the_check_waits_for_the_event_of_a_timer_that_runs_at_the_very_end() {
     assert_eq!(epochwright_sim::timers(5_600_141, false).failure, None);
