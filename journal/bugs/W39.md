@@ -15,4 +15,6 @@ When 200 requests came at once on an overloaded machine, up to half got `unavail
 **Limits.** A trim has no such note if an earlier build made it, or if the nodes lack the right to the group. Nor does a note count if its record is damaged.
 Other consumers of the Kafka topic see the records until the next pass, about a minute after the start. So may a stream that was already open, and had not reached them when they were purged.
 
-**Attacked.** No independent check has tried it.
+**Attacked.** An independent check read it for old copies, new topics, restores, shared brokers, notes made in advance and equal digests. It found no way to hide or delete an event that was not dropped.
+It also sent four requests a second to a gateway with the fix and to one without, while each bundled broker was killed and then frozen. Only a frozen coordinator made any fail: for 2.3 and 3.3 s, where none did without the fix. It did not time Kafka's default failover.
+With ACLs it found two faults. A gateway that started without the right to the group answered 503 to every request for a topic that had events, because its question only timed out. And without the right to describe `__consumer_offsets`, each request took 4 s.

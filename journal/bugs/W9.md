@@ -96,3 +96,4 @@ It also read the changed model, the transcript `dead_worker`, whose replies are 
 
 Mixed seed 94,009,221 then reported that a minority had moved the time. Its trace shows two clocks of three years ahead, and all three voting in an epoch of a view that the log had already replaced. That is a true majority.
 The simulator had counted wrong clocks at an epoch's beginning only in the log's newest view. It now counts them in the view that begins the epoch, and still excuses only more than half of all machines.
+An independent check read that change, and ran the seed with both simulators. The threshold is the same, so a minority is excused no more than before.
