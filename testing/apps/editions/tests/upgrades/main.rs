@@ -83,7 +83,13 @@ fn workers_that_cannot_read_the_state_write_nothing() {
     annotate(&rig);
     let load = rig.client.load();
     let drain = rig.hold();
-    let (workers, upgrade) = (rig.replace_workers("flawed"), rig.begin("flawed", "upgrade"));
+    let workers = rig.replace_workers("flawed");
+    // One that came after the upgrade had failed would rightly stay a spare.
+    for name in ["worker-0", "worker-1"] {
+        let log = || fs::read_to_string(&rig.process(name).log_file).unwrap();
+        eventually("it to wait", || log().contains("`upgrade` command is run").then_some(()));
+    }
+    let upgrade = rig.begin("flawed", "upgrade");
     for mut worker in workers {
         assert!(!eventually("it to stop", || worker.0.try_wait().unwrap()).success());
     }
