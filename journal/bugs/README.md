@@ -200,7 +200,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 |---|---|
 | Formats | Snapshots and backups have format 11, and 10 is still read ([W29](W29.md)). The embedded log is upgraded to format 2 ([L7](L7.md)). Neither can be undone. Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [L21](L21.md), [L23](L23.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [W5](W5.md), [W37](W37.md), [L5](L5.md)). Shapes grow by about 30 bytes for each named part ([L24](L24.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [L27](L27.md), [W23](W23.md), [H10](H10.md), [H11](H11.md), [H22](H22.md)). |
 | Protocol | Its number is 5, so all nodes must be replaced together ([H1](H1.md), [H2](H2.md), [H12](H12.md), [H21](H21.md), [H23](H23.md), [L25](L25.md), [W1](W1.md), [W6](W6.md), [W9](W9.md), [B20](B20.md) and others). Nodes need more rights on Kafka ([L18](L18.md), [W7](W7.md), [W24](W24.md), [H30](H30.md)), and version 3.6 of it ([L18](L18.md)). Workers change three settings for timestamps in an operator's topic ([L18](L18.md)). |
-| Speed | After a failover, a move or a restart, the next 10,000 epochs with calls take one more step, which added about 30% to the median latency with a network's delay ([H23](H23.md)). Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). A Rust value without `PartialEq` is printed twice for each write ([L27](L27.md)). A Python gateway takes about half as many calls of a function whose arguments have checks of their own, and is then three processes ([V10](V10.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache takes about twice as long ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md#all-the-fixes-together) took about 10% more CPU time at commit 85837a83, at about the same latency. That was before the latest fixes. |
+| Speed | After a failover, a move or a restart, the next 10,000 epochs with calls take one more step, which added about 30% to the median latency with a network's delay ([H23](H23.md)). Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). A Rust value without `PartialEq` is printed twice for each write ([L27](L27.md)). A Python gateway takes about half as many calls of a function whose arguments have checks of their own, and is then three processes ([V10](V10.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache takes about twice as long ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md#the-last-fixes) takes about 10% more CPU time. The sale's p99 rose by 20 to 40 ms on a quiet host, and Python's median by 3 ms. |
 | Builds | The macros read more source: a build with 70,000 lines in a dependency from a path took 5.0 s instead of 2.2 s ([L24](L24.md), [W5](W5.md)). |
 | Memory | A bundled broker keeps up to 2 MB of notes of its appends, whose CPU time was lost in the noise ([L10](L10.md)). While a topic is blocked, timers can fill a worker's 32 MiB of events, which are also in its checkpoints ([B20](B20.md)). |
 | The store | Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). A checkpoint that is over 8 s late can cost one more write of up to 32 MiB from each worker ([H2](H2.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |

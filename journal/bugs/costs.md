@@ -95,3 +95,21 @@ Commit 85837a83 took turns with 3d6868b, three times each, with the commands for
 | Time that the machine waited for its host's CPUs | 39, 10, 6 s | 55, 2, 2 s |
 
 **The fixes cost about 10% more CPU time.** The sale's latency is within the spread of the runs, and Python's was 1 to 7 ms higher in each pair.
+
+## The last fixes
+
+Commit a8074dbb took turns with 3d6868b, three times each, with the same sale. Every check passed, and no call was refused. The Python sale had eight workers, and its figures cannot be compared with those above.
+
+| | 3d6868b | a8074dbb |
+|---|---|---|
+| Sale at 250k, p99 during the round without a fault | 112, 42, 51 ms | 51, 60, **161** ms |
+| its p99 before the worker froze | 84, 51, 54 ms | 73, 87, 76 ms |
+| Pause with a frozen worker | 263, 197, 206 ms | 223, 208, 217 ms |
+| p99 while the worker was frozen | 389, 189, 201 ms | 224, 229, 212 ms |
+| Python sale, p50 | 7.3, 6.5, 6.6 ms | **10.1, 9.2, 9.0 ms** |
+| Python sale, p99 | 13, 12, 11 ms | **20, 18, 51 ms** |
+| CPU time of both, with Kafka, Ceph and the load | 1,335, 1,127, 1,201 s | 1,325, 1,344, 1,272 s |
+| Time that the machine waited for its host's CPUs | 75, 1, 3 s | 10, 7, 1 s |
+
+**All the fixes cost about 10% more CPU time, and latency has risen.** In the two pairs on a quiet host, the sale's p99 before the freeze was 22 and 36 ms higher. Python's median was about 2.7 ms higher in each pair, which is 40%.
+We did not measure which fixes cause that. The step that [H23](H23.md) adds after a worker has loaded partitions is one candidate.
