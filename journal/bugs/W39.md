@@ -17,4 +17,7 @@ Other consumers of the Kafka topic see the records until the next pass, about a 
 
 **Attacked.** An independent check read it for old copies, new topics, restores, shared brokers, notes made in advance and equal digests. It found no way to hide or delete an event that was not dropped.
 It also sent four requests a second to a gateway with the fix and to one without, while each bundled broker was killed and then frozen. Only a frozen coordinator made any fail: for 2.3 and 3.3 s, where none did without the fix. It did not time Kafka's default failover.
-With ACLs it found two faults. A gateway that started without the right to the group answered 503 to every request for a topic that had events, because its question only timed out. And without the right to describe `__consumer_offsets`, each request took 4 s.
+With ACLs it found two faults of the fix. A gateway that started without the right to the group answered 503 to every request for a topic that had events, because its question only timed out. And without the right to describe `__consumer_offsets`, each request took 4 s.
+Both are mended. The refusal of the group comes only among the client's queued errors, so those are now read, and a refusal to describe the topic is not tried again.
+No test shows this, only a run by hand with Kafka's `StandardAuthorizer`. Without either right or both, requests got 200, where the earlier build took 4 s or answered 503. Without the right to the group, `purge --events` dropped all that it was asked to, and warned.
+A gateway without that right still waits 2.5 s for its first requests, and 0.2 s for each later one, since it asks whether the right has been granted.

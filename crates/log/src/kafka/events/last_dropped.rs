@@ -14,6 +14,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,7 +24,8 @@ use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::{Bounds, KafkaTopics};
+use super::{Bounds, KafkaTopics, requests};
+use crate::kafka::ask_until_answered;
 use crate::kafka::background_drop::BackgroundDrop;
 use crate::kafka::settings::{self, LoggingContext};
 use crate::tuning::TUNING;
@@ -79,9 +81,7 @@ impl KafkaTopics {
         mut bounds: Bounds,
     ) -> Result<Bounds, LogError> {
         // Kafka cannot make that topic while a broker is down, so it must not be needed in vain.
-        if bounds.iter().all(Range::is_empty)
-            || matches!(self.topic_id(GROUPS_TOPIC.into()).await, Ok(None))
-        {
+        if bounds.iter().all(Range::is_empty) || !self.may_have_groups().await {
             return Ok(bounds);
         }
         let partitions = 0..bounds.len() as i32;
@@ -98,6 +98,20 @@ impl KafkaTopics {
             }
         }
         Ok(bounds)
+    }
+
+    /// Nodes need no right to see the groups' topic, so a refusal is not tried again.
+    async fn may_have_groups(&self) -> bool {
+        let admin = self.admin.clone();
+        let ask = move || {
+            let client = admin.client()?;
+            let answers = requests::describe(&client, GROUPS_TOPIC, &[requests::ANY_BROKER]);
+            match answers.and_then(|mut it| it.next().expect("one broker was asked")) {
+                Err(RDKafkaErrorCode::TopicAuthorizationFailed) => Ok(true),
+                answer => Ok(admin.note(answer)?.is_some()),
+            }
+        };
+        ask_until_answered(ask).await.unwrap_or(true)
     }
 
     /// Whether a trim's note is about the records that the partition has now.
@@ -252,11 +266,7 @@ impl KafkaTopics {
     ) -> Result<T, LogError> {
         let client = self.group_client().map_err(LogError::unavailable)?;
         let group = Group { client, topic: self.kafka_name(topic), partition: partition as i32 };
-        let run = move || {
-            // Errors queue up in a client that is never polled.
-            while group.client.poll(Duration::ZERO).is_some() {}
-            work(&group)
-        };
+        let run = move || work(&group);
         let outcome = spawn_blocking(run).await.map_err(LogError::unavailable)?;
         if outcome.is_err() {
             *self.group.lock() = None;
@@ -271,12 +281,32 @@ impl KafkaTopics {
             return Ok(client.clone());
         }
         let config = settings::group_client(&self.brokers, &format!("{}dropped", self.prefix));
-        let client = BackgroundDrop::new(config.create_with_context(LoggingContext)?);
+        let consumer = BackgroundDrop::new(config.create_with_context(LoggingContext)?);
+        let client = Client { consumer, was_refused: AtomicBool::new(false) };
         Ok(shared.insert(Arc::new(client)).clone())
     }
 }
 
-pub(super) type GroupClient = Arc<BackgroundDrop<BaseConsumer<LoggingContext>>>;
+pub(super) type GroupClient = Arc<Client>;
+
+pub(super) struct Client {
+    consumer: BackgroundDrop<BaseConsumer<LoggingContext>>,
+    was_refused: AtomicBool,
+}
+
+impl Client {
+    /// Whether it lacks the right to find the group's coordinator. Its requests then only time out,
+    /// and the reason comes once, among the errors that queue up until it is polled.
+    fn is_refused(&self) -> bool {
+        // Without any wait, a poll would end at the first line for the log.
+        while let Some(event) = self.consumer.poll(Duration::from_millis(1)) {
+            if event.is_err_and(|error| is_refusal(&error)) {
+                self.was_refused.store(true, Ordering::SeqCst);
+            }
+        }
+        self.was_refused.load(Ordering::SeqCst)
+    }
+}
 
 /// The group's entry for one partition. All calls block.
 struct Group {
@@ -294,13 +324,19 @@ impl Group {
         let mut wanted = TopicPartitionList::new();
         partitions.for_each(|partition| _ = wanted.add_partition(&self.topic, partition));
         let parse = |text: &str| text.split(' ').filter_map(Note::parse).collect();
-        let found = self.client.committed_offsets(wanted, TUNING.timeout / 2).and_then(|found| {
+        // It still asks, since the right may have been granted by now.
+        let wait = if self.client.is_refused() { TUNING.kafka.late } else { TUNING.timeout / 2 };
+        let found = self.client.consumer.committed_offsets(wanted, wait).and_then(|found| {
+            self.client.was_refused.store(false, Ordering::SeqCst);
             let mut entries = found.elements();
             entries.sort_by_key(|entry| entry.partition());
             entries.iter().map(|entry| entry.error().map(|()| parse(entry.metadata()))).collect()
         });
         // Nodes that have no right to the group must still serve their readers.
-        found.or_else(|error| if is_refusal(&error) { Ok(vec![]) } else { Err(error) })
+        match found {
+            Err(error) if is_refusal(&error) || self.client.is_refused() => Ok(vec![]),
+            found => found,
+        }
     }
 
     fn renew(&self, first: Offset) -> KafkaResult<()> {
@@ -314,7 +350,11 @@ impl Group {
         let mut entry = list.add_partition(&self.topic, self.partition);
         entry.set_offset(rdkafka::Offset::Offset(first as i64))?;
         entry.set_metadata(notes.join(" "));
-        match self.client.commit(&list, CommitMode::Sync) {
+        let outcome = match self.client.is_refused() {
+            true => Err(KafkaError::ConsumerCommit(RDKafkaErrorCode::GroupAuthorizationFailed)),
+            false => self.client.consumer.commit(&list, CommitMode::Sync),
+        };
+        match outcome {
             Err(error) if is_refusal(&error) => {
                 tracing::warn!(self.topic, %error, "may not note the last event that is dropped");
                 Ok(())
