@@ -153,6 +153,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H51](H51.md) | Nodes took up a certificate that no node would accept | fixed |
 | [H52](H52.md) | A call that sent SIGINT to its own process was never set aside | fixed |
 | [H53](H53.md) | A loop over a Python field was set aside if its calls came back | fixed |
+| [H54](H54.md) | A slow call was shed for a healthy checkpoint, each time that it came | fixed |
 
 ## Other broken promises
 

@@ -302,6 +302,12 @@ fn a_backlog_of_repeats_is_not_run_again_in_every_view() {
     assert_eq!(poison(101_202, false).failure, None);
 }
 
+/// The call's own runs pass the limit on slow work, and a checkpoint follows in an epoch with none.
+#[test]
+fn a_slow_call_that_needs_several_epochs_is_not_shed_for_a_healthy_checkpoint() {
+    assert_eq!(poison(6_270_806, false).failure, None);
+}
+
 /// Most machines are gone, and the poison kills the rest each time that they have waited for those.
 #[test]
 fn a_minority_that_keeps_failing_waits_only_once_for_absent_clocks() {
