@@ -79,7 +79,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W36](W36.md) | Which data files exist is not in a Python version | open |
 | [W37](W37.md) | Python functions ignored the module's `decimal` context | fixed |
 | [W38](W38.md) | The test kit ran calls that a gateway rejects | fixed |
-| [W39](W39.md) | Purged events came back when Kafka restarted | fixed |
+| [W39](W39.md) | Purged events came back when Kafka restarted | partly fixed |
 
 ## Security
 

@@ -12,7 +12,7 @@ A gateway starts no reader below such a note, and worker 0 repeats the trim in i
 **Cost.** Once Kafka has any consumer group, each request for events or for their number first asks the group's coordinator. While that cannot answer, the request gets `unavailable`. Streams that are open go on. Each pass of expiry asks once for each topic.
 When 200 requests came at once on an overloaded machine, up to half got `unavailable`, where none had before. The question then got a deadline of its own, and in one more run none did.
 
-**Limits.** A trim has no such note if an earlier build made it, or if the nodes lack the right to the group. Nor does a note count if its record is damaged.
+**Still open.** A trim has no such note if an earlier build made it, or if the nodes lack the right to the group. Nor does a note count if its record is damaged.
 Other consumers of the Kafka topic see the records until the next pass, about a minute after the start. So may a stream that was already open, and had not reached them when they were purged.
 
 **Attacked.** An independent check read it for old copies, new topics, restores, shared brokers, notes made in advance and equal digests. It found no way to hide or delete an event that was not dropped.
