@@ -12,7 +12,7 @@
 
 **Still open.** The timers of one function that themselves emit to over 256 topics in an hour still wait. Letting them in would
 let one function take the log down, and aborting them would lose them.
-`testing/known-bugs/timers-of-one-function-need-many-topics.py` shows it. Keeping their events back instead, as [B20](B20.md) does, would only move the limit, since every cut lists each topic that has
+`testing/known-bugs/timers-of-one-function-need-many-topics.py` shows it. Keeping their events back instead, as was tried for [B20](B20.md), would only move the limit, since every cut lists each topic that has
 unpublished events. A real fix would keep many topics in one of the log's, and Kafka's own consumers could then no longer read a topic by its name. Neither has been tried.
 
 **Attacked.** An independent check tried 257 timers of one function, each with its own topic. The last had not run after 30 s.

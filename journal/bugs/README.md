@@ -178,7 +178,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B17](B17.md) | A memory limit below 256 MiB was neither kept nor refused | fixed |
 | [B18](B18.md) | A signal to the process group of `up` leaves no last checkpoint | open |
 | [B19](B19.md) | `--dir` of a crashed cluster led to another cluster | fixed |
-| [B20](B20.md) | A timer was late while the log did not take its events | partly fixed |
+| [B20](B20.md) | A timer was late while the log did not take its events | open |
 
 ## Suspicions that had not been confirmed
 
@@ -200,11 +200,11 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | | cost |
 |---|---|
 | Formats | Snapshots and backups have format 11, and 10 is still read ([W29](W29.md)). The embedded log is upgraded to format 2 ([L7](L7.md)). Neither can be undone. Earlier cursors expire ([W7](W7.md)). Checkpoints record the shapes of types and the number of machines ([L6](L6.md), [L21](L21.md), [L23](L23.md), [W9](W9.md)). A backup has a receipt ([W22](W22.md)). Some applications get a new version once ([W4](W4.md), [W5](W5.md), [W37](W37.md), [L5](L5.md)). Shapes grow by about 30 bytes for each named part ([L24](L24.md)). An unfinished log of an earlier build may not replay ([L2](L2.md), [L27](L27.md), [W23](W23.md), [H10](H10.md), [H11](H11.md), [H22](H22.md)). |
-| Protocol | Its number is 5, so all nodes must be replaced together ([H1](H1.md), [H2](H2.md), [H12](H12.md), [H21](H21.md), [H23](H23.md), [L25](L25.md), [W1](W1.md), [W6](W6.md), [W9](W9.md), [B20](B20.md) and others). Nodes need more rights on Kafka ([L18](L18.md), [W7](W7.md), [W24](W24.md), [H30](H30.md)), and version 3.6 of it ([L18](L18.md)). Workers change three settings for timestamps in an operator's topic ([L18](L18.md)). |
+| Protocol | Its number is 5, so all nodes must be replaced together ([H1](H1.md), [H2](H2.md), [H12](H12.md), [H21](H21.md), [H23](H23.md), [L25](L25.md), [W1](W1.md), [W6](W6.md), [W9](W9.md) and others). Nodes need more rights on Kafka ([L18](L18.md), [W7](W7.md), [W24](W24.md), [H30](H30.md)), and version 3.6 of it ([L18](L18.md)). Workers change three settings for timestamps in an operator's topic ([L18](L18.md)). |
 | Speed | After a failover, a move or a restart, the next 10,000 epochs with calls take one more step, which added about 30% to the median latency with a network's delay ([H23](H23.md)). Every write is read back: in one run, two Rust functions took 20% and 60% longer ([L4](L4.md), [L2](L2.md)). So are results and the arguments between functions, which has not been measured ([W23](W23.md)). A Rust value without `PartialEq` is printed twice for each write ([L27](L27.md)). A Python gateway takes about half as many calls of a function whose arguments have checks of their own, and is then three processes ([V10](V10.md)). Python decodes a mutable field twice ([W3](W3.md), [W25](W25.md)), and filling a `functools` cache takes about twice as long ([W16](W16.md)). Late timers can add 2 s to an epoch ([B4](B4.md)), and a long queue 1 s ([B2](B2.md)). Adding partitions to a Kafka topic adds no throughput ([W24](W24.md)). [A whole cluster](costs.md#the-last-fixes) takes about 10% more CPU time. The sale's p99 rose by 20 to 40 ms on a quiet host, and Python's median by 3 ms. |
 | Builds | The macros read more source: a build with 70,000 lines in a dependency from a path took 5.0 s instead of 2.2 s ([L24](L24.md), [W5](W5.md)). |
-| Memory | A bundled broker keeps up to 2 MB of notes of its appends, whose CPU time was lost in the noise ([L10](L10.md)). While a topic is blocked, timers can fill a worker's 32 MiB of events, which are also in its checkpoints ([B20](B20.md)). |
+| Memory | A bundled broker keeps up to 2 MB of notes of its appends, whose CPU time was lost in the noise ([L10](L10.md)). |
 | The store | Objects are 4% larger, and their parity takes 1 ms of CPU time for each MB ([H33](H33.md)). The scrub reads up to 8 MB/s, also in an idle cluster ([L8](L8.md)). Every PUT is hashed ([U1](U1.md)). A checkpoint that is over 8 s late can cost one more write of up to 32 MiB from each worker ([H2](H2.md)). The store is listed at each trim, and every 5 s when idle ([L8](L8.md), [B16](B16.md)). A backup reads all its shared files ([U3](U3.md)). A full bundled Ceph can take twice its size on disk ([H34](H34.md)). |
-| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). Calls can wait up to 10 s for compaction ([H34](H34.md)). Kafka's leaders are replaced more readily ([H30](H30.md)), and three times for each emptied partition of events ([L18](L18.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away, and an epoch later if any does ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). A bundled broker that has lost even its last record waits for both peers ([L10](L10.md)). Timers can keep a slow topic blocked for calls ([B20](B20.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). On Kafka, a new request for events gets 503 while the consumer group's coordinator cannot answer ([W39](W39.md)). |
+| Availability | While the store is down, calls are refused sooner ([H37](H37.md), [H38](H38.md)). Calls can wait up to 10 s for compaction ([H34](H34.md)). Kafka's leaders are replaced more readily ([H30](H30.md)), and three times for each emptied partition of events ([L18](L18.md)). A new worker needs the store to start ([L7](L7.md)), and calls wait while a lost snapshot is saved again ([L8](L8.md)). After the loss of all workers, commits resume 10 s later if most machines stay away, and an epoch later if any does ([W9](W9.md)). A bundled broker does not start alone, a replica starts 2 to 3 s later, and one that has lost its notes in `/dev/shm` needs both peers ([L10](L10.md), [L13](L13.md)). A healthy but very slow worker can be evicted ([H1](H1.md), [H2](H2.md)). A move that is not ready is never forced ([H7](H7.md)). A call whose worker is killed without a trace is held, and no longer set aside ([W2](W2.md)). A harmless function can get `retry` for 2.5 s after two crashes ([U3](U3.md)). A bundled broker that has lost even its last record waits for both peers ([L10](L10.md)). Readers that are behind on Kafka take turns ([H40](H40.md)), and an old copy of a topic needs an operator ([W28](W28.md)). On Kafka, a new request for events gets 503 while the consumer group's coordinator cannot answer ([W39](W39.md)). |
 | Stricter refusals | Values that would not read back abort ([L2](L2.md), [L3](L3.md), [L4](L4.md), [W23](W23.md)), and so do those without `PartialEq` whose `Debug` text would change ([L27](L27.md)). In Python, such an abort can come later in a call than it did ([H53](H53.md)). Calls also abort for a removal of over a million entries ([H10](H10.md)), an entity's timers beyond 1,024,000 ([H22](H22.md)), and a Python function's read of an environment variable ([W5](W5.md)). A memory limit under 256 MiB is refused ([B17](B17.md)). Some harmless upgrades need a conversion or a declaration ([L5](L5.md), [L6](L6.md), [L20](L20.md), [L22](L22.md), [L23](L23.md), [L24](L24.md)), and a purge ends the way back to dropped data ([B9](B9.md)). Some Python applications no longer load ([H18](H18.md), [U7](U7.md)). The TypeScript and Rust clients refuse arguments that JSON would change ([W27](W27.md), [W34](W34.md)). The test kits reject the keys and sizes that a gateway does ([W38](W38.md)). A cursor expires if its event was dropped without a note, even if its reader has missed nothing ([W7](W7.md)). A renewal of certificates needs `ca.pem` ([H51](H51.md)). A token's open streams and unread replies are limited ([V8](V8.md), [V9](V9.md)). Slow clients are cut off ([V1](V1.md), [V5](V5.md)), and an unreadable `tokens.json` refuses every named token ([V2](V2.md)). `follow=false` needs HTTP/1.1 ([W20](W20.md)). |
 | Dependencies | `reed-solomon-simd` ([H33](H33.md)), `serde_derive_internals` and `toml_edit` for the macros, and `openssl` with the feature `kafka` ([H30](H30.md)). |

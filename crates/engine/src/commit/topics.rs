@@ -2,7 +2,6 @@
 //! One that had already been deferred first waits for a while.
 //!
 //! A topic is *blocked* while the log does not take its events, so that its backlog stops growing.
-//! Timers are due at a time, so they are let in until the backlog is too large.
 //! And a worker lets in only so many topics, since each costs the log files and threads: an
 //! application that makes up a topic for every call must not take the log down. The timers of each
 //! function have as many topics again, since no client is there to be told that a timer must wait.
@@ -25,18 +24,16 @@ pub(crate) enum Emitter {
 #[derive(Default)]
 pub(crate) struct TopicGate {
     pub(crate) blocked: BTreeSet<Topic>,
-    pub(crate) blocks_only_calls: bool,
     /// Each with the cluster's time when it was last let in, and whose topics it counts among.
     in_use: BTreeMap<Topic, (u64, Emitter)>,
 }
 
 impl TopicGate {
     pub(crate) fn admits(&mut self, events: &Emissions, emitter: Emitter, now: u64) -> bool {
-        let may_be_blocked = emitter == Emitter::Calls || !self.blocks_only_calls;
         let mut new = BTreeSet::new();
         for topic in events.iter().map(|event| event.topic) {
             match self.in_use.get_mut(topic) {
-                _ if may_be_blocked && self.blocked.contains(topic) => return false,
+                _ if self.blocked.contains(topic) => return false,
                 Some((used, _)) => *used = now,
                 None => _ = new.insert(topic),
             }

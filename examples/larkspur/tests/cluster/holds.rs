@@ -52,35 +52,6 @@ fn emit(client: &Client, key: &str) {
     commit(&format!("hold/{key}/confirm"), "");
 }
 
-#[test]
-fn a_hold_lapses_while_the_log_does_not_take_its_event() {
-    let (dir, cluster) = start(&["--workers", "2", "--partitions", "8"]);
-    let client = Client::of(&cluster, 0);
-    let obstacle = dir.path().join("log-0/topics/lapses");
-    fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
-    fs::write(&obstacle, "a file where the topic's folder should be").unwrap();
-    client.commit("fund", "wallet/ada/deposit", r#"{"amount": 5}"#);
-    client.commit("list", "seat/s/list", r#"{"price": 5, "promoter": "p"}"#);
-    let mut ids = (0..).map(|n| n.to_string());
-    let mut lapse = |key: &str| {
-        let hold = r#"{"fan": "ada", "seat": "s", "seconds": 1}"#;
-        client.commit(key, &format!("hold/{key}/place"), hold);
-        let path = format!("hold/{key}/get");
-        eventually("the lapse", || client.commit(&ids.next()?, &path, "").is_null().then_some(()));
-    };
-    let get = |url: &str| epochwright_infra::get(url, Duration::from_secs(120)).ok();
-
-    lapse("first");
-    let metrics = cluster.manifest().process("worker-0").unwrap().metrics.clone().unwrap();
-    eventually("a blocked topic", || get(&metrics)?.find("worker_blocked_topics 1"));
-    lapse("second");
-
-    fs::remove_file(obstacle).unwrap();
-    let url = format!("{}/v1/events/lapses?follow=false", cluster.manifest().gateways[0]);
-    let events = eventually("the events", || get(&url));
-    assert!(events.contains("first") && events.contains("second"), "{events}");
-}
-
 /// Each reader has a connection to the embedded log, and shells usually allow only 1,024 open files.
 #[test]
 fn readers_of_events_cannot_use_up_the_open_files_of_a_log_that_was_started_by_hand() {

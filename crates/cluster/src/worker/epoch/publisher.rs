@@ -16,10 +16,6 @@ use epochwright_engine::{Epoch, EventChunk, Topic};
 use crate::worker::{Context, Effect, Observation};
 use crate::{EventProgress, ViewNumber};
 
-/// What a chunk costs besides its events: entries in the outbox, in its saved copies and here. A timer's
-/// event often has a chunk to itself.
-const CHUNK_OVERHEAD_BYTES: usize = 1024;
-
 pub(crate) struct Publisher {
     view: ViewNumber,
     /// The last epoch whose events may leave.
@@ -119,29 +115,5 @@ impl Publisher {
 
     pub(crate) fn backlog_bytes(&self) -> usize {
         self.backlogs.values().map(|backlog| backlog.bytes).sum()
-    }
-
-    /// Whether the backlogs of all topics together are over the limit.
-    pub(crate) fn is_full(&self, limit: usize) -> bool {
-        let chunks: usize = self.backlogs.values().map(|backlog| backlog.chunks.len()).sum();
-        self.backlog_bytes() + chunks * CHUNK_OVERHEAD_BYTES > limit
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn many_topics_and_small_chunks_count_towards_one_limit() {
-        let (backlogs, news) = Default::default();
-        let mut publisher = Publisher { view: 1, confirmed: 0, backlogs, news };
-        for n in 0..10 {
-            assert!(!publisher.is_full(10 * CHUNK_OVERHEAD_BYTES));
-            let topic = n.to_string().into();
-            let chunk = EventChunk { topic, epoch: 1, partition: 0, bytes: "1".into() };
-            publisher.add(vec![chunk], Duration::ZERO);
-        }
-        assert!(publisher.is_full(10 * CHUNK_OVERHEAD_BYTES));
     }
 }

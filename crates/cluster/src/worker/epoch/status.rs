@@ -60,8 +60,6 @@ pub(crate) struct EpochStatus {
     pub(crate) events: EventProgress,
     /// Those whose backlog is too old or too large on some worker.
     pub(crate) blocked_topics: BTreeSet<Topic>,
-    /// Some worker holds too many events, so timers may not emit to those topics either.
-    pub(crate) is_outbox_full: bool,
     /// The longest time that one worker spent on calls in the previous epoch.
     pub(crate) call_time: Duration,
     /// The usage of the previous epoch.
@@ -92,7 +90,6 @@ impl Merge for PeerSummary {
         ours.has_reply_lookups |= theirs.has_reply_lookups;
         ours.events.merge(&theirs.events);
         ours.blocked_topics.extend(theirs.blocked_topics.iter().cloned());
-        ours.is_outbox_full |= theirs.is_outbox_full;
         if let Some(usage) = &theirs.usage {
             ours.usage.get_or_insert_default().merge(usage);
         }
