@@ -432,3 +432,22 @@ A later check of the same commit tried variations of some of those, on real clus
 | H10, H13 | With those fixes too: 60 timers that each delete 30,000 entries under long keys, and 30 s of calls and timers whose callee's callee crashes. | held; the longest pause was 3.5 s |
 
 It only read the accounts of W15, V1, V3, V5, V7, H3 to H5, H11, H14, H16, H18, H21, B4 and B6 to B8, and did not reach H2 and H7. It ran no variation in Rust.
+
+## The checks after the last fixes
+
+These ran side by side on one machine with 32 cores, at load averages of 30 to 200. Their findings led to more changes, so most ran on a commit just before the last one that changed code, 2b09c587.
+
+| check | commit | result |
+|---|---|---|
+| The recorder's 23 scenarios, seed 2041 | fddc6126 | 10.1 million requests and 1,107 faults. No reply was wrong, and nothing was lost. **One pause took 31.3 s**, at a load average of 170: a busy outage of the store, and then the loss of all workers. |
+| The same, seed 2042 | a54c3d88 | All held. That pause took 24.7 s, and was the longest. |
+| 100,000 mixed seeds from 94,000,000 | fddc6126 | **Two failed.** One was [H54](bugs/H54.md), and the other a fault of [the check of the time](bugs/W9.md). Both are now tests. |
+| The 110 scripts of the original bugs | a54c3d88 | **107 held, two broke, and one could not stage its fault.** See below. |
+| The planted bugs of detection, timers and events | bde1d053 | All 53 were found. So were the first 4 of the commit rule's 14; we stopped that run for lack of time. |
+| `chaos` at 250,000 calls a second, with and without a frozen worker | a8074dbb | Every promise held in [three runs](bugs/costs.md#the-last-fixes), on a machine of their own. |
+| Power cuts in all eight modes | d99d4fe2, or that with L10's last fix | All held, on ext4. |
+| The demo, in a fresh clone | a8074dbb | Passed. |
+
+One of the broken scripts showed that the fix for [B20](bugs/B20.md) had brought back B6, so that fix was undone.
+In the other, all brokers had crashed and one had lost its last records. No deposit was missing and no reply had changed, but 539 of 2,060 repeated IDs had no answer when the script's 40 s were over. The load average was about 130.
+The nodes' logs were not kept, and **we do not know the cause**. At 2b09c587 all three scripts held in one more run, as did those of B3 to B5.

@@ -20,7 +20,7 @@ The test of log lines once waited in vain for exactly three lines that name a ca
 
 `reads_pass_on_an_honest_cluster_and_a_stale_one_is_caught` failed once at a load average of 95. Its process stood still for most of its one second of load, so no call was answered before the reads were sent, and the planted stale read broke no order. The checker was right, and the test is unchanged.
 
-`workers_that_cannot_read_the_state_write_nothing` once waited in vain for the second of two flawed workers to stop. That one had started 80 ms after the first, and the upgrade had begun and failed without it, so it rightly stayed a spare. The test now starts the upgrade once both wait for it, and asserts the same.
+`workers_that_cannot_read_the_state_write_nothing` once waited in vain for the second of two flawed workers to stop. That one had started 80 ms after the first, and the upgrade had begun and failed without it, so it rightly stayed a spare. The test now starts the upgrade once both wait for it, and asserts the same. An independent check read the logs and the change, and found it as strict as before.
 
 The runner of the known bugs took a script that could not be compiled for a broken promise. And it waited for ever for a script that was out of time and ignored SIGINT, as every script does in a shell's background job. It now wants the verdict in the output, and kills such a script.
 
