@@ -18,4 +18,4 @@ turned the fix on only after the call's first `retry`. The run was the same unti
 
 **Limits.** If the store takes over a second for the snapshot, the calls are still shed, as H38 intends.
 
-**Attacked.** Not yet.
+**Attacked.** An independent check read the fix, and ran nothing. An ordinary checkpoint adds no wait, and the workers still decide on shedding together.

@@ -21,3 +21,5 @@ With ACLs it found two faults of the fix. A gateway that started without the rig
 Both are mended. The refusal of the group comes only among the client's queued errors, so those are now read, and a refusal to describe the topic is not tried again.
 No test shows this, only a run by hand with Kafka's `StandardAuthorizer`. Without either right or both, requests got 200, where the earlier build took 4 s or answered 503. Without the right to the group, `purge --events` dropped all that it was asked to, and warned.
 A gateway without that right still waits 2.5 s for its first requests, and 0.2 s for each later one, since it asks whether the right has been granted.
+
+A second check read the mend for missing rights. A node that was refused counts as lacking the right until the coordinator has once answered it within 0.2 s.
