@@ -445,6 +445,7 @@ These ran side by side on one machine with 32 cores, at load averages of 30 to 2
 | The 110 scripts of the original bugs | a54c3d88 | **107 held, two broke, and one could not stage its fault.** See below. |
 | The planted bugs of detection, timers and events | bde1d053 | All 53 were found. So were the first 4 of the commit rule's 14; we stopped that run for lack of time. |
 | `chaos` at 250,000 calls a second, with and without a frozen worker | a8074dbb | Every promise held in [three runs](bugs/costs.md#the-last-fixes), on a machine of their own. |
+| Ten minutes of `chaos` on Kafka and Ceph, seed 4107 | 2b09c587 | Every promise held through 55 rounds of faults. The longest pause was 15.8 s. |
 | Power cuts in all eight modes | d99d4fe2, or that with L10's last fix | All held, on ext4. |
 | The demo, in a fresh clone | a8074dbb | Passed. |
 
