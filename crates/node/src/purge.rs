@@ -24,7 +24,7 @@ use epochwright_cluster::{Checkpoint, Purpose};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Leftovers, Request};
 use epochwright_gateway::cursor_offsets;
 use epochwright_log::Stream;
-use epochwright_snapshot::{Error, ReplacedObjects, Snapshots};
+use epochwright_snapshot::{Error, ReplacedObjects, Snapshots, remove_old_versions};
 use futures::future::{try_join, try_join_all};
 use tokio::time::sleep;
 
@@ -128,6 +128,10 @@ async fn purge_store(
         watch.report(format_args!(
             "{left} old objects are still to be deleted, which a running export or backup delays"
         ));
+    }
+    let versions = with_retries(|| remove_old_versions(&cluster.store)).await?;
+    if versions > 0 {
+        eprintln!("Store: removed {versions} old versions of objects.");
     }
     eprintln!("Store: done.");
     Ok(())

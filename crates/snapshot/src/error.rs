@@ -24,6 +24,11 @@ pub enum Error {
     Foreign { ours: Secret, theirs: Secret },
     #[error("the store has another cluster's object {object}; a new log needs an empty store")]
     NotEmpty { object: String },
+    #[error(
+        "the bucket's versioning keeps deleted objects, and {action} is refused with status \
+         {status}; allow it, and lift any lock on the objects"
+    )]
+    Versioned { action: &'static str, status: u16 },
     /// The snapshot is intact, but failed a [`Check`](crate::Check).
     #[error(transparent)]
     Unreadable(Unreadable),

@@ -75,7 +75,7 @@ use epochwright_cluster::Checkpoint;
 use parking_lot::Mutex;
 
 pub use audit::{StoredEntry, decode_object};
-pub use backend::{OpenError, StoreAddress, TokioSpawner, open};
+pub use backend::{OpenError, StoreAddress, TokioSpawner, open, remove_old_versions};
 pub use check::Check;
 pub use clean::Cleaned;
 pub use compaction::Compaction;

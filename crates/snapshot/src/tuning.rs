@@ -148,6 +148,8 @@ pub(crate) struct BackendTuning {
     pub(crate) avoid_for: Duration,
     /// More reads would only queue in the store, and look late there.
     pub(crate) parallel_reads: usize,
+    /// How long a signed URL is valid. S3 allows clocks to differ by as much in other requests.
+    pub(crate) signed_for: Duration,
 }
 
 #[cfg(feature = "s3")]
@@ -159,4 +161,5 @@ pub(crate) const BACKEND: BackendTuning = BackendTuning {
     slowness_decay: 0.9,
     avoid_for: Duration::from_secs(10),
     parallel_reads: 48,
+    signed_for: Duration::from_secs(900),
 };

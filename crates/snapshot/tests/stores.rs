@@ -6,7 +6,9 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use epochwright_infra::ceph::TestStore;
-use epochwright_snapshot::{Error, Listed, MemoryStore, ObjectStore, Part, open};
+use epochwright_snapshot::{
+    Error, Listed, MemoryStore, ObjectStore, Part, open, remove_old_versions,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 fn connect(address: &str) -> Arc<dyn ObjectStore> {
@@ -118,28 +120,88 @@ async fn an_unreachable_bucket_is_unavailable_and_keeps_its_keys_to_itself() {
 }
 
 /// A bucket whose one endpoint gives every request this answer, and the heads of those requests.
-#[expect(clippy::disallowed_methods, reason = "the service is not part of the crate")]
 fn bucket_that_answers(
     status: u16,
     body: &'static str,
 ) -> (Arc<dyn ObjectStore>, mpsc::Receiver<String>) {
+    let (address, heads, _keys) = serve_bucket(move |_| (status, "etag: 1", body.into()));
+    (connect(&address), heads)
+}
+
+/// `answer` takes a request's head, and gives a status, a header and a body.
+#[expect(clippy::disallowed_methods, reason = "the service is not part of the crate")]
+fn serve_bucket(
+    answer: impl Fn(&str) -> (u16, &'static str, String) + Send + 'static,
+) -> (String, mpsc::Receiver<String>, tempfile::NamedTempFile) {
     let (listener, (sender, heads)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for mut connection in listener.incoming().flatten().map(BufReader::new) {
             let mut head = String::new();
             while connection.read_line(&mut head).unwrap() > 2 {}
+            let (status, header, body) = answer(&head);
             _ = sender.send(head);
             let length = body.len();
-            let headers = format!("etag: 1\r\nconnection: close\r\ncontent-length: {length}");
+            let headers = format!("{header}\r\nconnection: close\r\ncontent-length: {length}");
             _ = write!(connection.get_mut(), "HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{body}");
             _ = connection.read_to_end(&mut Vec::new());
         }
     });
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "aws_access_key_id = a\naws_secret_access_key = b").unwrap();
-    let file = file.path().display();
-    (connect(&format!("s3://sales?endpoint=http://{address}&credentials={file}")), heads)
+    let keys = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&keys, "aws_access_key_id = a\naws_secret_access_key = b").unwrap();
+    let file = keys.path().display();
+    (format!("s3://sales?endpoint=http://{address}&credentials={file}"), heads, keys)
+}
+
+/// Two pages. The versions `old-1` and `old-2` are the only old ones of the store's own objects.
+fn page_of_versions(head: &str) -> String {
+    const OBJECT: &str = "v000007-w002-e000000000812.checkpoint";
+    let entry = |tag, key, id, is_latest| {
+        let fields = format!("<VersionId>{id}</VersionId><IsLatest>{is_latest}</IsLatest>");
+        format!("<{tag}><Key>{key}</Key>{fields}<Owner><ID>1</ID></Owner></{tag}>")
+    };
+    let entries = match head.contains("version-id-marker=old-1") {
+        false => [
+            format!("<IsTruncated>true</IsTruncated><NextKeyMarker>{OBJECT}</NextKeyMarker>"),
+            "<NextVersionIdMarker>old-1</NextVersionIdMarker><Prefix/>".into(),
+            entry("Version", OBJECT, "newest", true),
+            entry("DeleteMarker", OBJECT, "marker", false),
+            entry("Version", OBJECT, "old-1", false),
+        ]
+        .concat(),
+        true => [
+            entry("Version", OBJECT, "old-2", false),
+            entry("Version", "notes.txt", "foreign", false),
+            "<IsTruncated>false</IsTruncated>".into(),
+        ]
+        .concat(),
+    };
+    format!("<ListVersionsResult><Name>sales</Name>{entries}</ListVersionsResult>")
+}
+
+#[tokio::test]
+async fn only_the_old_versions_of_our_objects_are_removed() {
+    let (address, heads, _keys) = serve_bucket(|head| (200, "etag: 1", page_of_versions(head)));
+    assert_eq!(remove_old_versions(&address.parse().unwrap()).await, Ok(2));
+    let deletions = Vec::from_iter(heads.try_iter().filter(|head| head.starts_with("DELETE")));
+    let [first, second] = &deletions[..] else { panic!("{deletions:?}") };
+    assert!(first.contains("versionId=old-1") && second.contains("versionId=old-2"));
+}
+
+#[tokio::test]
+async fn missing_rights_to_versions_matter_only_in_a_bucket_with_versioning() {
+    let versioned = "x-amz-delete-marker: true";
+    for (refused, header, action) in [
+        ("versions=", "etag: 1", None),
+        ("versions=", versioned, Some("s3:ListBucketVersions")),
+        ("versionId=", versioned, Some("s3:DeleteObjectVersion")),
+    ] {
+        let (address, _heads, _keys) = serve_bucket(move |head| {
+            (if head.contains(refused) { 403 } else { 200 }, header, page_of_versions(head))
+        });
+        let expected = action.map_or(Ok(0), |action| Err(Error::Versioned { action, status: 403 }));
+        assert_eq!(remove_old_versions(&address.parse().unwrap()).await, expected);
+    }
 }
 
 #[tokio::test]

@@ -11,6 +11,8 @@ mod folder;
 mod s3;
 #[cfg(feature = "s3")]
 mod s3_answers;
+#[cfg(feature = "s3")]
+mod s3_versions;
 
 use std::sync::Arc;
 
@@ -18,7 +20,7 @@ use tokio::sync::Semaphore;
 
 pub use address::StoreAddress;
 
-use crate::{ObjectStore, Spawner};
+use crate::{Error, ObjectStore, Spawner};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot open the snapshot store {address}: {reason}")]
@@ -39,6 +41,18 @@ pub fn open(address: &StoreAddress) -> Result<Arc<dyn ObjectStore>, OpenError> {
             .to_owned()),
     };
     opened.map_err(|reason| OpenError { address: address.clone(), reason })
+}
+
+/// Removes what a bucket with versioning keeps of deleted objects. Returns the number of versions.
+#[cfg_attr(not(feature = "s3"), allow(clippy::unused_async))]
+pub async fn remove_old_versions(address: &StoreAddress) -> Result<usize, Error> {
+    match &address.0 {
+        address::Place::Folder(_) => Ok(0),
+        #[cfg(feature = "s3")]
+        address::Place::Bucket(bucket) => s3::remove_old_versions(bucket).await,
+        #[cfg(not(feature = "s3"))]
+        address::Place::Bucket(_) => Err(Error::unavailable("the feature `s3` is missing")),
+    }
 }
 
 /// Runs the work on the blocking pool of the tokio runtime that asks for it.

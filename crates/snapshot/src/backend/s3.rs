@@ -14,9 +14,34 @@ use super::adapter::Adapter;
 use super::address::Bucket;
 use super::failover::{Endpoint, Failover, ListPages};
 use super::s3_answers::CheckingConnector;
+use super::s3_versions::Versions;
 use crate::{Error, Listed, ObjectStore};
 
 pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
+    let gateway = |builder: AmazonS3Builder| -> Result<Endpoint, String> {
+        let service = builder.build().map_err(|error| error.to_string())?;
+        let store = Adapter(PrefixStore::new(service.clone(), bucket.prefix.as_str()));
+        Ok((Arc::new(store), Arc::new(Listing { service, folder: bucket.prefix.as_str().into() })))
+    };
+    let gateways = builders(bucket)?.into_iter().map(gateway).collect::<Result<_, _>>()?;
+    Ok(Arc::new(Failover::new(gateways)))
+}
+
+/// Uses the first gateway that stays available.
+pub(super) async fn remove_old_versions(bucket: &Bucket) -> Result<usize, Error> {
+    let mut outcome = Ok(0);
+    for builder in builders(bucket).map_err(Error::unavailable)? {
+        let versions = Versions::new(builder, &bucket.prefix).map_err(Error::unavailable)?;
+        outcome = versions.remove_old().await;
+        if !outcome.as_ref().is_err_and(Error::is_transient) {
+            break;
+        }
+    }
+    outcome
+}
+
+/// One for each gateway.
+fn builders(bucket: &Bucket) -> Result<Vec<AmazonS3Builder>, String> {
     let builder = match &bucket.credentials {
         Some(file) => with_keys(file).map_err(|reason| format!("{}: {reason}", file.display()))?,
         None => AmazonS3Builder::from_env(),
@@ -31,20 +56,14 @@ pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
         .with_http_connector(CheckingConnector)
         .with_disable_bulk_delete(true);
 
-    let gateway = |builder: AmazonS3Builder| -> Result<Endpoint, String> {
-        let service = builder.build().map_err(|error| error.to_string())?;
-        let store = Adapter(PrefixStore::new(service.clone(), bucket.prefix.as_str()));
-        Ok((Arc::new(store), Arc::new(Listing { service, folder: bucket.prefix.as_str().into() })))
-    };
     let at = |url: &String| {
         let builder = builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url);
-        gateway(builder.with_allow_http(url.starts_with("http://")))
+        builder.with_allow_http(url.starts_with("http://"))
     };
-    let gateways = match &bucket.endpoints[..] {
-        [] => vec![gateway(builder.clone())?],
-        endpoints => endpoints.iter().map(at).collect::<Result<_, _>>()?,
-    };
-    Ok(Arc::new(Failover::new(gateways)))
+    Ok(match &bucket.endpoints[..] {
+        [] => vec![builder],
+        endpoints => endpoints.iter().map(at).collect(),
+    })
 }
 
 struct Listing {

@@ -57,7 +57,7 @@ fn whole_page(body: &[u8]) -> Result<(), String> {
     }
 }
 
-fn no_such_key(body: &[u8]) -> Result<(), String> {
+pub(super) fn no_such_key(body: &[u8]) -> Result<(), String> {
     #[derive(Deserialize)]
     #[serde(rename_all = "PascalCase")]
     struct Failure {
