@@ -58,10 +58,11 @@ class Event(msgspec.Struct, frozen=True):
 
 
 class Backlog(msgspec.Struct, frozen=True):
-    """How many events a topic has after a cursor, and the cursor after the last of them."""
+    """How many events a topic has after a cursor, and the cursors after and before them."""
 
     events: int
     end: str
+    start: str = ""
 
 
 class _Undecoded(msgspec.Struct):

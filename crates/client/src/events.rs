@@ -55,6 +55,10 @@ impl Event {
 pub struct Backlog {
     /// How many events, repeats included.
     pub events: u64,
+    /// The cursor before the first of them. Unlike a reader without a cursor, one that starts there is
+    /// told if they expire first.
+    #[serde(default)]
+    pub start: String,
     /// The cursor after the last of them. A reader that starts there gets only new events.
     pub end: String,
 }

@@ -265,9 +265,35 @@ async fn old_events_expire_and_their_readers_are_told() -> Result<()> {
 
     fs::write(dir.path().join("cursor"), &cursors[0])?;
     let mut webhook = Webhook::new(&dir, "charges").await?;
-    let _process = webhook.start()?;
+    let mut process = webhook.start()?;
     webhook.await_metric("gaps_total", 1.0).await;
+    process.kill().await?;
+    webhook.command.arg(format!("--accept-gap={}", cursors[0]));
+    let _process = webhook.start()?;
     check_out(&client, 2..3).await;
     webhook.await_metric("delivered_total", 1.0).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_webhook_stops_at_a_gap_although_no_event_was_accepted_yet() -> Result<()> {
+    let (dir, _cluster, client) = start(&["--workers", "1", "--event-retention", "2s"])?;
+    let mut webhook = Webhook::new(&dir, "charges").await?;
+    webhook.command.arg("--accept-gap=an-earlier-one");
+    let mut process = webhook.start()?;
+    eventually("it has a cursor", async || dir.path().join("cursor").exists()).await;
+    process.kill().await?;
+    let all_expire = async || {
+        let is_empty = async || read(&client, "charges", None).await.is_ok_and(|it| it.is_empty());
+        eventually("they expire", is_empty).await;
+    };
+    check_out(&client, 0..1).await;
+    all_expire().await;
+
+    let _process = webhook.start()?;
+    webhook.await_metric("gaps_total", 1.0).await;
+    check_out(&client, 1..2).await;
+    all_expire().await;
+    assert_eq!(webhook.receiver.lock().accepted, [0; 0]);
     Ok(())
 }

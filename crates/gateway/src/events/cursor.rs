@@ -106,6 +106,12 @@ impl Cursor {
         }
     }
 
+    pub(super) fn text(&self) -> String {
+        let mut text = Vec::new();
+        self.write(&mut text);
+        String::from_utf8(text).expect("a cursor is ASCII")
+    }
+
     pub(super) fn mark(&self, partition: usize) -> Option<Mark> {
         self.marks.get(partition).copied().flatten()
     }

@@ -94,7 +94,7 @@ impl Events {
     pub(crate) async fn describe(&self, topic: &str, query: &str) -> Result<String, Refusal> {
         let (log, query) = self.parse(topic, query)?;
         let (mut cursor, bounds) = self.locate(&**log, topic, query.after, false).await?;
-        let (events, mut end) = (cursor.distance_to(&ends(&bounds)), Vec::new());
+        let (events, start) = (cursor.distance_to(&ends(&bounds)), cursor.text());
         if events > 0 {
             let lasts = Vec::from_iter(bounds.iter().map(|kept| kept.clone().next_back()));
             let marks = read_marks(&*log.topics(), topic, &bounds, lasts).await?;
@@ -102,9 +102,7 @@ impl Events {
             cursor.marks = (0..bounds.len()).map(mark).collect();
         }
         cursor.next = ends(&bounds);
-        cursor.write(&mut end);
-        let end = String::from_utf8_lossy(&end);
-        Ok(serde_json::json!({"events": events, "end": end}).to_string())
+        Ok(serde_json::json!({"events": events, "start": start, "end": cursor.text()}).to_string())
     }
 
     fn parse(&self, topic: &str, text: &str) -> Result<(&Arc<dyn Log>, Query), Refusal> {

@@ -41,7 +41,7 @@ async fn a_cursor_goes_on_after_its_event_until_later_ones_are_dropped() {
     let padded = client.get(&(after(2) + &"-0".repeat(1000))).await;
     assert_eq!(padded.lines()[0]["cursor"], cursor(3));
     let backlog = client.get(&format!("/v1/topics/tickets?after={}", cursor(0))).await;
-    assert_eq!(backlog.json(), json!({"events": 3, "end": cursor(3)}));
+    assert_eq!(backlog.json(), json!({"events": 3, "start": cursor(0), "end": cursor(3)}));
 
     cluster.change(|state| state.first_event = 2);
     assert_eq!(values(client, ALL).await, [2, 3]);

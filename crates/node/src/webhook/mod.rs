@@ -8,6 +8,8 @@
 //! - An event is posted until the receiver accepts it, and one entity's next event only after that.
 //! - The saved cursor is behind every event that has not been accepted. After a crash the events
 //!   since then are posted again, under the same IDs.
+//! - It always reads from a cursor, which it saves before its first request. So it learns of every gap,
+//!   and posts nothing beyond one until an operator has accepted that very gap.
 //!
 //! Left out: giving up on an event. It would be lost, and a later one of its entity would overtake it.
 
@@ -35,6 +37,8 @@ use self::window::Window;
 use crate::client_commands::Cluster;
 use crate::tuning::TUNING;
 
+const EXPIRED: &str = "cursor_expired";
+
 #[derive(clap::Args)]
 #[command(
     after_help = "Example: webhook tickets https://example.com/hook --cursor-file tickets.cursor"
@@ -50,6 +54,9 @@ pub(crate) struct Args {
     /// If there is no cursor file yet, post only the events from now on
     #[arg(long)]
     skip_existing: bool,
+    /// Give up the events that expired after this cursor, which the webhook's error names
+    #[arg(long, value_name = "CURSOR")]
+    accept_gap: Option<String>,
     /// A file with the secret that signs each request [default: $EPOCHWRIGHT_WEBHOOK_SECRET]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
@@ -75,10 +82,6 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let (client, metrics, topic) = (args.cluster.client()?, Metrics::default(), &args.topic);
     let receiver = Arc::new(Receiver::new(&args, metrics.clone())?);
     let file = Arc::new(CursorFile::lock(&args.cursor_file)?);
-    let mut cursor = file.load()?;
-    if cursor.is_none() && args.skip_existing {
-        file.save(cursor.insert(client.backlog(topic, None).await?.end))?;
-    }
     if let Some(address) = &args.metrics_listen {
         let listener = when_port_is_free(address, || TcpListener::bind(address)).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
@@ -87,48 +90,80 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         let metrics = metrics.clone();
         tokio::spawn(serve_metrics(listener, access, move || metrics.render(), || true));
     }
+    let cursor = first_cursor(&client, &args, file.load()?).await?;
+    file.save(&cursor)?;
     tracing::info!(topic, origin = args.url.origin().ascii_serialization(), "posting events");
-    let ((read, events), accepted) = (mpsc::channel(1), watch::Sender::new(cursor.clone()));
+    let ((read, events), accepted) = (mpsc::channel(1), watch::Sender::new(cursor));
     tokio::select! {
-        error = follow(&client, topic, cursor, read, &metrics) => Err(error.into()),
+        error = follow(&client, topic, accepted.subscribe(), read, &metrics) => Err(error.into()),
         error = save(file, accepted.subscribe()) => Err(error),
         () = watch_backlog(&client, topic, accepted.subscribe(), &metrics) => Ok(()),
         () = deliver(events, receiver, &accepted, &metrics) => Ok(()),
     }
 }
 
-/// Reads the topic for ever, unless the cluster rejects the request.
+async fn first_cursor(
+    client: &Client,
+    args: &Args,
+    saved: Option<String>,
+) -> Result<String, Error> {
+    let backlog = async |after: Option<&str>| loop {
+        match client.backlog(&args.topic, after).await {
+            Err(Error::Unreachable(cause)) => tracing::warn!(cause, "waiting for the cluster"),
+            backlog => return backlog,
+        }
+    };
+    match saved {
+        None if args.skip_existing => Ok(backlog(None).await?.end),
+        Some(saved) if args.accept_gap.as_ref() == Some(&saved) => {
+            match backlog(Some(&saved)).await {
+                Err(Error::Rejected(problem)) if problem.code == EXPIRED => {
+                    tracing::warn!("the gap is accepted; going on from the oldest kept event");
+                    Ok(backlog(None).await?.start)
+                }
+                backlog => backlog.map(|_| saved),
+            }
+        }
+        Some(saved) if !saved.is_empty() => Ok(saved),
+        _ => Ok(backlog(None).await?.start),
+    }
+}
+
+/// Reads the topic up to its first gap. It returns only if the cluster rejects the request for another
+/// reason, since the events before a gap must still be posted, and the metrics must show it.
 async fn follow(
     client: &Client,
     topic: &str,
-    cursor: Option<String>,
+    accepted: watch::Receiver<String>,
     read: mpsc::Sender<Event>,
     metrics: &Metrics,
 ) -> Error {
-    let mut events = client.events(topic).after(cursor);
-    loop {
+    let mut events = client.events(topic).after(Some(accepted.borrow().clone()));
+    let cause = loop {
         match events.next().await {
             Ok(event) => drop(read.send(event.expect("the stream follows its topic")).await),
-            Err(Error::Rejected(problem)) if problem.code == "cursor_expired" => {
-                let cause = problem.message;
-                tracing::error!(
-                    topic,
-                    cause,
-                    "events expired unsent; going on from the oldest kept one"
-                );
-                metrics.gaps.inc();
-                events = client.events(topic);
-            }
+            Err(Error::Rejected(problem)) if problem.code == EXPIRED => break problem.message,
             Err(Error::Unreachable(cause)) => tracing::warn!(cause, "waiting for the cluster"),
             Err(error) => return error,
         }
+    };
+    metrics.gaps.inc();
+    loop {
+        tracing::error!(
+            topic,
+            cause,
+            "events expired before they were posted, so no later ones are. To give them up, start \
+             the webhook again with --accept-gap={}",
+            *accepted.borrow()
+        );
+        sleep(TUNING.webhook.warning_interval).await;
     }
 }
 
 async fn deliver(
     mut events: mpsc::Receiver<Event>,
     receiver: Arc<Receiver>,
-    accepted: &watch::Sender<Option<String>>,
+    accepted: &watch::Sender<String>,
     metrics: &Metrics,
 ) {
     let (mut window, mut posts) = (Window::default(), JoinSet::new());
@@ -139,7 +174,7 @@ async fn deliver(
             else => return,
         };
         if let Some(cursor) = window.advance() {
-            accepted.send_replace(Some(cursor));
+            accepted.send_replace(cursor);
         }
         metrics.waiting_since(window.oldest());
         if let Some((number, event)) = ready {
@@ -153,16 +188,12 @@ async fn deliver(
 }
 
 /// A cursor that cannot be saved only means more repeats after a crash, so it is tried again.
-async fn save(
-    file: Arc<CursorFile>,
-    mut accepted: watch::Receiver<Option<String>>,
-) -> anyhow::Error {
+async fn save(file: Arc<CursorFile>, mut accepted: watch::Receiver<String>) -> anyhow::Error {
     loop {
         if let Err(error) = accepted.changed().await {
             return error.into();
         }
-        let (file, cursor) =
-            (file.clone(), accepted.borrow_and_update().clone().unwrap_or_default());
+        let (file, cursor) = (file.clone(), accepted.borrow_and_update().clone());
         match tokio::task::spawn_blocking(move || file.save(&cursor)).await {
             Ok(Ok(())) => {}
             Ok(Err(error)) => {
@@ -178,7 +209,7 @@ async fn save(
 async fn watch_backlog(
     client: &Client,
     topic: &str,
-    accepted: watch::Receiver<Option<String>>,
+    accepted: watch::Receiver<String>,
     metrics: &Metrics,
 ) {
     let mut ticks = interval(TUNING.webhook.backlog_interval);
@@ -186,12 +217,7 @@ async fn watch_backlog(
     loop {
         ticks.tick().await;
         let cursor = accepted.borrow().clone();
-        let backlog = match client.backlog(topic, cursor.as_deref()).await {
-            // The cursor has expired, so all that is kept is still to be posted.
-            Err(Error::Rejected(_)) => client.backlog(topic, None).await,
-            backlog => backlog,
-        };
-        if let Ok(backlog) = backlog {
+        if let Ok(backlog) = client.backlog(topic, Some(&cursor)).await {
             metrics.backlog.set(backlog.events as i64);
         }
     }
