@@ -22,6 +22,7 @@ pub mod worker;
 
 pub use control::ControlLog;
 pub use control::drain::Drain;
+pub use control::encoding::UnreadableRecord;
 pub use control::events::EventProgress;
 pub use control::intent::Intent;
 pub use control::lease::{Lease, Purpose};

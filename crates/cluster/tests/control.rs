@@ -39,19 +39,10 @@ fn record(writer: &ControlLog, append: Append, name: u64) -> ControlRecord {
         view: view.number,
         epoch,
         previous: writer.last_hash(),
-        inputs: Vec::new(),
-        ends: Vec::new(),
-        stamp: Default::default(),
-        plan: Default::default(),
         digest: name,
-        application: 0,
-        max_epochs: 0,
-        busy_permille: 0,
-        draining: false,
-        quiesced: false,
-        events: Default::default(),
         checkpoint: announces.then(|| Checkpoint { epoch: epoch - 1, view: view.clone() }),
         metadata: if announces { writer.metadata(epoch) } else { Default::default() },
+        ..Cut::default()
     })
 }
 

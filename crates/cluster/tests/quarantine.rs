@@ -93,19 +93,9 @@ impl Readers {
             view: view.number,
             epoch,
             previous: self.whole.last_hash(),
-            inputs: Vec::new(),
-            ends: Vec::new(),
-            stamp: Default::default(),
-            plan: Default::default(),
-            digest: 0,
-            application: 0,
-            max_epochs: 0,
-            busy_permille: 0,
-            draining: false,
-            quiesced: false,
-            events: Default::default(),
             checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),
             metadata: self.whole.metadata(epoch),
+            ..Cut::default()
         })
     }
 

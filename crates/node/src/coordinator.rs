@@ -103,7 +103,7 @@ async fn follow(shared: &Shared, log: &dyn Log, partitions: u32) -> anyhow::Resu
                 Err(_) => break,
             };
             let decoded = ControlRecord::decode(&record.bytes)
-                .with_context(|| format!("the control log is damaged at {}", record.offset))?;
+                .with_context(|| format!("cannot read the control log at {}", record.offset))?;
             let mut coordinator = shared.coordinator.lock();
             coordinator.record(shared.started.elapsed(), record.offset, &decoded);
             let is_caught_up = record.offset + 1 >= bounds.end;

@@ -52,7 +52,8 @@ pub(crate) fn log(input: &[u8]) -> bool {
     }
     let checksummed = [&input[1..], &crc_fast::crc32_iso_hdlc(&input[1..]).to_le_bytes()].concat();
     is_stable(&checksummed, |bytes| {
-        let (record, mut log) = (ControlRecord::decode(bytes)?, ControlLog::default());
+        let record = ControlRecord::decode(bytes).map_err(|_| Malformed("control record"))?;
+        let mut log = ControlLog::default();
         for offset in 0..3 {
             log.accept(offset, &record);
         }

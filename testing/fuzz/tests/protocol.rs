@@ -49,8 +49,8 @@ const DECODERS: [(&str, Recode); 12] = [
         Some(again)
     }),
     ("control record", |bytes| {
-        let format = ControlRecord::Drain(epochwright_cluster::Drain { version: 0 }).encode()[0];
-        let mut record = [&[format], bytes].concat();
+        // Random bytes never spell a field's name, so they are read in the format that has no names.
+        let mut record = [&[2], bytes].concat();
         record.extend(crc_fast::crc32_iso_hdlc(&record).to_le_bytes());
         Some(ControlRecord::decode(&record).ok()?.encode())
     }),

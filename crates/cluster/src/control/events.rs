@@ -12,10 +12,13 @@ use crate::tuning::TUNING;
 
 /// One cut's report. It is empty while the application emits nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct EventProgress {
     /// But for these, the log has every event of the epochs before the cut's own.
+    #[serde(rename = "_0")]
     pub unpublished: Unpublished,
     /// The topics that were published to since the last cut, with the end that each partition reached.
+    #[serde(rename = "_1")]
     pub ends: BTreeMap<Topic, Vec<u64>>,
 }
 

@@ -26,9 +26,11 @@
 //! cut that has been named.
 
 pub(crate) mod drain;
+pub(crate) mod encoding;
 pub(crate) mod events;
 pub(crate) mod intent;
 pub(crate) mod lease;
+mod legacy;
 pub(crate) mod placement;
 pub(crate) mod record;
 pub(crate) mod restore;

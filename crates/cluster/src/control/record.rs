@@ -1,11 +1,12 @@
-//! The records of the control log, and how they are encoded.
+//! The records of the control log. See [`encoding`](super::encoding) before changing one, or any type in one.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp};
-use serde::{Deserialize, Deserializer, Serialize};
+use epochwright_engine::{Application, Epoch, Plan, SchemaHistory, Stamp};
+use serde::{Deserialize, Serialize};
 
+use super::encoding::is_default;
 use super::events::{EventProgress, TopicEnds};
 use super::lease;
 use crate::{
@@ -13,45 +14,68 @@ use crate::{
     ViewNumber,
 };
 
-const FORMAT: u8 = 2;
-
 /// The definition of one epoch, written once it has run.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Cut {
+    #[serde(rename = "_0")]
     pub view: ViewNumber,
+    #[serde(rename = "_1")]
     pub epoch: Epoch,
     /// The hash of the previous cut, or 0.
+    #[serde(rename = "_2")]
     pub previous: u128,
     /// The shards that gave the epoch input, each with its records in the order taken.
+    #[serde(rename = "_3", skip_serializing_if = "is_default")]
     pub inputs: Vec<(u16, Vec<InputRecord>)>,
     /// By shard: every record before this offset has run, in this epoch or an earlier one.
+    #[serde(rename = "_4")]
     pub ends: Vec<u64>,
+    #[serde(rename = "_5")]
     pub stamp: Stamp,
+    #[serde(rename = "_6", skip_serializing_if = "is_default")]
     pub plan: Plan,
+    #[serde(rename = "_7")]
     pub digest: u64,
     /// A hash of the application's version.
+    #[serde(rename = "_8")]
     pub application: u64,
     /// The most epochs that any transaction has taken in this view.
+    #[serde(rename = "_9")]
     pub max_epochs: u32,
     /// The workers' total recent busy time, in thousandths of one worker's time.
+    #[serde(rename = "_10")]
     pub busy_permille: u32,
     /// Every worker is draining, so calls wait in the log.
+    #[serde(rename = "_11", skip_serializing_if = "is_default")]
     pub draining: bool,
     /// Every worker is draining, and everything that has run is in an announced checkpoint.
+    #[serde(rename = "_12", skip_serializing_if = "is_default")]
     pub quiesced: bool,
+    #[serde(rename = "_13", skip_serializing_if = "is_default")]
     pub events: EventProgress,
     /// An earlier epoch that every partition has now persisted.
+    #[serde(rename = "_14", skip_serializing_if = "is_default")]
     pub checkpoint: Option<Checkpoint>,
     /// Empty unless the cut announces a checkpoint.
+    #[serde(rename = "_15", skip_serializing_if = "is_default")]
     pub metadata: CheckpointMetadata,
+    /// Set when the cut is read from the log. See [`Cut::hash`].
+    #[serde(skip)]
+    pub stored_hash: Option<u128>,
+    /// It was read from a record of format 2, so one of the earliest builds ran its epoch.
+    #[serde(skip)]
+    pub is_legacy: bool,
 }
 
 /// How a cut names one record of its input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputRecord {
     /// The record's offset in the shard, and the bytes that the epoch took if it did not take all.
+    #[serde(rename = "_0")]
     At(u64, Option<Range<usize>>),
     /// The record itself. It ran from a preview, and its append to the shard was late.
+    #[serde(rename = "_1")]
     Inline(Bytes),
 }
 
@@ -66,6 +90,7 @@ impl InputRecord {
 
 /// State that must survive when the records that established it are trimmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct CheckpointMetadata {
     pub(super) quarantine: Quarantine,
     /// The offset of the newest checkpoint cut that this cut's writer had read, or 0.
@@ -75,8 +100,6 @@ pub struct CheckpointMetadata {
     pub(super) topic_ends: TopicEnds,
     pub(super) restored_epoch: Epoch,
     pub(crate) releases: Vec<lease::Release>,
-    /// Older cuts end before this field, so it must stay the last of a cut.
-    #[serde(skip_serializing_if = "Voters::is_empty", deserialize_with = "Voters::or_empty")]
     pub(crate) voters: Voters,
 }
 
@@ -92,15 +115,6 @@ pub(crate) struct Voters {
 impl Voters {
     pub(crate) fn new(machines: u16) -> Self {
         Self { machines: if machines < 3 { 0 } else { machines }, shrank_at: None }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.machines == 0
-    }
-
-    #[allow(clippy::unnecessary_wraps, reason = "serde expects a result")]
-    fn or_empty<'a, D: Deserializer<'a>>(rest: D) -> Result<Self, D::Error> {
-        Ok(Self::deserialize(rest).ok().filter(|it| !it.is_empty()).unwrap_or_default())
     }
 }
 
@@ -120,15 +134,6 @@ impl CheckpointMetadata {
     }
 }
 
-impl Cut {
-    /// The hash decides which cuts are accepted, and a plan contains keys that clients chose, so it
-    /// is cryptographic.
-    pub fn hash(&self) -> u128 {
-        let hash = blake3::hash(&postcard::to_stdvec(self).expect("a vector takes any write"));
-        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
-    }
-}
-
 /// A complete checkpoint: each member of `view` has stored its partitions as of `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -140,6 +145,7 @@ pub struct Checkpoint {
 #[allow(clippy::large_enum_variant, reason = "nearly every record is a cut")]
 pub enum ControlRecord {
     View(View),
+    #[serde(rename = "_0")]
     Cut(Cut),
     CrashReport(CrashReport),
     Intent(Intent),
@@ -148,23 +154,4 @@ pub enum ControlRecord {
     Lease(Lease),
     Upgrade(Upgrade),
     UpgradeRefusal(UpgradeRefusal),
-}
-
-impl ControlRecord {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, vec![FORMAT]).expect("a vector takes any write");
-        bytes.extend(crc_fast::crc32_iso_hdlc(&bytes).to_le_bytes());
-        bytes
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (body, checksum) = bytes.split_last_chunk().ok_or(Malformed("control record"))?;
-        if crc_fast::crc32_iso_hdlc(body) != u32::from_le_bytes(*checksum) {
-            return Err(Malformed("control record: wrong checksum"));
-        }
-        let [FORMAT, body @ ..] = body else {
-            return Err(Malformed("control record: unknown format"));
-        };
-        postcard::from_bytes(body).map_err(|_| Malformed("control record"))
-    }
 }

@@ -60,25 +60,17 @@ impl RestorePoint {
         ControlRecord::Cut(Cut {
             view: self.view,
             epoch: self.epoch,
-            previous: 0,
-            inputs: Vec::new(),
             ends: vec![0; shards.into()],
             stamp: Stamp { time: self.time, seed: 0 },
-            plan: Default::default(),
-            digest: 0,
             // Any other version then checks that it can read the state, as in an upgrade.
             application: self.schema.last_version().unwrap_or_default(),
-            max_epochs: 0,
-            busy_permille: 0,
-            draining: false,
-            quiesced: false,
-            events: Default::default(),
             checkpoint: Some(self.checkpoint()),
             metadata: CheckpointMetadata {
                 schema,
                 restored_epoch: self.epoch,
                 ..Default::default()
             },
+            ..Cut::default()
         })
     }
 }

@@ -11,15 +11,21 @@ pub type ViewNumber = u64;
 
 /// One run of one worker process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Member {
+    #[serde(rename = "_0")]
     pub name: String,
     /// Random, and new at every start, so that a restarted worker needs a new view.
+    #[serde(rename = "_1")]
     pub incarnation: u64,
     /// Where peers and gateways reach it, as `host:port`.
+    #[serde(rename = "_2")]
     pub address: String,
     /// The machine that it runs on, if that is not the host in its address.
+    #[serde(rename = "_3")]
     pub machine: Option<String>,
     /// The [`version_hash`](crate::version_hash) of the application that it runs.
+    #[serde(rename = "_4")]
     pub version: u64,
 }
 

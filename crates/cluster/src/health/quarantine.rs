@@ -29,7 +29,7 @@ use std::time::Duration;
 use epochwright_engine::{
     CoolDown, Epoch, FunctionId, QuarantineDecision, RequestHash, WorkerIndex,
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::tuning::TUNING;
@@ -57,17 +57,12 @@ pub struct CrashReport {
     /// The worker's name, and the view that it was in.
     pub worker: String,
     pub view: ViewNumber,
-    /// See [`Monitor::reached`](epochwright_engine::Monitor::reached). Older reports end before it.
-    #[serde(deserialize_with = "or_zero")]
+    /// See [`Monitor::reached`](epochwright_engine::Monitor::reached).
     pub reach: u32,
 }
 
-#[allow(clippy::unnecessary_wraps, reason = "serde expects a result")]
-fn or_zero<'a, D: Deserializer<'a>>(rest: D) -> Result<u32, D::Error> {
-    Ok(u32::deserialize(rest).unwrap_or(0))
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Quarantine {
     suspects: BTreeMap<RequestHash, Suspect>,
     /// Former suspects that were set aside, oldest first. A repeated call starts to run before its
@@ -80,20 +75,28 @@ pub struct Quarantine {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 struct Suspect {
     /// The worker and view of the last crash report. Only one is accepted from each view, so
     /// repeats have no effect.
+    #[serde(rename = "_0")]
     reporter: String,
+    #[serde(rename = "_1")]
     view: ViewNumber,
+    #[serde(rename = "_2")]
     function: Option<FunctionId>,
+    #[serde(rename = "_3")]
     ending: Ending,
     /// The kills since its first crash report.
+    #[serde(rename = "_4")]
     further_kills: u8,
+    #[serde(rename = "_5")]
     is_confirmed: bool,
+    #[serde(rename = "_6")]
     expires: Epoch,
 }
 
-/// How a suspect last ended a worker. The first two are stored as `false` and `true` once were.
+/// How a suspect last ended a worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Ending {
     #[default]

@@ -42,6 +42,7 @@ pub(crate) type ScreenedBatches = BTreeMap<WorkerIndex, ScreenedBatch>;
 
 /// Times are the cluster's, in microseconds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Strikes {
     struck: BTreeMap<RequestHash, Struck>,
     /// How many views in a row were short, and ended for no known reason.
@@ -53,14 +54,20 @@ pub(crate) struct Strikes {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Struck {
+    #[serde(rename = "_0")]
     pub(crate) strikes: u8,
+    #[serde(rename = "_1")]
     strikes_alone: u8,
     /// How many such requests one screened batch may hold.
+    #[serde(rename = "_2")]
     pub(crate) group: usize,
     /// The view whose end caused the last strike, or 0 if that strike was taken back.
+    #[serde(rename = "_3")]
     pub(crate) view: ViewNumber,
     /// The time of the first cut after the last strike, so that the delay excludes the recovery.
+    #[serde(rename = "_4")]
     since: Option<u64>,
 }
 

@@ -419,19 +419,11 @@ impl Rig {
                 view: view.number,
                 epoch: self.records.len() as u64,
                 previous: self.log.last_hash(),
-                inputs: Vec::new(),
-                ends: Vec::new(),
-                stamp: Default::default(),
-                plan: Default::default(),
-                digest: 0,
                 application: view.version(),
                 max_epochs: 1,
-                busy_permille: 0,
-                draining: false,
-                quiesced: false,
-                events: Default::default(),
                 checkpoint,
                 metadata: metadata.unwrap_or_default(),
+                ..Cut::default()
             }));
         }
     }

@@ -24,9 +24,13 @@ pub type FieldSchema = Named<Vec<String>>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Named<T> {
     /// What the code calls it.
+    #[serde(rename = "_0", alias = "name")]
     pub name: String,
+    #[serde(rename = "_1", alias = "stored")]
     pub stored: String,
+    #[serde(rename = "_2", alias = "claim")]
     pub claim: Claim,
+    #[serde(rename = "_3", alias = "parts")]
     pub parts: T,
 }
 
@@ -34,9 +38,12 @@ pub struct Named<T> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
     /// It has a type or field of that name, which may be a coincidence.
+    #[serde(rename = "_0", alias = "Implicit")]
     Implicit,
     /// It asks for that data, with `stored_as`.
+    #[serde(rename = "_1", alias = "Explicit")]
     Explicit,
+    #[serde(rename = "_2", alias = "Dropped")]
     Dropped,
 }
 

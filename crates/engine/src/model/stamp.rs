@@ -7,8 +7,11 @@ pub type Epoch = u64;
 
 /// The time and the randomness that an epoch's functions see.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Stamp {
     /// Microseconds since 1970. Never lower than the epoch before.
+    #[serde(rename = "_0")]
     pub time: u64,
+    #[serde(rename = "_1")]
     pub seed: u64,
 }

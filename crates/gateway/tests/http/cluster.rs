@@ -127,19 +127,14 @@ impl State {
             view: view.number,
             epoch: epoch + 1,
             previous: self.cut.as_ref().map_or(0, Cut::hash),
-            inputs: Vec::new(),
             ends,
-            stamp: Default::default(),
-            plan: Default::default(),
-            digest: 0,
             application: epochwright_cluster::version_hash("test"),
             max_epochs: 2,
             busy_permille: 1500,
-            draining: false,
-            quiesced: false,
             events: self.progress.clone(),
             checkpoint: Some(Checkpoint { epoch, view }),
             metadata: self.decided.metadata(epoch + 1),
+            ..Cut::default()
         };
         self.append_control(&ControlRecord::Cut(cut.clone()));
         self.cut = Some(cut);

@@ -3,6 +3,8 @@
 //! ```text
 //! index = restore point and manifest (postcard), checksum: u64, format of snapshots: u8, format: u8, "EWBK"
 //! ```
+//!
+//! The restore point is a string of bytes in the control log's encoding. In format 1 it was postcard too.
 
 use std::fmt;
 
@@ -18,7 +20,7 @@ use crate::manifest::{self, Contents, Manifest};
 use crate::name::ObjectName;
 use crate::{Error, Part};
 
-const FORMATS: [u8; 2] = [manifest::FORMAT, 1];
+const FORMATS: [u8; 2] = [manifest::FORMAT, 2];
 const RECEIPT: &str = "finished-";
 const MAGIC: [u8; 4] = *b"EWBK";
 
@@ -115,7 +117,7 @@ impl Backup {
     }
 
     pub(super) fn encode(&self) -> Bytes {
-        encode(&(&self.point, &self.manifest))
+        encode(&(self.point.encode(), &self.manifest))
     }
 
     pub(super) fn check_sizes(&self, sizes: &Sizes) -> Result<(), BackupError> {
@@ -142,7 +144,7 @@ impl Backups {
             Some(&bytes) => self.store.get(&file, Part::Last(bytes.max(1))).await,
             None => Err(Error::Missing { object: file.clone() }),
         };
-        let decoded = bytes.and_then(|bytes| decode(&file, &bytes));
+        let decoded = bytes.and_then(|bytes| decode_with_point(&file, &bytes));
         let (point, manifest) = decoded.map_err(|error| BackupError::reading(name, error))?;
         Ok(Backup { name, point, manifest })
     }
@@ -154,18 +156,47 @@ pub(super) fn encode(value: &impl Serialize) -> Bytes {
 }
 
 pub(super) fn decode<T: DeserializeOwned>(file: &str, bytes: &[u8]) -> Result<T, Error> {
+    parse(file, open(file, bytes)?.1)
+}
+
+/// For a file that begins with a restore point.
+pub(super) fn decode_with_point<T: DeserializeOwned>(
+    file: &str,
+    bytes: &[u8],
+) -> Result<(RestorePoint, T), Error> {
+    let corrupt = |error| Error::corrupt(file, error);
+    match open(file, bytes)? {
+        (1, body) => {
+            let (point, rest) = RestorePoint::take_legacy(body).map_err(corrupt)?;
+            Ok((point, parse(file, rest)?))
+        }
+        (_, body) => {
+            let (point, rest): (Vec<u8>, T) = parse(file, body)?;
+            Ok((RestorePoint::decode(&point).map_err(corrupt)?, rest))
+        }
+    }
+}
+
+fn parse<T: DeserializeOwned>(file: &str, body: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(body).map_err(|error| Error::corrupt(file, error))
+}
+
+/// Checks a file's footer, and returns its format and its body.
+fn open<'a>(file: &str, bytes: &'a [u8]) -> Result<(u8, &'a [u8]), Error> {
     let split = || {
         let (rest, formats) = bytes.strip_suffix(&MAGIC)?.split_last_chunk::<2>()?;
         Some((rest.split_last_chunk()?, *formats))
     };
     let ((body, checksum), formats) =
         split().ok_or_else(|| Error::corrupt(file, "it has no footer"))?;
-    if formats[1] != FORMATS[1] || !(manifest::OLDEST_FORMAT..=FORMATS[0]).contains(&formats[0]) {
+    if !(1..=FORMATS[1]).contains(&formats[1])
+        || !(manifest::OLDEST_FORMAT..=FORMATS[0]).contains(&formats[0])
+    {
         let problem = format!("it has formats {formats:?}, and this version reads {FORMATS:?}");
         return Err(Error::corrupt(file, problem));
     }
     if xxh3_64(body) != u64::from_le_bytes(*checksum) {
         return Err(Error::corrupt(file, "it fails its checksum"));
     }
-    postcard::from_bytes(body).map_err(|error| Error::corrupt(file, error))
+    Ok((formats[1], body))
 }

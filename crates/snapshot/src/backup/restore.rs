@@ -68,7 +68,7 @@ impl Backups {
         self.for_each_object(backup.objects().filter(is_missing), copy).await?;
 
         let point = earlier.unwrap_or_else(|| backup.point.restored_at(unix_millis()));
-        target.store.put(POINT, index::encode(&point)).await?;
+        target.store.put(POINT, index::encode(&point.encode())).await?;
         target.store_manifests(backup, &point).await?;
         target.write_claim(point.secret).await?;
         Ok(point)
@@ -84,7 +84,8 @@ impl Snapshots {
     }
 
     async fn read_point(&self) -> Result<RestorePoint, Error> {
-        index::decode(POINT, &self.store.get(POINT, Part::Last(MAX_POINT_BYTES)).await?)
+        let bytes = self.store.get(POINT, Part::Last(MAX_POINT_BYTES)).await?;
+        index::decode_with_point(POINT, &bytes).map(|(point, ())| point)
     }
 
     async fn store_manifests(&self, backup: &Backup, point: &RestorePoint) -> Result<(), Error> {

@@ -115,24 +115,7 @@ fn tickets(record: Vec<u8>) -> Vec<u64> {
 }
 
 fn cut(ends: [u64; SHARDS as usize]) -> Cut {
-    Cut {
-        view: 1,
-        epoch: 0,
-        previous: 0,
-        inputs: Vec::new(),
-        ends: ends.into(),
-        stamp: Default::default(),
-        plan: Default::default(),
-        digest: 0,
-        application: 0,
-        max_epochs: 1,
-        busy_permille: 0,
-        draining: false,
-        quiesced: false,
-        events: Default::default(),
-        checkpoint: None,
-        metadata: Default::default(),
-    }
+    Cut { view: 1, ends: ends.into(), max_epochs: 1, ..Cut::default() }
 }
 
 #[test]
