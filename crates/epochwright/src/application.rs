@@ -2,6 +2,7 @@
 
 use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, ONLY_FOR_CLIENTS, Scope,
@@ -11,14 +12,13 @@ use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::unwind;
 use crate::export::FieldWriter;
 use crate::frame::Frame;
 use crate::scratch::Scratch;
-use crate::stored::outline::{DEFINITIONS, Definitions};
-use crate::{Entity, Error, Functions, Result, arguments, hash_order, stack, stored};
+use crate::{Entity, Error, Functions, Result, arguments, executable, hash_order, stack, stored};
 
 /// One function, as `#[functions]` describes it.
 #[doc(hidden)]
@@ -40,17 +40,13 @@ type EntryCheck = fn(FieldId, &[u8], &[u8]) -> Result<(), String>;
 /// The entity types that one cluster runs. Made by [`application!`](crate::application!).
 pub struct Application {
     release: String,
-    /// Of the code, and the same as commit 3d6868b had it.
-    fingerprints: [u64; 2],
-    /// Of the dependencies, and of the features and files that commit d99d4fe left out.
-    dependencies: [u64; 2],
-    definitions: Definitions,
+    /// Of the executable, and of what was declared, since one executable may make several applications.
+    hash: u64,
     version: String,
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
     schema: Vec<TypeSchema>,
     shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
-    /// The first three are the versions that earlier builds gave this code.
     same_types_as: Vec<String>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     exports: Vec<(&'static str, Export)>,
@@ -65,37 +61,33 @@ impl Application {
     pub fn new(release: &str) -> Self {
         Self {
             release: release.into(),
-            fingerprints: [0; 2],
-            dependencies: [0; 2],
-            definitions: &[],
-            version: release.into(),
+            hash: 0,
+            version: String::new(),
             types: Vec::new(),
             schema: Vec::new(),
             shapes: BTreeMap::new(),
-            same_types_as: vec![release.into(); 3],
+            same_types_as: Vec::new(),
             field_checks: Vec::new(),
             exports: Vec::new(),
             functions: Vec::new(),
             declarations: Vec::new(),
             argument_shapes: Vec::new(),
         }
+        .including(executable::HASH.as_bytes())
     }
 
-    /// Adds an entity type. Its source code and the types of its fields become part of the version.
+    /// Adds an entity type.
     ///
     /// # Panics
     /// If there is already a type with the same name.
     #[must_use]
     pub fn with<E: Functions>(mut self) -> Self {
-        DEFINITIONS.set(self.definitions);
         self.add_functions(E::NAME, TypeId::of::<E>(), E::DECLARATIONS);
         self.declare(E::schema());
         self.shapes.insert(E::NAME, E::shapes().into_iter().collect());
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
         self.exports.push((E::NAME, E::export_fields));
-        self.with_code(E::NAME, E::FIELDS_FINGERPRINT)
-            .with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
-            .with_fingerprints(E::NAME, crate::schema::fingerprints(E::field_types))
+        self.including(TypeId::of::<E>())
     }
 
     fn add_functions(&mut self, entity: &str, id: TypeId, declarations: &'static [Declaration]) {
@@ -118,7 +110,7 @@ impl Application {
     pub fn dropped<'a>(self, types: impl IntoIterator<Item = &'a str>) -> Self {
         types.into_iter().fold(self, |mut application, stored| {
             application.declare(TypeSchema::dropped(stored));
-            application.with_code(stored, 0)
+            application.including(stored)
         })
     }
 
@@ -127,7 +119,7 @@ impl Application {
     #[must_use]
     pub fn same_types_as(mut self, version: &str) -> Self {
         self.same_types_as.push(version.into());
-        self.with_code(version, 0)
+        self.including(version)
     }
 
     /// Adds a type to the schema. A live type whose stored name is also dropped gets the next free
@@ -142,50 +134,23 @@ impl Application {
         }
     }
 
-    #[doc(hidden)]
-    #[must_use]
-    pub fn with_code(self, name: &str, fingerprint: u64) -> Self {
-        self.with_fingerprints(name, [fingerprint; 2])
-    }
-
-    fn with_fingerprints(mut self, name: &str, fingerprints: [u64; 2]) -> Self {
-        for (all, one) in self.fingerprints.iter_mut().zip(fingerprints) {
-            *all = xxh3_64_with_seed(name.as_bytes(), *all ^ one);
-        }
+    /// Makes the version depend on `part`.
+    fn including(mut self, part: impl Hash) -> Self {
+        let mut hasher = Xxh3::with_seed(self.hash);
+        part.hash(&mut hasher);
+        self.hash = hasher.finish();
         let release = std::mem::take(&mut self.release);
         self.with_version(release)
-    }
-
-    #[doc(hidden)]
-    #[must_use]
-    pub fn with_dependencies(mut self, fingerprint: u64) -> Self {
-        self.dependencies[0] = fingerprint;
-        let release = std::mem::take(&mut self.release);
-        self.with_version(release)
-    }
-
-    /// What `application!` has found out about the calling crate. It must come before the entity types.
-    #[doc(hidden)]
-    #[must_use]
-    pub fn with_package(mut self, (dependencies, rest, types): (u64, u64, Definitions)) -> Self {
-        (self.dependencies[1], self.definitions) = (rest, types);
-        self.with_dependencies(dependencies)
     }
 
     /// Replaces the first part of the version, for instance with a commit hash.
     ///
-    /// The hash that follows it stays, so stored data is checked even if this is not changed. That
-    /// hash covers the calling crate's `src` folder, the files that it includes, its features and
-    /// dependencies, the entity types' own blocks and the structure of their fields.
+    /// That part is a name for people. The hash of the executable follows it, so a changed program
+    /// is another version even if its name is the same.
     #[must_use]
     pub fn with_version(mut self, version: impl Into<String>) -> Self {
         self.release = version.into();
-        let [code, early] = self.fingerprints;
-        let [crates, rest] = self.dependencies;
-        let [version, earlier @ ..] = [code ^ crates ^ rest, code ^ crates, code, early]
-            .map(|it| format!("{}+{it:016x}", self.release));
-        self.version = version;
-        self.same_types_as.splice(..3, earlier);
+        self.version = format!("{}+{:016x}", self.release, self.hash);
         self
     }
 

@@ -84,9 +84,6 @@ pub trait Entity: Sized + 'static {
     }
 
     #[doc(hidden)]
-    const FIELDS_FINGERPRINT: u64;
-
-    #[doc(hidden)]
     fn entity_dropping_result<'a, E: Functions>(
         &'a self,
         key: &'a str,
@@ -96,10 +93,6 @@ pub trait Entity: Sized + 'static {
 
     #[doc(hidden)]
     fn schema() -> TypeSchema;
-
-    /// The JSON Schema of each field's type, where that has one.
-    #[doc(hidden)]
-    fn field_types(generator: &mut schemars::SchemaGenerator) -> Vec<serde_json::Value>;
 
     /// The shape of each type that its fields have had.
     #[doc(hidden)]
@@ -135,9 +128,6 @@ pub trait Entity: Sized + 'static {
 pub trait Functions: Entity {
     /// Its typed reference, whose calls travel by the route `R`.
     type Ref<R>;
-
-    #[doc(hidden)]
-    const FUNCTIONS_FINGERPRINT: u64;
 
     #[doc(hidden)]
     const DECLARATIONS: &'static [Declaration];

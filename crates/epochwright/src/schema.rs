@@ -1,4 +1,4 @@
-//! JSON Schemas of a function's arguments and result, and of an entity's fields.
+//! JSON Schemas of a function's arguments and result.
 //!
 //! A type needs only serde's traits to be an argument, so it may have no schema. Method lookup
 //! tells the two kinds apart: `(&Probe::<T>::NEW).schema(..)` finds [`Described`] if `T` has one,
@@ -9,7 +9,6 @@ use std::marker::PhantomData;
 use epochwright_engine::Signature;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Map, Value, json};
-use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Probe<T: ?Sized>(PhantomData<T>);
 
@@ -55,41 +54,4 @@ pub fn signature(doc: &[&str], parameters: &[(&str, Value, bool)], result: Value
         "additionalProperties": false,
     });
     Signature { doc: doc.join("\n"), arguments, result, read_only: false }
-}
-
-/// A hash of the structure of an entity's fields, wherever their types are defined. The second is as
-/// commit 3d6868b had it.
-pub(crate) fn fingerprints(field_types: fn(&mut SchemaGenerator) -> Vec<Value>) -> [u64; 2] {
-    let mut generator = SchemaGenerator::default();
-    let mut all = json!([field_types(&mut generator), generator.take_definitions(false)]);
-    remove_prose(&mut all);
-    let present = all.to_string();
-    remove_later_parts(&mut all);
-    [present, all.to_string()].map(|it| xxh3_64(it.as_bytes()))
-}
-
-/// Removes what `#[value]` adds to a schema.
-fn remove_later_parts(schema: &mut Value) {
-    match schema {
-        Value::Array(items) => items.iter_mut().for_each(remove_later_parts),
-        Value::Object(parts) => {
-            let is_omitted = parts.contains_key("x-omitted");
-            let is_later = |key: &str| key == "x-variants" || key == "x-omitted";
-            parts.retain(|key, _| !(is_later(key) || is_omitted && key == "default"));
-            parts.values_mut().for_each(remove_later_parts);
-        }
-        _ => {}
-    }
-}
-
-fn remove_prose(schema: &mut Value) {
-    match schema {
-        Value::Array(items) => items.iter_mut().for_each(remove_prose),
-        Value::Object(parts) => {
-            // A property with one of these names has a schema as its value, and not a string.
-            parts.retain(|key, it| !(it.is_string() && matches!(&**key, "title" | "description")));
-            parts.values_mut().for_each(remove_prose);
-        }
-        _ => {}
-    }
 }

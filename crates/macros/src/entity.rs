@@ -6,14 +6,12 @@ use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Error, Fields, ItemStruct};
 
-use crate::fingerprint::fingerprint;
 use crate::options::{EntityOptions, FieldOptions, storage};
 use crate::ordering::refuse_hash_order;
 use crate::outline::{outline, outline_whole, parameters};
 use crate::signature::{is_same, last_segment};
 
 pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
-    let fingerprint = fingerprint(item.clone());
     let ItemStruct { attrs, vis, ident, generics, fields, .. } = syn::parse2(item)?;
     if !generics.params.is_empty() {
         let message = "an entity type cannot be generic: clients call it by one name";
@@ -31,7 +29,6 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let fields = fields.collect::<syn::Result<Vec<_>>>()?;
     let idents = Vec::from_iter(fields.iter().map(|field| &field.declared.ident));
     let layouts = Vec::from_iter(fields.iter().map(|field| &field.layout_name));
-    let types = fields.iter().map(|field| &field.described_type);
     let wrappers = Vec::from_iter(fields.iter().map(|field| &field.wrapper));
     let field_checks = fields.iter().map(|field| &field.field_check);
     let entry_checks = fields.iter().map(|field| &field.entry_check);
@@ -73,7 +70,6 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
 
         impl ::epochwright::Entity for #ident {
             const NAME: &'static str = #name;
-            const FIELDS_FINGERPRINT: u64 = #fingerprint;
 
             fn schema() -> ::epochwright::glue::TypeSchema {
                 ::epochwright::glue::TypeSchema {
@@ -85,13 +81,6 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
                         #(::epochwright::glue::FieldSchema::dropped(#dropped),)*
                     ],
                 }
-            }
-
-            #[allow(unused_variables)]
-            fn field_types(generator: &mut ::epochwright::glue::schemars::SchemaGenerator) -> ::std::vec::Vec<::epochwright::glue::JsonValue> {
-                #[allow(unused_imports)]
-                use ::epochwright::glue::{Described as _, Undescribed as _};
-                ::std::vec![#((&::epochwright::glue::Probe::<#types>::NEW).schema(generator)),*]
             }
 
             fn shapes() -> ::std::vec::Vec<(::epochwright::glue::FieldId, ::std::string::String)> {
@@ -150,8 +139,6 @@ struct Field {
     layout: TokenStream,
     /// The type that takes its place in the struct.
     wrapper: TokenStream,
-    /// The type whose JSON Schema goes into the application's version.
-    described_type: TokenStream,
     /// Its parts of `Entity::check_field` and `Entity::check_entry`.
     field_check: TokenStream,
     entry_check: TokenStream,
@@ -181,13 +168,12 @@ impl Field {
         });
         let (ty, layout_name) = (&declared.ty, format_ident!("__layout_{name}"));
         let is_map = last_segment(ty).is_some_and(|segment| segment.ident == "SortedMap");
-        let (value_type, wrapper, described_type, field_check, entry_check, export);
+        let (value_type, wrapper, field_check, entry_check, export);
         if is_map {
             // Its entries stay under its first ID. Each says which conversions it has been through.
             let (id, parts) = (&ids[0], quote!(<#ty as ::epochwright::glue::MapType>));
             value_type = quote!(#parts::Value);
             wrapper = quote_spanned!(ty.span()=> ::epochwright::glue::MapField<#ty, { #id.0 }>);
-            described_type = quote!((#parts::Key, #parts::Value));
             field_check = quote!(<#wrapper>::check_field(Self::#layout_name, id));
             entry_check = quote!(<#wrapper>::check_entry(Self::#layout_name, id, key, value));
             export = quote!(<#wrapper>::export(Self::#layout_name, stored, out));
@@ -195,7 +181,6 @@ impl Field {
             let id = ids.last();
             value_type = quote!(#ty);
             wrapper = quote_spanned!(ty.span()=> ::epochwright::glue::Field<#ty, { #id.0 }>);
-            described_type = quote!(#ty);
             field_check = quote!(Self::#layout_name.check(const { #id }, id, value));
             entry_check = quote!(Self::#layout_name.check_not_entry(id));
             export = quote!(Self::#layout_name.export(const { #id }, stored, out));
@@ -241,7 +226,6 @@ impl Field {
             layout_name,
             layout,
             wrapper,
-            described_type,
             field_check,
             entry_check,
             export,

@@ -7,12 +7,10 @@ use syn::spanned::Spanned;
 use syn::{Error, ImplItem, ItemImpl, Type};
 
 use crate::body;
-use crate::fingerprint::fingerprint;
 use crate::outline::outline;
 use crate::signature::{Parameter, Signature, is_same, last_segment};
 
 pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
-    let fingerprint = fingerprint(item.clone());
     let mut block: ItemImpl = syn::parse2(item)?;
     let entity = (*block.self_ty).clone();
     let (None, Some(segment)) = (&block.trait_, last_segment(&entity)) else {
@@ -42,7 +40,6 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
         impl ::epochwright::Functions for #entity {
             type Ref<R> = #reference<R>;
 
-            const FUNCTIONS_FINGERPRINT: u64 = #fingerprint;
             const DECLARATIONS: &'static [::epochwright::glue::Declaration] = &[#(#declarations),*];
 
             fn reference<R>(route: R) -> #reference<R> {

@@ -6,21 +6,14 @@
 #![warn(missing_docs)]
 
 mod body;
-mod definitions;
-mod dependencies;
 mod entity;
-mod fingerprint;
 mod functions;
-mod includes;
 mod notes;
 mod options;
 mod ordering;
 mod outline;
 mod signature;
 mod value;
-
-use std::path::PathBuf;
-use std::sync::Mutex;
 
 use proc_macro::TokenStream;
 
@@ -42,42 +35,6 @@ pub fn functions(options: TokenStream, item: TokenStream) -> TokenStream {
 pub fn value(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);
     value::expand(item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
-}
-
-/// A hash of the calling crate's `src` folder. A change to any of its modules expands this again.
-#[proc_macro]
-pub fn sources_fingerprint(_: TokenStream) -> TokenStream {
-    let package = std::env::var_os("CARGO_MANIFEST_DIR").map(PathBuf::from);
-    let hash = package.map_or(0, |package| fingerprint::of_folder(&package.join("src")));
-    quote::quote!(#hash).into()
-}
-
-/// A hash of the calling crate's dependencies, one of its features and included files, and those of its
-/// types' definitions. Cargo builds that crate again when its code changes, or a dependency's. The lock file
-/// and the manifests are included for what only another platform would build.
-#[proc_macro]
-pub fn package_fingerprints(_: TokenStream) -> TokenStream {
-    type Target = (PathBuf, Option<String>);
-    // A crate of tests may make hundreds of applications.
-    static LAST: Mutex<Option<(Target, dependencies::Package)>> = Mutex::new(None);
-    let folder = PathBuf::from(std::env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default());
-    let target = (folder, std::env::var("CARGO_BIN_NAME").ok());
-    let mut last = LAST.lock().expect("no expansion has panicked");
-    last.take_if(|(known, _)| *known != target);
-    let (_, package) = last.get_or_insert_with(|| {
-        (target.clone(), dependencies::of_package(&target.0, target.1.as_deref()))
-    });
-    let dependencies::Package { read, crates, rest, features, definitions } = &*package;
-    let read = read.iter().filter_map(|it| it.to_str());
-    let features = features.iter().map(|(name, [off, on])| {
-        quote::quote!(.wrapping_add(if ::core::cfg!(feature = #name) { #on } else { #off }))
-    });
-    let definitions = definitions.iter().map(|(name, hash)| quote::quote!((#name, #hash)));
-    quote::quote!({
-        #(const _: &[u8] = ::core::include_bytes!(#read);)*
-        (#crates, #rest #(#features)*, &[#(#definitions),*])
-    })
-    .into()
 }
 
 #[cfg(test)]

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use epochwright_engine::is_source_version;
+
 use super::change::Change;
 use super::heartbeats::ClusterHealth;
 use super::{Coordinator, Reason};
@@ -18,7 +20,7 @@ impl Coordinator {
     ) -> Option<u64> {
         let count = |version: &u64| health.spares_of(*version).count();
         let requested = self.requested(now).filter(|it| it.is_stopped).map(|it| it.to);
-        let allows_any = self.log.version().is_none()
+        let allows_any = self.log.version().is_none_or(is_source_version)
             || (self.settings.starts_any_version && !self.has_seen_live_cut);
         let commonest = health.spares.iter().map(|spare| spare.member.version).max_by_key(count);
         let candidates = [self.log.version(), requested, commonest.filter(|_| allows_any)];

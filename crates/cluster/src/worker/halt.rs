@@ -19,12 +19,21 @@ pub enum Halt {
 
     #[error(
         "epoch {epoch} has to be replayed, but it ran with another version of the application \
-         than this one ({version}). Start the previous version again, and then change versions \
-         with the upgrade command, or after a clean stop. If that cannot be done, \
-         `--accept-replay-through {last}` on every worker goes on, but replies given since the last \
-         checkpoint may then no longer hold"
+         (build {needed:016x}) than this one ({version}). Start the previous version again, and \
+         then change versions with the upgrade command, or after a clean stop. If that cannot be \
+         done, `--accept-replay-through {last}` on every worker goes on, but replies given since \
+         the last checkpoint may then no longer hold"
     )]
-    ReplayOfOtherVersion { epoch: Epoch, last: Epoch, version: String },
+    ReplayOfOtherVersion { epoch: Epoch, last: Epoch, needed: u64, version: String },
+
+    #[error(
+        "the cluster crashed under an earlier release of Epochwright, and epoch {epoch} came out \
+         differently when this build ran it again. No stored state or reply has changed. Build the \
+         application's code as it was at the crash, with this release, and run that once. Then \
+         change the code. If that cannot be done, `--accept-replay-through {last}` on every worker \
+         goes on, but replies given since the last checkpoint may then no longer hold"
+    )]
+    DivergedFromEarlierRelease { epoch: Epoch, last: Epoch },
 
     #[error("{0}. Nothing has been written, so the previous version can go on")]
     Unreadable(#[from] Unreadable),
@@ -75,6 +84,11 @@ pub enum Halt {
 impl Halt {
     /// Whether this version cannot take over from the cluster's.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Unreadable(_) | Self::ReplayOfOtherVersion { .. })
+        matches!(
+            self,
+            Self::Unreadable(_)
+                | Self::ReplayOfOtherVersion { .. }
+                | Self::DivergedFromEarlierRelease { .. }
+        )
     }
 }

@@ -98,3 +98,16 @@ fn a_stopped_cluster_starts_with_another_version_only_if_the_request_says_so() {
     rig.upgrade = Some(Upgrade { is_stopped: true, ..REQUEST });
     assert_eq!((rig.run(5000), rig.members()), (1, vec![2, 3]));
 }
+
+#[test]
+fn any_version_starts_a_stopped_cluster_of_an_earlier_release() {
+    let mut rig = Rig::empty(2);
+    rig.version = u64::MAX;
+    (0..2).for_each(|index| rig.start(index));
+    assert_eq!(rig.run(5000), 1);
+    rig.version = 1;
+    (2..4).for_each(|index| rig.start(index));
+    assert_eq!(rig.run(10_000), 0);
+    (0..2).for_each(|index| rig.kill(index));
+    assert_eq!((rig.run(30_000), rig.members()), (1, vec![2, 3]));
+}

@@ -134,7 +134,16 @@ pub trait Application: Send + Sync {
 
 /// Identifies a [version](Application::version) in the control log and in checkpoints.
 pub fn version_hash(version: &str) -> u64 {
-    xxh3_64(version.as_bytes())
+    xxh3_64(version.as_bytes()) >> (u64::BITS - VERSION_BITS)
+}
+
+/// Commit cd38d0cb and earlier ones used all 64 bits, so the rest tells their versions from ours.
+const VERSION_BITS: u32 = 40;
+
+/// Whether an earlier release made this version from the application's source. No build can have it
+/// again, so any may take its place, and only the digests show whether that one runs the same code.
+pub fn is_source_version(hash: u64) -> bool {
+    hash >> VERSION_BITS != 0
 }
 
 /// The types that an application has, without those that it drops.

@@ -310,15 +310,6 @@ fn a_change_inside_the_type_of_a_field_is_checked() {
     }
     let mut cluster = Cluster::new(with_part!(town), r#"{"town":"Ely"}"#);
     cluster.refuse(with_part!(city), "its part `town` would be lost");
-
-    let version = |it: Application| epochwright_engine::Application::version(&it).to_owned();
-    assert_eq!(
-        version(with_part!(town)),
-        version(with_part!(
-            #[doc = "Prose."]
-            town
-        ))
-    );
 }
 
 #[test]
@@ -1668,12 +1659,11 @@ fn a_numbered_variant_keeps_its_content() {
         .refuse(paid_first!(false).with_version("2"), "would be read as `Paid(false)`");
 }
 
-/// The hash of commit 3d6868b saw the schema that the plain macros give, and no dependencies.
 #[test]
 #[rustfmt::skip]
-fn unchanged_code_is_recognized_by_the_version_that_it_had_before() {
+fn data_without_shapes_needs_a_declaration_of_the_same_types() {
     macro_rules! marked {
-        (#[$($mark:tt)+], $dependencies:expr) => {{
+        (#[$($mark:tt)+]) => {{
             #[$($mark)+]
             #[serde(into = "u8", from = "u8")]
             enum S { Paid }
@@ -1681,19 +1671,16 @@ fn unchanged_code_is_recognized_by_the_version_that_it_had_before() {
             impl From<u8> for S { fn from(_: u8) -> Self { Self::Paid } }
             #[$($mark)+]
             struct T { s: S, #[serde(default, skip_serializing_if = "Vec::is_empty")] tags: Vec<u8> }
-            version!(Purse() { it: Option<T> }).with_dependencies($dependencies)
+            version!(Purse() { it: Option<T> })
         }};
     }
-    let old = || marked!(#[derive(Clone, serde::Serialize, serde::Deserialize, schemars::JsonSchema)], 0);
-    let new = |dependencies| marked!(#[value], dependencies);
-    let version = |it: Application| epochwright_engine::Application::version(&it).to_owned();
-    assert_eq!(BTreeSet::from([old(), new(0), new(1)].map(version)).len(), 3);
-    for earlier in [old(), new(0)] {
-        let mut cluster = Cluster::new(old(), r#"{"s":0}"#);
-        cluster.history = SchemaHistory::default().with(&without_shapes(earlier));
-        cluster.refuse(new(1).with_version("2"), "could be misread");
-        cluster.upgrade(new(1));
-    }
+    let old = || marked!(#[derive(Clone, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]);
+    let new = || marked!(#[value]);
+    let mut cluster = Cluster::new(old(), r#"{"s":0}"#);
+    cluster.history = SchemaHistory::default().with(&without_shapes(old()));
+    let first = cluster.history.last_version().unwrap();
+    cluster.refuse(new(), "could be misread");
+    cluster.upgrade(new().same_types_as(&format!("{first:016x}")));
 }
 
 #[test]
@@ -1811,34 +1798,6 @@ fn a_marked_type_that_is_observed_needs_no_declaration() {
     #[value] struct T { pair: Pair<Code>, #[serde(deserialize_with = "serde::Deserialize::deserialize")] open: Open }
     let shape = epochwright::glue::shape(<T as epochwright::glue::outline::Outlined>::outline);
     assert!(!shape.contains("is_opaque"), "{shape}");
-}
-
-#[test]
-fn a_type_without_debug_is_compared_by_its_definition() {
-    macro_rules! defined_as {
-        ($hash:literal $(, $derive:ident)?) => {{
-            #[derive(Clone, serde::Serialize, serde::Deserialize $(, $derive)?)]
-            struct Place {
-                row: u8,
-            }
-            #[entity]
-            struct Purse {
-                it: Option<Place>,
-            }
-            #[functions]
-            impl Purse {
-                pub fn set(&mut self, value: Place) {
-                    self.it = Some(value);
-                }
-            }
-            Application::new("1").with_package(($hash, 0, &[("Place", $hash)])).with::<Purse>()
-        }};
-    }
-    let mut cluster = Cluster::new(defined_as!(1), r#"{"row":1}"#);
-    cluster
-        .upgrade(defined_as!(1).with_version("2"))
-        .refuse(defined_as!(2), "its definition has changed");
-    cluster.upgrade(defined_as!(1, Debug).with_version("3")).upgrade(defined_as!(2, Debug));
 }
 
 /// A known issue: see journal/bugs/L24.md.

@@ -7,7 +7,7 @@ pub(super) mod shutdown;
 
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, EpochInput, EpochReport};
+use epochwright_engine::{Epoch, EpochInput, EpochReport, is_source_version};
 
 use super::checkpoint::owned_partitions::OwnedPartitions;
 use super::epoch::confirm::Unconfirmed;
@@ -107,12 +107,18 @@ fn check_replayable(cx: &Context) -> Result<(), Halt> {
             return Err(Halt::Shards { logged: cut.ends.len(), found: shards });
         }
         // Empty epochs follow every checkpoint, if only to announce it, and any version can run those.
-        if cut.application != cx.application && !cut.inputs.is_empty() && !is_waived(cx, cut.epoch)
-        {
-            return Err(other_version(cx, cut.epoch));
+        if !may_run(cx, cut) && !cut.inputs.is_empty() {
+            return Err(other_version(cx, cut));
         }
     }
     Ok(())
+}
+
+/// Whether this worker's version may run the calls of `cut` again.
+fn may_run(cx: &Context, cut: &Cut) -> bool {
+    cut.application == cx.application
+        || is_source_version(cut.application)
+        || is_waived(cx, cut.epoch)
 }
 
 /// Whether the operator has accepted whatever a replay of `epoch` gives.
@@ -120,9 +126,14 @@ fn is_waived(cx: &Context, epoch: Epoch) -> bool {
     cx.settings.accept_replay_through >= Some(epoch)
 }
 
-fn other_version(cx: &Context, epoch: Epoch) -> Halt {
+fn other_version(cx: &Context, &Cut { epoch, application: needed, .. }: &Cut) -> Halt {
     let last = cx.history.last_cut().map_or(epoch, |cut| cut.epoch);
-    Halt::ReplayOfOtherVersion { epoch, last, version: cx.identity.application_version.clone() }
+    Halt::ReplayOfOtherVersion {
+        epoch,
+        last,
+        needed,
+        version: cx.identity.application_version.clone(),
+    }
 }
 
 impl Replaying {
@@ -188,11 +199,8 @@ impl Replaying {
         let epoch = self.membership.epoch();
         let accepted = cx.history.accepted(epoch).expect("cuts are kept from the checkpoint on");
         // An epoch with no input still runs the deferred calls in the checkpoint.
-        if accepted.cut().application != cx.application
-            && report.stats.runs > 0
-            && !is_waived(cx, epoch)
-        {
-            return Err(other_version(cx, epoch));
+        if !may_run(cx, accepted.cut()) && report.stats.runs > 0 {
+            return Err(other_version(cx, accepted.cut()));
         }
         self.deferred = report.deferred;
         cx.engine.remove_published(epoch, &accepted.cut().events.unpublished);
@@ -200,6 +208,9 @@ impl Replaying {
             if is_waived(cx, epoch) {
                 tracing::warn!(epoch, "accepting a replay that differs from the first run");
                 return Ok(());
+            }
+            if is_source_version(accepted.cut().application) {
+                return Err(Halt::DivergedFromEarlierRelease { epoch, last: self.last });
             }
             let (logged, found) = (accepted.cut().digest, report.digest);
             return Err(Halt::Diverged { epoch, last: self.last, logged, found });
