@@ -105,13 +105,17 @@ impl Manifest {
         }
     }
 
-    /// Empties these stacks, and returns the segments that they had.
-    pub(crate) fn clear(&mut self, stacks: &[StackId]) -> Vec<Segment> {
-        let old = Vec::from_iter(stacks.iter().flat_map(|id| std::mem::take(self.stack_mut(*id))));
-        if !old.is_empty() {
-            self.forget_unused_objects();
+    /// Drops a stack's segments up to the last that is among `old`, and returns them. A merged segment
+    /// that stays may still hold old entries, but then it holds all that came after them too.
+    pub(crate) fn drop_through(&mut self, id: StackId, old: &[Segment]) -> Vec<Segment> {
+        let stack = self.stack_mut(id);
+        let Some(last) = stack.iter().rposition(|it| old.contains(it)) else { return Vec::new() };
+        let dropped = stack.drain(..=last).collect();
+        if let Some(first) = stack.first_mut() {
+            first.continues = false;
         }
-        old
+        self.forget_unused_objects();
+        dropped
     }
 
     pub(crate) fn forget_unused_objects(&mut self) {

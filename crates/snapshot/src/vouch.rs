@@ -88,8 +88,7 @@ impl Manifest {
     pub(crate) fn stacks_with(&self, is_lost: impl Fn(&Segment) -> bool) -> Vec<LostStack> {
         Vec::from_iter(self.stacks().filter_map(|(id, stack)| {
             let object = stack.iter().rfind(|it| is_lost(it))?.object.to_string();
-            let bytes = stack.iter().map(Segment::bytes).sum();
-            Some(LostStack { partition: id.partition, kind: id.kind, bytes, object })
+            Some(LostStack { partition: id.partition, kind: id.kind, object })
         }))
     }
 }

@@ -34,6 +34,7 @@ pub(crate) struct State {
     pub policy: Policy,
     /// A lock for each partition, held while its value indexes are read.
     pub index_reads: BTreeMap<PartitionId, Arc<futures::lock::Mutex<()>>>,
+    superseded: Superseded,
     staged: Option<Epoch>,
     pub stored: Option<Epoch>,
 }
@@ -45,9 +46,13 @@ pub struct Staged {
     object: Bytes,
     contents: Contents,
     segments: Vec<(StackId, Segment)>,
-    /// The stacks that it holds in full, in place of their older segments.
-    replaced: Vec<StackId>,
+    /// The stacks that it begins to save again, and those of which it has the last piece.
+    begun: Vec<StackId>,
+    whole: Vec<StackId>,
 }
+
+/// The segments that each stack had when it began to be saved again.
+type Superseded = BTreeMap<StackId, Vec<Segment>>;
 
 impl Snapshots {
     /// Creates the writer for `worker`'s partitions in `view`, continuing from the newest announced
@@ -76,8 +81,8 @@ impl Snapshots {
         let salt = Salt(view.secret.hash(&manifest.incarnation.unwrap_or(0).to_le_bytes()) as u32);
         self.value_indexes.keep_only(&manifest);
         let policy = Policy::new(self.tuning, from.map_or(0, |checkpoint| checkpoint.epoch));
-        let index_reads = BTreeMap::new();
-        let state = State { manifest, policy, index_reads, staged: None, stored: None };
+        let (index_reads, superseded) = Default::default();
+        let state = State { manifest, policy, index_reads, superseded, staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));
         Ok(Writer {
             snapshots: self.clone(),
@@ -151,15 +156,21 @@ impl Writer {
         }
 
         let contents = Contents::of(&object);
-        let replaced = Vec::from_iter(changes.iter().flat_map(|&(partition, ref changes)| {
-            changes.whole_kinds.iter().map(move |&kind| StackId { partition, kind })
-        }));
-        let mut manifest = self.state.lock().manifest.clone();
-        manifest.clear(&replaced);
-        manifest.push(contents, &segments);
+        let stacks = |kinds: fn(&Changes) -> &[u8]| {
+            Vec::from_iter(changes.iter().flat_map(|&(partition, ref changes)| {
+                kinds(changes).iter().map(move |&kind| StackId { partition, kind })
+            }))
+        };
+        let (begun, whole) = (stacks(|it| &it.begun_kinds), stacks(|it| &it.whole_kinds));
+        let staged =
+            Staged { writer: self, epoch, object: Bytes::new(), contents, segments, begun, whole };
+        let state = staged.writer.state.lock();
+        let (mut manifest, mut superseded) = (state.manifest.clone(), state.superseded.clone());
+        drop(state);
+        staged.add_to(&mut manifest, &mut superseded);
         manifest.append_to(name, &mut object);
-        let object = parity::protect(name, object, contents.bytes, &self.snapshots.tuning);
-        Staged { writer: self, epoch, object, contents, segments, replaced }
+        let tuning = &staged.writer.snapshots.tuning;
+        Staged { object: parity::protect(name, object, contents.bytes, tuning), ..staged }
     }
 }
 
@@ -188,6 +199,16 @@ impl Staged {
         self.object.len()
     }
 
+    /// Returns the segments that are no longer needed.
+    fn add_to(&self, manifest: &mut Manifest, superseded: &mut Superseded) -> Vec<Segment> {
+        superseded.extend(self.begun.iter().map(|id| (*id, manifest.stack_mut(*id).clone())));
+        let dropped = Vec::from_iter(self.whole.iter().flat_map(|id| {
+            manifest.drop_through(*id, &superseded.remove(id).expect("it began in this view"))
+        }));
+        manifest.push(self.contents, &self.segments);
+        dropped
+    }
+
     /// Makes this worker's share of the checkpoint durable. After an error, call it again.
     pub async fn store(&self) -> Result<(), Error> {
         let name = self.writer.name(Origin::Checkpoint { epoch: self.epoch });
@@ -195,8 +216,8 @@ impl Staged {
         let mut state = self.writer.state.lock();
         if state.stored < Some(self.epoch) {
             state.stored = Some(self.epoch);
-            self.writer.snapshots.value_indexes.remove(&state.manifest.clear(&self.replaced));
-            state.manifest.push(self.contents, &self.segments);
+            let State { manifest, superseded, .. } = &mut *state;
+            self.writer.snapshots.value_indexes.remove(&self.add_to(manifest, superseded));
             state.policy.count_checkpoint(self.epoch);
         }
         Ok(())

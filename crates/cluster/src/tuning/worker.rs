@@ -108,7 +108,7 @@ pub(crate) struct Worker {
     /// operator has set. It is the usual gap.
     pub(crate) max_lease_gap: Duration,
     /// How much of what the store has lost is saved again in one checkpoint. Epochs wait while it is copied.
-    pub(crate) save_again_bytes: u64,
+    pub(crate) save_again_bytes: usize,
     /// A worker that is short of memory cuts its redo logs to this fraction of their limit, since a
     /// replay needs no memory.
     pub(crate) low_memory_redo_divisor: usize,

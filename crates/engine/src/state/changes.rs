@@ -19,7 +19,10 @@ use crate::tuning::TUNING;
 pub struct Changes {
     /// The cluster's time at the checkpoint. The snapshot may drop the replies that have expired.
     pub time: u64,
-    /// The kinds of which these writes include every live entry, so that older ones are not needed.
+    /// The kinds that begin to be [saved again](crate::SavingAgain) with these writes.
+    pub begun_kinds: Vec<u8>,
+    /// The kinds of which every live entry has been written since they began, so that older entries
+    /// are not needed.
     pub whole_kinds: Vec<u8>,
     /// Keys with their values. No key is empty, so an empty one has [`Removals`] as its value.
     appended: Vec<u8>,

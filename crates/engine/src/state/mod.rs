@@ -30,8 +30,8 @@ pub(crate) mod writes;
 
 pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
-pub use partition::Partition;
 pub(crate) use partition::{EntryKey, field_key, split_field_key};
+pub use partition::{Partition, SavingAgain};
 pub(crate) use work::Work;
 
 use crate::model::key::EntityKey;

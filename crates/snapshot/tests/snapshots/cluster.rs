@@ -42,7 +42,7 @@ pub(crate) struct Cluster {
     pub time: u64,
     pub state: Vec<Map>,
     pub announced: Vec<Checkpoint>,
-    changes: Vec<Changes>,
+    pub changes: Vec<Changes>,
 }
 
 /// Retries `call` until the store succeeds.
@@ -130,6 +130,17 @@ impl Cluster {
         for writer in &self.writers {
             while let Some(mut compaction) = writer.compaction() {
                 while block_on(compaction.step()).unwrap().is_some() {}
+            }
+        }
+    }
+
+    /// Runs one compaction of each writer, and skips the merges that meet damage.
+    pub(crate) fn compact_what_is_readable(&self) {
+        for mut compaction in self.writers.iter().filter_map(Writer::compaction) {
+            while let Some(step) = block_on(compaction.step()).transpose() {
+                if step.is_err() {
+                    compaction.skip();
+                }
             }
         }
     }

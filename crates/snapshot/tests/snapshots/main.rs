@@ -11,6 +11,7 @@ mod model;
 mod purge;
 mod repair;
 mod reply_lookup;
+mod save_again;
 mod sharing;
 mod unreliable;
 mod values;

@@ -78,7 +78,7 @@ impl StoreTasks {
                 let stacks = partitions.flat_map(|partition| {
                     KINDS.map(|kind| {
                         let object = checkpoint.epoch.to_string();
-                        LostStack { partition, kind, bytes: 1 << 19, object }
+                        LostStack { partition, kind, object }
                     })
                 });
                 let stops_recovery = world.audits_fail.get().unwrap_or_else(|| world.one_in(4));

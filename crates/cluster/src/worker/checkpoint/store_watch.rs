@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use epochwright_engine::{Epoch, PartitionId};
 
-use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Halt, Wake};
 use crate::{ControlLog, ViewNumber};
 
@@ -37,8 +36,6 @@ pub struct Loss {
 pub struct LostStack {
     pub partition: PartitionId,
     pub kind: u8,
-    /// The stored size of the whole stack.
-    pub bytes: u64,
     /// The last of its objects that is gone.
     pub object: String,
 }
@@ -248,35 +245,28 @@ impl StoreWatch {
         self.needs_checkpoint || !self.unsaved.is_empty()
     }
 
-    /// The stacks that the checkpoint which is being requested must save again.
+    /// The stacks that the checkpoint which is being requested begins to save again.
     pub(crate) fn take_unsaved(&mut self, view: ViewNumber) -> Vec<Stack> {
         self.needs_checkpoint = false;
-        take_some(&mut self.unsaved, view, &mut self.saved_again)
+        take_all(&mut self.unsaved, view, &mut self.saved_again)
     }
 
-    /// One of this worker's stacks that wait to be saved again.
-    pub(crate) fn next_damaged(&self) -> Option<Stack> {
-        self.damaged.last().map(|it| (it.partition, it.kind))
+    pub(crate) fn has_damage(&self) -> bool {
+        !self.damaged.is_empty()
     }
 
-    /// This worker's stacks that the checkpoint which is being taken must save again too.
+    /// This worker's stacks that the checkpoint which is being taken begins to save again too.
     pub(crate) fn take_damaged(&mut self, view: ViewNumber) -> Vec<Stack> {
-        take_some(&mut self.damaged, view, &mut self.saved_again)
+        take_all(&mut self.damaged, view, &mut self.saved_again)
     }
 }
 
-fn take_some(
+fn take_all(
     waiting: &mut Vec<LostStack>,
     view: ViewNumber,
     saved_again: &mut BTreeMap<Stack, (ViewNumber, String)>,
 ) -> Vec<Stack> {
-    let (mut stacks, mut bytes) = (Vec::new(), 0);
-    while bytes < TUNING.worker.save_again_bytes
-        && let Some(lost) = waiting.pop()
-    {
-        bytes += lost.bytes;
-        stacks.push((lost.partition, lost.kind));
-        saved_again.insert((lost.partition, lost.kind), (view, lost.object));
-    }
+    let stacks = Vec::from_iter(waiting.iter().map(|it| (it.partition, it.kind)));
+    saved_again.extend(waiting.drain(..).map(|it| ((it.partition, it.kind), (view, it.object))));
     stacks
 }
