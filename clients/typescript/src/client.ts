@@ -132,15 +132,13 @@ export class Client<Functions = Untyped> {
 
   /** Looks up a request's final reply. Returns `undefined` if the cluster has not seen the ID. */
   async request(id: string): Promise<FinalReply | undefined> {
-    if (id === "." || id === "..") {
-      throw new TypeError("a URL cannot hold this ID; send the call again instead");
-    }
     const signal = AbortSignal.timeout(timerDelay(this.#timeout));
     for (let attempts = 1; !signal.aborted; attempts++) {
       const reply = await this.#lookUp(id, signal).catch(() => undefined);
       if (reply?.outcome === "committed" || reply?.outcome === "aborted") return reply;
       if (reply?.outcome === "rejected") {
-        if (reply.error.code === "not_found") return undefined;
+        // Without an ID it is the path that was not found, which says nothing of the request.
+        if (reply.error.code === "not_found" && reply.id) return undefined;
         if (reply.error.code === "id_expired") throw new OutcomeUnknown(reply.error, id);
         throw new Rejected(reply.error);
       }
@@ -156,7 +154,8 @@ export class Client<Functions = Untyped> {
   }
 
   async #lookUp(id: string, signal: AbortSignal): Promise<Reply> {
-    const path = `/v1/requests/${encodeURIComponent(id)}`;
+    // A proxy may decode and tidy a path, but it leaves a query alone.
+    const path = `/v1/requests?id=${encodeURIComponent(id)}`;
     const request = { path, lateAfter: TUNING.lateReply, failAfter: TUNING.laterSilence, signal };
     let text = "";
     for await (const { lines } of this.#gateways.send(request)) text += lines.join("");

@@ -173,12 +173,15 @@ impl Client {
     /// The final reply to a request, or `None` if none with this ID has been run so far. Once
     /// the ID has expired, the error is [`Error::Unknown`].
     pub async fn request(&self, id: &str) -> Result<Option<Reply>, Error> {
-        if matches!(id, "." | "..") {
-            return Err(Error::Usage("a URL cannot hold this ID; send the call again".into()));
-        }
-        let path = format!("/v1/requests/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
+        // A proxy may decode and tidy a path, but it leaves a query alone.
+        let path = format!("/v1/requests?id={}", utf8_percent_encode(id, NON_ALPHANUMERIC));
         let reply: Reply = self.get(&path).await?;
-        Ok((reply.outcome != Outcome::Rejected).then_some(reply))
+        match (reply.outcome, &reply.id) {
+            // It is the path that was not found, which says nothing of the request.
+            (Outcome::Rejected, None) => Err(reply.rejection()),
+            (Outcome::Rejected, Some(_)) => Ok(None),
+            _ => Ok(Some(reply)),
+        }
     }
 
     /// A reader of a topic's events. It starts from the oldest that is kept, and waits for new ones.

@@ -31,11 +31,8 @@ impl Caller {
         self.require(is_own, || format!("use request IDs that do not start with {prefix}"))
     }
 
-    pub(crate) fn check_lookup(&self, id: &str) -> Result<(), Refusal> {
-        self.require(Grant::may_look_up, || {
-            "look up requests; send the call again instead".into()
-        })?;
-        self.check_id(id)
+    pub(crate) fn check_lookups(&self) -> Result<(), Refusal> {
+        self.require(Grant::may_look_up, || "look up requests; send the call again instead".into())
     }
 
     /// An entity's fields show more than any one function may.

@@ -4,7 +4,7 @@ import { byId, element, request } from "./page.js";
 
 const EXAMPLES = { integer: 0, number: 0, string: "", boolean: false, array: [], object: {} };
 
-/** By name: the path, whether it only reads, and arguments to start from. */
+/** By name: its entity type and function, whether it only reads, and arguments to start from. */
 const functions = new Map();
 const [call, lookup] = [byId("call").elements, byId("lookup").elements];
 /** A call whose outcome is not known. Sending the same again must use the same ID. */
@@ -21,9 +21,11 @@ function onSubmit(id, act) {
 async function showReply(output, sending) {
   output.value = "…";
   const response = await sending.catch(() => undefined);
-  output.value = response ? await response.text() : "No answer. It is safe to send the same again.";
-  output.className = response?.ok ? "" : "bad";
-  return response !== undefined && response.status !== 503;
+  const text = await response?.text().catch(() => undefined);
+  const outcome = text?.match(/"outcome": ?"(\w+)"/)?.[1];
+  output.value = text?.trim() || "No answer. It is safe to send the same again.";
+  output.className = outcome === "committed" ? "" : "bad";
+  return outcome !== undefined && outcome !== "retry";
 }
 
 async function listFunctions() {
@@ -33,9 +35,9 @@ async function listFunctions() {
     if (!path.startsWith("/v1/call/")) continue;
     const { properties = {} } = post.requestBody.content["application/json"].schema;
     const example = Object.entries(properties).map(([name, { type }]) => [name, EXAMPLES[type] ?? null]);
-    const isRead = post["x-read-only"];
-    const to = isRead ? path.replace("/v1/call/", "/v1/read/") : path;
-    functions.set(post.operationId, { path: to, isRead, example: JSON.stringify(Object.fromEntries(example)) });
+    const [entity, , name] = path.split("/").slice(3);
+    const target = { entity, function: name, read: Boolean(post["x-read-only"]) };
+    functions.set(post.operationId, { target, example: JSON.stringify(Object.fromEntries(example)) });
   }
   call.function.replaceChildren(...[...functions.keys()].map((name) => element("option", {}, name)));
   call.function.dispatchEvent(new Event("change"));
@@ -50,18 +52,22 @@ onSubmit("sign-in", ({ token }) => {
   listFunctions();
 });
 
+// It is sent as a batch, since a browser or a proxy may change a key in a path.
 onSubmit("call", async () => {
-  const path = functions.get(call.function.value).path.replace("{key}", encodeURIComponent(call.key.value));
-  const body = call.arguments.value;
-  if (functions.get(call.function.value).isRead) return showReply(call.reply, request(path, { method: "POST", body }));
-  if (unknown?.path !== path || unknown.body !== body) {
-    unknown = { path, body, id: `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}` };
+  const { target } = functions.get(call.function.value);
+  const args = call.arguments.value.trim() || "{}";
+  try {
+    JSON.parse(args);
+  } catch (error) {
+    return Object.assign(call.reply, { value: `The arguments are not JSON: ${error.message}`, className: "bad" });
   }
-  lookup.request.value = unknown.id;
-  const sending = request(path, { method: "POST", headers: { "Idempotency-Key": unknown.id }, body });
-  if (await showReply(call.reply, sending)) unknown = undefined;
+  const rest = `"args":${args.replace(/[\r\n]/g, " ")},${JSON.stringify({ ...target, key: call.key.value }).slice(1)}`;
+  const id = unknown?.rest === rest ? unknown.id : `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+  if (!target.read) [unknown, lookup.request.value] = [{ rest, id }, id];
+  const isFinal = await showReply(call.reply, request("/v1/batch", { method: "POST", body: `{"id":"${id}",${rest}` }));
+  if (isFinal && !target.read) unknown = undefined;
 });
 
-onSubmit("lookup", () => showReply(lookup.reply, request(`/v1/requests/${encodeURIComponent(lookup.request.value)}`)));
+onSubmit("lookup", () => showReply(lookup.reply, request(`/v1/requests?id=${encodeURIComponent(lookup.request.value)}`)));
 
 listFunctions();

@@ -9,6 +9,7 @@ mod cross_site;
 mod delivery;
 mod metrics_port;
 mod open_requests;
+mod request_id;
 mod response;
 mod routes;
 mod strangers;

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use super::access::{Access, Permission, token};
 use super::batcher::Reply;
 use super::open_requests::OpenRequest;
+use super::request_id::{self, IDEMPOTENCY_KEY, UNREADABLE_ID};
 use super::response::{JSON, NDJSON, Response, healthy, readiness, streamed, whole};
 use super::{Frontend, Handler, body};
 use crate::backpressure::{Token, is_nearly};
@@ -26,16 +27,15 @@ use crate::tuning::TUNING;
 use crate::validate::{Unchecked, Validator, check_id, make_id, utf8};
 use crate::{console, limits, metrics};
 
-const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
-const UNREADABLE_ID: &str = "a request ID must be UTF-8, given once, and percent-encoded in a path";
 
 #[derive(Clone, Copy)]
 enum Route<'a> {
     /// The rest of the path, and whether it is a read.
     Call(&'a str, bool),
     Batch,
-    Lookup(&'a str),
+    /// The ID's segment of the path, unless the ID is in the query.
+    Lookup(Option<&'a str>),
     /// Each with its topic.
     Events(&'a str),
     Topic(&'a str),
@@ -57,6 +57,7 @@ impl<'a> Route<'a> {
     fn parse(path: &'a str) -> Result<Self, Refusal> {
         let route = match path {
             "/v1/batch" => Some(Self::Batch),
+            "/v1/requests" => Some(Self::Lookup(None)),
             "/v1/entities" => Some(Self::Types),
             "/v1/status" => Some(Self::Status),
             "/v1/openapi.json" => Some(Self::OpenApi),
@@ -67,7 +68,7 @@ impl<'a> Route<'a> {
             "/readyz" => Some(Self::Readiness),
             _ => (path.strip_prefix("/v1/call/").map(|rest| Self::Call(rest, false)))
                 .or_else(|| path.strip_prefix("/v1/read/").map(|rest| Self::Call(rest, true)))
-                .or_else(|| path.strip_prefix("/v1/requests/").map(Self::Lookup))
+                .or_else(|| path.strip_prefix("/v1/requests/").map(|id| Self::Lookup(Some(id))))
                 .or_else(|| path.strip_prefix("/v1/events/").map(Self::Events))
                 .or_else(|| path.strip_prefix("/v1/topics/").map(Self::Topic))
                 .or_else(|| path.strip_prefix("/v1/entities/").map(Self::Entities))
@@ -115,8 +116,10 @@ impl Handler for Frontend {
         let caller =
             self.access.check(&head, route.as_ref().map_or(Permission::Call, |it| it.needs()));
         let id = match route {
-            Ok(Route::Call(..)) => call_id(&head, caller.as_ref().unwrap_or(&Caller(None))),
-            Ok(Route::Lookup(segment)) => decode("the request ID", segment).ok(),
+            Ok(Route::Call(..)) => {
+                request_id::of_call(&head, caller.as_ref().unwrap_or(&Caller(None)))
+            }
+            Ok(Route::Lookup(segment)) => request_id::of_lookup(&head, segment),
             _ => None,
         };
         let refusal = match self.attempt(caller, route, &head, id.as_deref(), &mut body).await {
@@ -164,8 +167,10 @@ impl Frontend {
             }
             Route::Batch => Box::pin(self.batch(caller, head, body)).await?,
             Route::Lookup(_) => {
-                caller.check_lookup(id()?)?;
-                reply(self.lookup(token(&head.headers), id()?).await?)
+                caller.check_lookups()?;
+                let id = self.unquoted(caller, head, id()?).await?;
+                caller.check_id(&id)?;
+                reply(self.lookup(token(&head.headers), &id).await?)
             }
             Route::Events(topic) => {
                 let topic = decode("the topic", topic)?;
@@ -234,6 +239,7 @@ impl Frontend {
         let entity = &decode("the entity type", entity)?;
         let key = &decode("the key", key)?;
         let function = &decode("the function", function)?;
+        let id = &*if is_read { id.into() } else { self.unquoted(caller, head, id).await? };
         let body =
             body::receive(head, body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
         let caller = &self.access.check_again(head, caller)?;
@@ -251,7 +257,7 @@ impl Frontend {
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }
 
-    async fn lookup(&self, token: Token, id: &str) -> Result<Reply, Refusal> {
+    pub(super) async fn lookup(&self, token: Token, id: &str) -> Result<Reply, Refusal> {
         check_id(id)?;
         let reply = self.batcher.submit_call(token, |calls| {
             calls.push_lookup(id);
@@ -275,17 +281,8 @@ pub(super) fn parent(head: &Parts) -> Parent {
     Parent::parse(head.headers.get(TRACEPARENT).and_then(|value| value.to_str().ok()))
 }
 
-fn call_id<'a>(head: &'a Parts, caller: &Caller) -> Option<Cow<'a, str>> {
-    let mut headers = head.headers.get_all(IDEMPOTENCY_KEY).into_iter();
-    match (headers.next(), headers.next()) {
-        (None, _) => Some(caller.make_id().into()),
-        (Some(id), None) => str::from_utf8(id.as_bytes()).ok().map(Cow::from),
-        _ => None,
-    }
-}
-
 /// Decodes a path segment. A stray `%` is refused, since guessing could name the wrong entity.
-fn decode<'a>(what: &str, segment: &'a str) -> Result<Cow<'a, str>, Refusal> {
+pub(super) fn decode<'a>(what: &str, segment: &'a str) -> Result<Cow<'a, str>, Refusal> {
     if !segment.contains('%') {
         return Ok(segment.into());
     }

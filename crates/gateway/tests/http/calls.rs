@@ -39,6 +39,34 @@ async fn each_answer_has_its_status_and_fields() {
 }
 
 #[tokio::test]
+async fn quotes_are_not_part_of_an_id_unless_it_was_stored_with_them() {
+    let client = Client::new(Cluster::start().await.1);
+    let first = client.call(r#""a\\b""#, "echo/k/say", "").await;
+    assert_eq!(first.json()["id"], r"a\b");
+    assert_eq!(client.call(r"a\b", "echo/k/say", "").await.text, first.text);
+    for lookup in ["/a%5Cb", "/%22a%5C%5Cb%22"] {
+        assert_eq!(client.get(&format!("/v1/requests{lookup}")).await.text, first.text);
+    }
+
+    let line = json!({"id": "\"old\"", "entity": "echo", "key": "k", "function": "say"});
+    let stored = client.send("POST", "/v1/batch", &[], line.to_string()).await.json();
+    assert_eq!((&stored["id"], &stored["outcome"]), (&line["id"], &json!("committed")));
+    assert_eq!(client.call("\"old\"", "echo/k/say", "").await.json(), stored);
+    assert_eq!(client.get("/v1/requests/%22old%22").await.json(), stored);
+}
+
+#[tokio::test]
+async fn a_lookup_takes_its_id_from_the_query_and_refuses_a_decoded_path() {
+    let client = Client::new(Cluster::start().await.1);
+    let first = client.call("gid://a/../b c+&", "echo/k/say", "").await;
+    assert_eq!(client.get("/v1/requests?id=gid://a/../b+c%2B%26").await.text, first.text);
+    for lookup in ["/gid:/b%20c+&", "", "?id=a&id=b", "?id=%FF", "?id="] {
+        let refused = client.get(&format!("/v1/requests{lookup}")).await;
+        assert_eq!(refused.summary(), "400 rejected bad_request", "{lookup}");
+    }
+}
+
+#[tokio::test]
 async fn a_missing_id_is_made_and_equal_arguments_are_one_call() {
     let client = Client::new(Cluster::start().await.1);
     let made = async || client.send("POST", "/v1/call/echo/k/say", &[], r#"{"a":1,"b":"é"}"#).await;
