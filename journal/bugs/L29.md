@@ -12,7 +12,7 @@ The limit of 16 MiB counted whole stacks by their compressed size, and always al
 | Freeze the partition, and write it as several objects, as a merge does. | Every page would need copying on write, at a cost to every call. |
 | **Write a piece with each checkpoint, as ordinary writes.** | Chosen. Nothing is frozen, since a write between two pieces is saved anyway. Epochs also wait for only one piece at a time. |
 
-The cursor is a key, so it stays right when pages split. After the last piece, the manifest drops the stack's segments up to the last one that it had
+The same case now peaks at 510 MiB, from 419. The cursor is a key, so it stays right when pages split. After the last piece, the manifest drops the stack's segments up to the last one that it had
 before the first piece. It must drop a prefix: dropping only those segments could leave an old merged one below them, without the tombstones that covered it.
 
 Replies and unpublished events are still saved at once. They have their own limits, a sixteenth of the memory for replies, and a reply must be stored only once.
