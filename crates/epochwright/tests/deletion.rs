@@ -81,7 +81,7 @@ impl Archive {
 
     pub fn count_and_delete(&mut self) -> u32 {
         self.uses += 1;
-        self.delete()
+        Self::delete(self)
     }
 }
 

@@ -12,6 +12,7 @@ use crate::signature::{Parameter, Signature, is_same, last_segment};
 
 pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     let mut block: ItemImpl = syn::parse2(item)?;
+    crate::unenforced::refuse_unclear_calls(&block)?;
     let entity = (*block.self_ty).clone();
     let (None, Some(segment)) = (&block.trait_, last_segment(&entity)) else {
         let message = "put `#[functions]` on the plain `impl` block of an `#[entity]` struct";

@@ -13,6 +13,7 @@ mod options;
 mod ordering;
 mod outline;
 mod signature;
+mod unenforced;
 mod value;
 
 use proc_macro::TokenStream;

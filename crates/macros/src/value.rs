@@ -11,6 +11,7 @@ use crate::ordering::refuse_hash_order;
 pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     refuse_hash_order(&item)?;
     let mut item: DeriveInput = syn::parse2(item)?;
+    crate::unenforced::refuse_idle_constraints(&item)?;
     ShowDefaults.visit_derive_input_mut(&mut item);
     show_variants(&mut item);
     let outlined = notes::add(&mut item);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochwright::{Result, SortedMap, entity, functions, value};
+use epochwright::{Result, SortedMap, abort, entity, functions, value};
 
 use crate::customer::{Account, Payment, Status};
 use crate::order::Line;
@@ -72,6 +72,9 @@ impl District {
 
     /// Payment (clause 2.5), by a customer of the district `home`.
     pub fn payment(&mut self, home: &str, customer: Who, amount: i64) -> Result<Receipt> {
+        if amount < 0 {
+            return abort("bad_amount", "a payment cannot be negative");
+        }
         let warehouse = self.entity::<Warehouse>(&self.numbers().0.to_string()).receive(amount)?;
         self.year_to_date += amount;
         let payment = Payment {
