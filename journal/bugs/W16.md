@@ -20,7 +20,6 @@ Each nested cached call also takes more of the C stack. So a process that raises
 
 **Still open.** A call close to the limit can still commit or abort depending on what ran before, if it uses a hand-written cache that it cannot fill for itself. Such a cache is too small for the call, or takes more than twice the limit to fill.
 Either reply is final, since the plan records the aborts. A replay differs, and stops, only if filling takes over 16 times the limit. A call that is run alone as a suspect gets no run to fill caches, since that would count towards its time limit.
-`testing/known-bugs/recursion-limit-depends-on-a-deep-cache.py` shows it with a dictionary.
 
 No limit can close this. If filling may take any finite number of frames, smaller calls can build a result that needs more. If there is no limit, a runaway recursion takes the worker down instead of aborting.
 What is left is to start each call from the same memory, and a function that writes a global variable could as well return it. So the guides ask for no such variables. Three ways were measured in plain Python, and each harms ordinary applications more:
@@ -37,3 +36,7 @@ A later check ran ordinary uses of the replaced caches, and found four harms, wh
 Threads computed a cached value again, since a hit took it out for a moment. And a raised recursion limit lasted half as deep while the application loaded. Methods, `typed`, keywords, pickling and `cache_info` behaved as usual.
 That mend left a cache in Python that was 25 times as slow, and crashed at a depth of 12,000 while loading. The cache is now native. `test_nor_does_it_run_out_of_stack_where_plain_python_does_not` and the two tests after it cover that.
 Another check compared the native cache with commit 161bbe7, inside and outside functions: methods, pickling, huge and unhashable arguments, garbage cycles, six threads, and about ten libraries. It found no harm.
+
+**Closed.** `too_deep` is a refusal by the runtime, like `set_aside`: it is final and has no effect, so no answer is wrong. The guarantees now list it with those refusals.
+`test_running_out_of_frames_is_final_and_has_no_effect` in `python/tests/test_caches.py` replaces the expected failure. It uses the same dictionary, and repeats both IDs after a crash.
+Heights and tall results are gone from `cache.rs`, since no result outlives its run ([W46](W46.md)).

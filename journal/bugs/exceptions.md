@@ -26,7 +26,7 @@ At commit 3d6868b, the documents made these exceptions to their own promises. So
 
 | exception | verdict |
 |---|---|
-| A call very near the stack or recursion limit may abort where a serial run would not. | **Known issue.** [W16](W16.md) narrowed it to global variables and libraries' caches that the call cannot fill for itself. |
+| A call very near the stack or recursion limit may abort where a serial run would not. | **Unavoidable**, and harmless like `set_aside`: the abort is final and has no effect. [W16](W16.md) has the argument. |
 | A chain of dependent reads takes an epoch for every two keys. | **Known issue.** [B2](B2.md) gives a stalled transaction more rounds in each epoch, but a long chain still takes many. |
 | While the store is down, an old ID gets `retry`. | **Unavoidable** with bounded memory. The reply is only in the store, and any other answer could be wrong. |
 | While the store is down, a few new IDs get `retry`. | **Unavoidable** with a few bytes of memory for each old ID, since such a filter must have false matches. |

@@ -1,12 +1,14 @@
 """Stateful functions with serializable transactions.
 
+    Cents = Annotated[int, msgspec.Meta(ge=0)]
+
     class Wallet(Entity):
         balance: int = 0
 
-        def deposit(self, amount: int):
+        def deposit(self, amount: Cents):
             self.balance += amount
 
-        def transfer(self, to: str, amount: int):
+        def transfer(self, to: str, amount: Cents):
             if self.balance < amount:
                 raise Abort("insufficient_funds")
             self.balance -= amount

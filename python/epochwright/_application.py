@@ -5,10 +5,12 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
+from msgspec import inspect as kinds
 
-from . import _ambient, _arithmetic, _native, _schema
+from . import _ambient, _arithmetic, _native, _pydantic, _schema
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
+from ._hashing import parts_of
 from ._sorted_map import SortedMap
 
 log = logging.getLogger("epochwright")
@@ -70,8 +72,11 @@ def _schema_of(entities: Sequence[type[Entity]], dropped: Sequence[str]) -> list
 
 def _describe(functions: Sequence[Function]) -> dict[str, Any]:
     types = [part for f in functions for part in (f.arguments_type, f.result_type)]
+    parts = (part for kind in kinds.multi_type_info(types) for part in parts_of(kind))
+    foreign = dict.fromkeys(it.cls for it in parts if isinstance(it, kinds.CustomType))
+    models, their_schemas = _pydantic.json_schemas(foreign, ref := "#/components/schemas/")
     found, schemas = msgspec.json.schema_components(
-        types, ref_template="#/components/schemas/{name}"
+        types, schema_hook=lambda cls: models[cls] or {"title": "Any"}, ref_template=ref + "{name}"
     )
     signatures = [
         {
@@ -82,7 +87,7 @@ def _describe(functions: Sequence[Function]) -> dict[str, Any]:
         }
         for f, ref, result in zip(functions, found[::2], found[1::2], strict=True)
     ]
-    return {"functions": signatures, "schemas": schemas}
+    return {"functions": signatures, "schemas": their_schemas | schemas}
 
 
 def _explain(error: BaseException) -> tuple[str, str, bool]:

@@ -1,4 +1,4 @@
-"""Replaces `functools` caches with ones that cannot change a call's outcome.
+"""Replaces `functools` caches with ones that keep what a run computes only for that run.
 
 `cache.rs` says how those work.
 """
@@ -7,11 +7,12 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-from ._native import Cache, is_running
+from ._native import Cache, is_running, run_memory
 from ._stored import is_identical
 
 _functools: Any = functools
 _lru_cache = functools.lru_cache
+_get_cached_property: Any = functools.cached_property.__get__
 
 
 @functools.wraps(_lru_cache)
@@ -21,9 +22,9 @@ def lru_cache(maxsize: Any = 128, typed: bool = False) -> Any:
     usual = _lru_cache(maxsize, typed)
 
     def decorate(function: Callable[..., Any]) -> Any:
-        if _is_of_one_run(function) or (maxsize is not None and maxsize <= 0):
+        if maxsize is not None and maxsize <= 0:
             return usual(function)
-        cache = Cache(function, is_identical, maxsize, bool(typed))
+        cache = Cache(function, _are_alike, maxsize, bool(typed))
         # A cache of no size, so that the type is the usual one.
         wrapper: Any = functools.update_wrapper(_lru_cache(0)(cache), function)
         wrapper.cache_info = lambda: _functools._CacheInfo(*cache.info())
@@ -34,11 +35,31 @@ def lru_cache(maxsize: Any = 128, typed: bool = False) -> Any:
     return decorate
 
 
-def _is_of_one_run(function: Callable[..., Any]) -> bool:
-    """Such a cache begins empty each time, so it cannot help a later call."""
-    return is_running() and "<locals>" in getattr(function, "__qualname__", "")
+def _are_alike(one: object, other: object) -> bool:
+    """A class that defines `==` may ignore what its text shows, as a path's case."""
+    if type(one).__repr__ is object.__repr__:
+        return is_identical((one, one.__getstate__()), (other, other.__getstate__()))
+    return is_identical(one, other) and repr(one) == repr(other)
+
+
+class _ForgetsProperty:
+    """Takes the value of a `cached_property` from its object when the run drops this."""
+
+    def __init__(self, attributes: dict[str, Any], name: str) -> None:
+        self._attributes, self._name = attributes, name
+
+    def __del__(self) -> None:
+        self._attributes.pop(self._name, None)
+
+
+def _get_for_this_run(self: Any, instance: Any, owner: type | None = None) -> Any:
+    value = _get_cached_property(self, instance, owner)
+    if instance is not None and is_running():
+        run_memory().setdefault(self, []).append(_ForgetsProperty(vars(instance), self.attrname))
+    return value
 
 
 def install() -> None:
     """Applies to the functions that are decorated from now on, also with `functools.cache`."""
     _functools.lru_cache = lru_cache
+    _functools.cached_property.__get__ = _get_for_this_run

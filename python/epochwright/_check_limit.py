@@ -62,7 +62,7 @@ class _TimeIsUp(BaseException):
 
 
 def runs_own_code(function: Function) -> bool:
-    return any(
+    return function.has_validators or any(
         getattr(kind, "pattern", None) or (hasattr(kind, "cls") and _has_hook(class_of(kind)))
         for kind in all_parts(function.arguments_type)
     )

@@ -17,7 +17,7 @@ from typing import Any, Literal, Union
 import msgspec
 from msgspec import inspect as kinds
 
-from . import _native
+from . import _native, _pydantic
 from ._hashing import all_parts, parts_of
 
 #: Random members take under 10, and multiples of a large power of two under 40.
@@ -56,7 +56,7 @@ _items = msgspec.json.Decoder(list[msgspec.Raw]).decode
 
 def careful_decoder(hint: Any) -> Callable[[bytes], Any]:
     """A JSON decoder for `hint` that first checks its sets and dicts, if it may have any."""
-    decode = msgspec.json.Decoder(hint).decode
+    decode = msgspec.json.Decoder(hint, dec_hook=_pydantic.decode).decode
     every = list(all_parts(hint))
     tables = (*_SETS, *_UNTYPED, kinds.DictType)
     #: By `id`: the types that have a set or a dict somewhere inside.
@@ -140,7 +140,7 @@ def _check(members: Iterable[Any], texts: list[Any], is_set: bool) -> None:
 
 
 def _members(kind: kinds.Type, items: Iterable[msgspec.Raw]) -> Iterable[Any]:
-    return map(msgspec.json.Decoder(_hint(kind)).decode, items)
+    return map(msgspec.json.Decoder(_hint(kind), dec_hook=_pydantic.decode).decode, items)
 
 
 def _keys(kind: kinds.Type, texts: Iterable[str]) -> Iterable[Any]:

@@ -3,34 +3,26 @@
 This happens when the class is first needed, so that its hints may name what is defined after it.
 """
 
-import copy
-import enum
 import functools
 import inspect
 import typing
-import weakref
-from collections.abc import Callable
-from dataclasses import dataclass
-from typing import Any, ClassVar
+from typing import Any, ClassVar, Final
 
-import msgspec
 from msgspec import inspect as kinds
 
-from . import _native, _schema, _stored
-from ._collisions import careful_decoder
-from ._entity import Abort, Entity
-from ._hashing import all_parts, check_sets, class_of
+from . import _constraints, _hints, _members, _native, _pydantic, _schema, _stored
+from ._declared import Declared
+from ._entity import Entity
+from ._function import Function as Function
+from ._function import declare_function
+from ._hashing import all_parts, check_sets, class_of, type_info
 from ._json import to_json as to_json
-from ._passed import find_loss
 from ._reference import reference_type
-from ._shape import arguments_shape, shape
 from ._sharing import check_records, is_mutable
 from ._sorted_map import SortedMap, Storage
 from ._watch import watch
 
 _to_stored = _stored.encode
-#: A type may have its own `delete` and the like. The runtime's is then `Entity.delete(self)`.
-_TAKEN_NAMES = {"key", "now", "random"}
 _IMMUTABLE_KINDS = (
     kinds.NoneType,
     kinds.BoolType,
@@ -49,21 +41,6 @@ _IMMUTABLE_KINDS = (
 )
 
 
-@dataclass(frozen=True)
-class Function:
-    name: str
-    doc: str
-    arguments_type: type[msgspec.Struct]
-    result_type: Any
-    #: From the method's own arguments to JSON.
-    encode_arguments: Callable[..., bytes]
-    #: The same inside a function, which aborts unless the callee can read all of them.
-    pass_arguments: Callable[..., bytes]
-    decode_result: Callable[[bytes], Any]
-    native: _native.Function
-    read_only: bool
-
-
 @functools.cache
 def declare(entity: type[Entity]) -> dict[str, Function]:
     """Makes the class runnable, and returns its functions by name."""
@@ -71,12 +48,10 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     if hasattr(instance, "__dict__"):
         raise TypeError(f"{entity.__name__}: derive each base from Entity, and name it _LikeThis")
     ancestors = [base for base in reversed(entity.__mro__) if base not in (Entity, object)]
-    members = {name: member for base in ancestors for name, member in vars(base).items()}
-    hints = typing.get_type_hints(entity, include_extras=True)
-    for name in _TAKEN_NAMES & (members.keys() | hints.keys()):
-        raise TypeError(f"{entity.__name__}.{name}: every entity has this already; rename it")
-    if "__init__" in members:
-        raise TypeError(f"{entity.__name__}.__init__ would never run; give the fields defaults")
+    written = {name: (base, member) for base, name, member in _members.written_members(entity)}
+    members = {name: member for name, (_, member) in written.items()}
+    hints = _field_hints(entity)
+    _refuse_idle_members(entity, members)
 
     bases = [base for base in ancestors if issubclass(base, Entity)]
     options = {name: own for base in bases for name, own in base._own_options.items()}
@@ -104,8 +79,8 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
                 field = _sorted_map(instance, schema, hint, own.convert)
                 ids, shapes = field._storage.native.ids, field._storage.shapes
             else:
-                field = _field(entity, schema, hint, own.convert)
-                ids, shapes = field.ids, _schema.shapes(hint, own.convert)
+                field, shapes = _field(entity, schema, hint, own.convert)
+                ids = field.ids
             entity._shapes.update(zip(ids, shapes, strict=True))
             for field_id in ids:
                 if (other := names_by_id.setdefault(field_id, name)) != name:
@@ -115,24 +90,57 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
                     )
             setattr(entity, name, field)
 
+    internal = _members.internal_names(entity)
     functions = {
-        name: _function(instance, name)
-        for name, member in members.items()
+        name: declare_function(instance, owner, name, member, name in internal)
+        for name, (owner, member) in written.items()
         if inspect.isfunction(member) and not name.startswith("_")
     }
-    entity._reference = reference_type(entity.__name__, functions.values())
+    _members.check_direct_calls(entity)
+    _members.guard_hidden_names(entity, {*hints})
+    entity._reference = reference_type(entity, functions.values())
     return functions
+
+
+def _field_hints(entity: type) -> dict[str, Any]:
+    hints, given = typing.get_type_hints(entity, include_extras=True), _hints.type_arguments(entity)
+    owners = {name: it for it in reversed(entity.__mro__) for name in inspect.get_annotations(it)}
+    return {name: _hints.substitute(hint, given[owners[name]]) for name, hint in hints.items()}
+
+
+def _refuse_idle_members(entity: type, members: dict[str, Any]) -> None:
+    """These would have no effect on an entity."""
+    for name in sorted(members.keys() & {"__init__", "__post_init__", "__attrs_post_init__"}):
+        raise TypeError(
+            f"{entity.__name__}.{name} would never run; give the fields defaults, and put "
+            "constraints into their hints"
+        )
+    for name in (name for name, it in members.items() if isinstance(it, functools.cached_property)):
+        raise TypeError(f"{entity.__name__}.{name} has nowhere to keep its value; use `@property`")
+    for name in (name for name, it in members.items() if not inspect.isfunction(it)):
+        if any(_members.is_marked(members[name], mark) for mark in ("_internal", "_read_only")):
+            raise TypeError(
+                f"{entity.__name__}.{name} is a `{type(members[name]).__name__}`, so it cannot be "
+                "a function; its outermost decorator must return a plain `def` that takes `self`"
+            )
+    _constraints.refuse_stray_validators(entity.__name__, entity)
 
 
 def _field(
     entity: type[Entity], schema: dict[str, Any], hint: Any, convert: tuple[_schema.Conversion, ...]
-) -> _native.Field:
+) -> tuple[_native.Field, list[str]]:
+    """The field, and the shapes of the types that it has had."""
     name = schema["name"]
     where = f"{entity.__name__}.{name}"
+    if typing.get_origin(_hints.unwrap(hint)[0]) is SortedMap:
+        raise TypeError(f"{where}: write `SortedMap[K, V]`, and put constraints only on K and V")
     if not hasattr(entity, name):
         raise TypeError(f"{where} needs a default: every key exists from the start")
+    _constraints.refuse_as_default(where, getattr(entity, name))
+    declared, check_stored = Declared(where, hint), _schema.upgrade_check(where, hint)
+    hint, is_final = declared.hint, typing.get_origin(hint) is Final
     try:
-        codec = _stored.Codec(hint)
+        codec = _stored.Codec(hint, declared.check)
         default, read = codec.store(getattr(entity, name))
         # This also prepares the classes of its records, before any function has run.
         watch(read)
@@ -143,16 +151,19 @@ def _field(
     records = [class_of(kind) for kind in all_parts(hint) if isinstance(kind, kinds.StructType)]
     # A record with a `__dict__` may keep something mutable there, so runs must not share it.
     has_dict = any(record.__struct_config__.dict for record in records)
-    is_immutable = _is_immutable(kinds.type_info(hint)) and not has_dict
-    return _native.Field(
+    has_dict |= any(isinstance(kind, kinds.DataclassType) for kind in all_parts(hint))
+    is_immutable = _is_immutable(type_info(hint)) and not has_dict
+    field = _native.Field(
         schema=to_json(schema),
         default=default,
         codec=codec,
         watch=None if is_immutable else watch,
         is_sealed=is_immutable and bool(records),
         converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
-        check_parts=functools.partial(_schema.refuse_lost_parts, shape=shape(hint)),
+        check_parts=check_stored,
+        is_final=is_final,
     )
+    return field, _schema.shapes(hint, convert)
 
 
 def _sorted_map(
@@ -163,15 +174,16 @@ def _sorted_map(
         raise TypeError(f"{where} needs its types, as in `SortedMap[int, str]`")
     if not isinstance(getattr(type(instance), schema["name"], SortedMap()), SortedMap):
         raise TypeError(f"{where} starts empty: give it no default, or `SortedMap()`")
-    key, value = typing.get_args(hint)
-    if not _is_immutable(kinds.type_info(value)):
+    key, value = (Declared(where, it) for it in typing.get_args(hint))
+    if not _is_immutable(type_info(value.hint)):
         raise TypeError(
             f"{where}: a change to a value in place would not be stored, so its values must be "
             "immutable; use a `Value`, a tuple or a frozenset"
         )
-    check_sets(where, value)
-    check_records(where, value)
-    return Storage(where, instance, schema, (key, value), convert).new_map()
+    check_sets(where, value.hint)
+    check_records(where, value.hint)
+    check_stored = _schema.upgrade_check(where, typing.get_args(hint)[1])
+    return Storage(where, instance, schema, (key, value), check_stored, convert).new_map()
 
 
 def _is_immutable(kind: kinds.Type, inside: tuple[type, ...] = ()) -> bool:
@@ -181,125 +193,14 @@ def _is_immutable(kind: kinds.Type, inside: tuple[type, ...] = ()) -> bool:
             return all(_is_immutable(part, inside) for part in parts)
         case kinds.VarTupleType(item_type=part) | kinds.FrozenSetType(item_type=part):
             return _is_immutable(part, inside)
-        case kinds.StructType(cls=cls, fields=fields) if class_of(kind).__struct_config__.frozen:
+        case kinds.Metadata(type=part):
+            return _is_immutable(part, inside)
+        case kinds.StructType(cls, fields) | kinds.DataclassType(cls, fields) if _is_frozen(kind):
             return cls in inside or all(_is_immutable(f.type, (*inside, cls)) for f in fields)
     return isinstance(kind, _IMMUTABLE_KINDS)
 
 
-def _function(instance: Entity, name: str) -> Function:
-    method = getattr(instance, name)
-    where = f"{type(instance).__name__}.{name}"
-    if inspect.iscoroutinefunction(method):
-        raise TypeError(f"{where}: remove `async`; a call to an entity returns its result directly")
-    if inspect.isgeneratorfunction(method) or inspect.isasyncgenfunction(method):
-        raise TypeError(f"{where} cannot yield; return a list")
-
-    hints = typing.get_type_hints(method, include_extras=True)
-    parameters: list[Any] = []
-    for parameter in inspect.signature(method).parameters.values():
-        if parameter.kind is not parameter.POSITIONAL_OR_KEYWORD:
-            raise TypeError(f"{where}: make `{parameter}` a plain parameter, without * or /")
-        default = () if parameter.default is parameter.empty else (_own_copy(parameter.default),)
-        parameters.append((parameter.name, hints.get(parameter.name, Any), *default))
-    arguments = msgspec.defstruct(
-        f"{instance._name}.{name}", parameters, forbid_unknown_fields=True
-    )
-
-    def encode_arguments(*args: Any, **kwargs: Any) -> bytes:
-        try:
-            return to_json(arguments(*args, **kwargs))
-        except TypeError as error:
-            raise TypeError(f"{where}: {error}") from None
-
-    for cls in (class_of(it) for it in all_parts(arguments) if isinstance(it, kinds.EnumType)):
-        if issubclass(cls, enum.Flag) and not isinstance(cls._value2member_map_, _KnownFlags):
-            cls._value2member_map_ = _KnownFlags(cls)
-    decode_arguments = careful_decoder(arguments)
-
-    def pass_arguments(*args: Any, **kwargs: Any) -> bytes:
-        json = encode_arguments(*args, **kwargs)
-        try:
-            loss = find_loss(arguments(*args, **kwargs), decode_arguments(json))
-        except Exception as error:
-            loss = str(error) or repr(error)
-        if loss:
-            message = f"wrong arguments for {instance._name}.{name}: {loss}"
-            _native.abort("unreadable_arguments", message)
-            raise Abort("unreadable_arguments", message)
-        return json
-
-    result = hints.get("return", Any)
-    decode_result = msgspec.json.Decoder(result).decode
-
-    def encode_result(value: Any) -> bytes:
-        """See `ONLY_FOR_CLIENTS` in the engine. A `__post_init__` may raise anything."""
-        json = to_json(value).rstrip()
-        if result is Any or type(value) is result and result in (int, str, bool):
-            return json
-        try:
-            return json + b" " if find_loss(value, decode_result(json)) else json
-        except Exception:
-            return json + b" "
-
-    check_sets(where, tuple[arguments, result])  # type: ignore[valid-type]
-    check_records(where, tuple[arguments, result])  # type: ignore[valid-type]
-    native = _native.Function(
-        entity=instance._name,
-        name=name,
-        internal=hasattr(method, "_internal"),
-        instance=instance,
-        method=method,
-        decode_arguments=decode_arguments,
-        unpack_arguments=msgspec.structs.astuple,
-        encode_result=encode_result,
-        decode_result=decode_result,
-        arguments_shape=arguments_shape(arguments),
-    )
-    doc = inspect.getdoc(method) or ""
-    read_only = hasattr(method, "_read_only")
-    return Function(
-        name,
-        doc,
-        arguments,
-        result,
-        encode_arguments,
-        pass_arguments,
-        decode_result,
-        native,
-        read_only,
-    )
-
-
-class _KnownFlags(dict[int, Any]):
-    """A flag keeps each value that it has met for ever, and a client may send any.
-
-    This keeps only combinations of members. A plain `Flag` compares by identity, so its other
-    values stay for as long as they are in use.
-    """
-
-    def __init__(self, flags: Any) -> None:
-        super().__init__(flags._value2member_map_)
-        self._members: list[int] = [it._value_ for it in flags.__members__.values()]
-        self._in_use = weakref.WeakValueDictionary[int, Any]()
-
-    def setdefault(self, value: int, member: Any = None) -> Any:
-        named_bits = 0
-        for bits in self._members:
-            if value & bits == bits:
-                named_bits |= bits
-        if named_bits == value:
-            return super().setdefault(value, member)
-        return member if isinstance(member, int) else self._in_use.setdefault(value, member)
-
-    def __setitem__(self, value: int, member: Any) -> None:
-        self.setdefault(value, member)
-
-
-def _own_copy(default: Any) -> Any:
-    """Gives each call a mutable default of its own."""
-    if not is_mutable(default):
-        return default
-    if type(default) in (list, dict, set, bytearray) and not default:
-        # msgspec copies these itself, and shows them in the OpenAPI document.
-        return default
-    return msgspec.field(default_factory=functools.partial(copy.deepcopy, copy.deepcopy(default)))
+def _is_frozen(kind: kinds.Type) -> bool:
+    if _pydantic.is_model(cls := class_of(kind)):
+        return bool(cls.model_config.get("frozen"))
+    return isinstance(kind, kinds.StructType) and cls.__struct_config__.frozen

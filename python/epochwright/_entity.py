@@ -1,5 +1,6 @@
 """The classes and decorators that an application is written with."""
 
+import inspect
 import random
 import re
 from collections.abc import Callable, Iterable
@@ -19,6 +20,8 @@ R = TypeVar("R")
 E = TypeVar("E", bound="Entity")
 F = TypeVar("F", bound=Callable[..., Any])
 
+#: The attribute of a class that lists the methods which `@internal` was put on.
+INTERNAL_NAMES = "__internal_names__"
 START_OF_TIME = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 
@@ -43,15 +46,26 @@ class Value(msgspec.Struct, frozen=True):
 
 
 def internal(function: F) -> F:
-    """Lets only other entities call this function, and no client."""
+    """Lets only other entities call this function, and no client. That holds for overrides too."""
+    if isinstance(function, type):
+        raise TypeError(
+            f"put `@internal` on each function of {function.__name__}, not on the class"
+        )
     function.__dict__["_internal"] = True
+    # A decorator above this one may hide the function, so the class's body gets its name as well.
+    frame = inspect.currentframe()
+    while frame and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+        frame = frame.f_back
+    if frame and "__qualname__" in frame.f_locals:
+        frame.f_locals.setdefault(INTERNAL_NAMES, []).append(getattr(function, "__name__", ""))
     return function
 
 
 def read_only(function: F) -> F:
     """Says that neither this function nor any that it calls changes a field.
 
-    Clients and the test kit then send it as a read, which is quicker and stores nothing.
+    Clients and the test kit then send it as a read, which is quicker and stores nothing. However
+    it is called, a change of its own fails with `not_read_only`.
     """
     function.__dict__["_read_only"] = True
     return function
@@ -112,7 +126,21 @@ class _EntityType(type):
         options = {key: it for key, it in members.items() if isinstance(it, FieldOptions)}
         own |= {key: it.default for key, it in options.items()}
         own |= {"_stored_as": stored_as, "_own_options": options, "_own_dropped": names(dropped)}
-        return super().__new__(cls, class_name, bases, members | own)
+        made = super().__new__(cls, class_name, bases, members | own)
+        if bases:
+            written = members.keys() | members.get("__annotations__", {}).keys()
+            for taken in sorted(written & inspect.get_annotations(Entity).keys()):
+                raise TypeError(f"{class_name}.{taken}: every entity has this already; rename it")
+        return made
+
+    def __setattr__(cls, name: str, value: object) -> None:
+        if _native.is_running():
+            problem = (
+                f"{cls.__name__}.{name} would outlive the call, even an aborted one; use a field"
+            )
+            _native.abort("not_deterministic", problem)
+            raise Abort("not_deterministic", problem)
+        super().__setattr__(name, value)
 
 
 def _undeclared(key: str) -> Any:
@@ -137,7 +165,7 @@ class Entity(metaclass=_EntityType):
     _field_schemas: ClassVar[list[dict[str, Any]]]
     _shapes: ClassVar[dict[int, str]]
     _reference: ClassVar[Callable[[str], Any]]
-    # `functools.cache` on a method would mix up the keys.
+    # One object is `self` for every key, so a table would mix up the keys.
     __hash__ = None  # type: ignore[assignment]
 
     if TYPE_CHECKING:

@@ -19,6 +19,8 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
+from ._pydantic import outlines
+
 _NONE_HASHES_BY_ADDRESS = sys.version_info < (3, 12)
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType)
 _PLAIN = frozenset((str, int, bytes, bool))
@@ -109,9 +111,26 @@ def class_of(kind: Any) -> Any:
     return typing.get_origin(kind.cls) or kind.cls
 
 
+def type_info(hint: Any) -> kinds.Type:
+    """msgspec's description of a type, in which Pydantic's models are records like any other."""
+
+    def opened(part: Any) -> Any:
+        if isinstance(part, kinds.Field):
+            part.type = opened(part.type)
+        elif isinstance(part, kinds.CustomType):
+            return outlines.get(part.cls, part)
+        return tuple(map(opened, part)) if type(part) is tuple else part
+
+    whole = kinds.type_info(hint)
+    for kind in list(parts_of(whole)):
+        for name in kind.__struct_fields__:
+            setattr(kind, name, opened(getattr(kind, name)))
+    return typing.cast(kinds.Type, opened(whole))
+
+
 def all_parts(hint: Any) -> Iterator[kinds.Type]:
     """The type, and every type inside it."""
-    return parts_of(kinds.type_info(hint))
+    return parts_of(type_info(hint))
 
 
 def parts_of(kind: kinds.Type) -> Iterator[kinds.Type]:

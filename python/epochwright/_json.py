@@ -4,25 +4,32 @@ import enum
 import math
 import operator
 import re
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any
 
 import msgspec
 
+from . import _pydantic
+from ._constraints import check_floats
 from ._stored import with_members
 
-_encode = msgspec.json.Encoder().encode
+_encode = msgspec.json.Encoder(enc_hook=_pydantic.encode).encode
+as_arguments = msgspec.json.Encoder(enc_hook=_pydantic.encode_argument).encode
 #: How an infinity or a NaN begins in MessagePack. Other values may contain these bytes too.
 _NOT_FINITE = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
 _NAMES = {"inf": "Infinity", "-inf": "-Infinity", "nan": "NaN"}
 
 
-def to_json(value: Any) -> bytes:
+def to_json(value: Any, encode: Callable[[Any], bytes] = _encode) -> bytes:
     """Raises for an infinity or a NaN, which JSON lacks and msgspec would turn into `null`."""
-    json = _encode(value)
+    json = encode(value)
     if value is not None and b"null" in json and _may_not_be_finite(value):
-        _check_floats(msgspec.to_builtins(value, enc_hook=lambda _: None))
+        check_floats(msgspec.to_builtins(value, enc_hook=_opened))
     return json
+
+
+def _opened(value: Any) -> Any:
+    return _pydantic.encode(value) if _pydantic.owns(type(value)) else None
 
 
 def for_export(value: Any) -> bytes:
@@ -46,6 +53,8 @@ def _with_text(value: Any) -> Any:
         return _with_text(msgspec.msgpack.decode(value))
     if isinstance(value, msgspec.msgpack.Ext):
         return bytes(value.data)
+    if _pydantic.is_model(type(value)):
+        return _with_text(_pydantic.encode(value))
     # What needs no change stays the same object, since a record may leave that out as its default.
     if isinstance(value, list | tuple | set | frozenset):
         items = [*map(_with_text, value)]
@@ -72,13 +81,3 @@ def _may_not_be_finite(value: Any) -> bool:
         return bool(_NOT_FINITE.search(msgspec.msgpack.encode(value)))
     except (OverflowError, TypeError, ValueError):
         return True
-
-
-def _check_floats(value: Any) -> None:
-    if isinstance(value, float) and not math.isfinite(value):
-        raise ValueError(
-            f"JSON has no `{value}`, so it cannot be an argument, a result or an event"
-        )
-    if isinstance(value, dict | list | tuple):
-        for part in value.values() if isinstance(value, dict) else value:
-            _check_floats(part)

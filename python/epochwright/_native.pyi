@@ -13,6 +13,7 @@ def is_running() -> bool: ...
 def key() -> str: ...
 def now() -> int: ...
 def random() -> int: ...
+def run_memory() -> dict[object, Any]: ...
 def delete() -> None: ...
 def emit(topic: str, json: bytes) -> None: ...
 def cancel_timer(name: str) -> None: ...
@@ -64,6 +65,7 @@ class Field:
         codec: object,
         watch: Callable[[Any], tuple[Any, list[None]]] | None,
         is_sealed: bool,
+        is_final: bool,
         converters: list[Callable[[bytes, bool], bytes]],
         check_parts: Callable[[bytes, Any], None],
     ) -> None: ...
@@ -92,11 +94,13 @@ class Function:
         entity: str,
         name: str,
         internal: bool,
+        read_only: bool,
         instance: object,
         method: Callable[..., Any],
         decode_arguments: Callable[[bytes], Any],
         unpack_arguments: Callable[[Any], tuple[Any, ...]],
         encode_result: Callable[[Any], bytes],
+        is_result_constrained: bool,
         decode_result: Callable[[bytes], Any],
         arguments_shape: str,
     ) -> None: ...
@@ -134,7 +138,7 @@ class Cache:
     def __init__(
         self,
         function: Callable[..., Any],
-        is_identical: Callable[[Any, Any], bool],
+        are_alike: Callable[[Any, Any], bool],
         max_size: int | None,
         is_typed: bool,
     ): ...

@@ -13,7 +13,8 @@ from enum import Enum
 from typing import Any
 from uuid import UUID
 
-from ._stored import is_identical, member_names
+from ._hints import member_names
+from ._stored import is_identical
 
 _SEQUENCES = (list, tuple)
 _SETS = (set, frozenset)

@@ -24,9 +24,23 @@ _dropped_calls: dict[int, tuple[CodeType, dict[int, str]]] = {}
 
 class _Reference:
     __slots__ = ("key",)
+    _entity: type
 
     def __init__(self, key: str) -> None:
         self.key = key
+
+    def __eq__(self, other: Any) -> bool:
+        """The entity's own `self` counts as a reference to it."""
+        return (
+            self.key == other.key if type(other) in (type(self), self._entity) else NotImplemented
+        )
+
+    def __hash__(self) -> int:
+        # A class hashes by its address, which would give a set another order in each process.
+        return hash((type(self).__name__, self.key))
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.key!r})"
 
     def __getattr__(self, name: str) -> Any:
         raise AttributeError(
@@ -35,13 +49,14 @@ class _Reference:
         )
 
 
-def reference_type(name: str, functions: Collection["Function"]) -> type[_Reference]:
+def reference_type(entity: type, functions: Collection["Function"]) -> type[_Reference]:
     methods = {
         f.name: _caller(f, result_used=False) if f.result_type is NoneType else _Choice(f)
         for f in functions
     }
     by_name = {f.name: f for f in functions}
-    return type(name, (_Reference,), {"__slots__": (), "_functions": by_name, **methods})
+    members = {"__slots__": (), "_entity": entity, "_functions": by_name, **methods}
+    return type(entity.__name__, (_Reference,), members)
 
 
 def _caller(function: "Function", result_used: bool) -> Callable[..., Any]:
@@ -89,11 +104,11 @@ def dropped_calls(code: CodeType) -> dict[int, str]:
     return {
         lookup.offset: lookup.argval
         for index, lookup in enumerate(instructions)
-        if _looks_up_method(lookup) and _is_discarded(instructions, index + 1)
+        if looks_up_method(lookup) and _is_discarded(instructions, index + 1)
     }
 
 
-def _looks_up_method(instruction: dis.Instruction) -> bool:
+def looks_up_method(instruction: dis.Instruction) -> bool:
     pushes_self = instruction.opname == "LOAD_ATTR" and _growth(instruction) == 1
     return pushes_self or instruction.opname == "LOAD_METHOD"
 

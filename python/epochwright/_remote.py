@@ -7,6 +7,7 @@ import msgspec
 
 from ._declaration import declare, to_json
 from ._entity import Entity
+from ._json import as_arguments
 from ._set_order import with_sorted_sets
 
 
@@ -17,6 +18,10 @@ class Call(NamedTuple):
     arguments: bytes
     decode_result: Callable[[bytes], Any]
     read_only: bool = False
+
+
+def _sorted_json(arguments: Any) -> bytes:
+    return to_json(with_sorted_sets(arguments), as_arguments)
 
 
 class Remote:
@@ -30,13 +35,22 @@ class Remote:
         self._key = key
         self._send = send
 
+    def _identity(self) -> tuple[str, str]:
+        return self._entity if isinstance(self._entity, str) else self._entity._name, self._key
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Remote) and self._identity() == other._identity()
+
+    def __hash__(self) -> int:
+        return hash(self._identity())
+
     def __getattr__(self, name: str) -> Callable[..., Any]:
         if name.startswith("_"):
             raise AttributeError(name)
         entity, key, send = self._entity, self._key, self._send
         if isinstance(entity, str):
             return lambda **named: send(
-                Call(entity, key, name, to_json(with_sorted_sets(named)), msgspec.json.decode)
+                Call(entity, key, name, _sorted_json(named), msgspec.json.decode)
             )
         function = declare(entity).get(name)
         if function is None:
@@ -47,7 +61,7 @@ class Remote:
             text = function.encode_arguments(*args, **named)
             if b"[" not in text:
                 return text
-            return to_json(with_sorted_sets(function.arguments_type(*args, **named)))
+            return _sorted_json(function.arguments_type(*args, **named))
 
         return lambda *args, **named: send(
             Call(entity._name, key, name, encode(*args, **named), decode, function.read_only)

@@ -13,6 +13,8 @@ from typing import Any, TypeVar
 import msgspec
 
 from . import _native, _stored
+from ._constraints import check_part
+from ._declared import Declared
 from ._shape import shape
 
 T = TypeVar("T")
@@ -61,7 +63,7 @@ def converter(
 ) -> Callable[[bytes, bool], bytes]:
     """From a value that was stored before the first of these to its encoding after the last."""
     old_type = _old_type(conversions[0])
-    decode, old_shape = msgspec.msgpack.Decoder(old_type).decode, shape(old_type)
+    decode, old_shape = _stored.decoder(old_type), shape(old_type)
 
     def convert(stored: bytes, check_parts: bool) -> bytes:
         value = decode(stored)
@@ -78,7 +80,8 @@ def _old_type(conversion: Conversion) -> Any:
     if not inspect.isfunction(conversion):
         return Any
     parameter = next(iter(inspect.signature(conversion).parameters), "")
-    return typing.get_type_hints(conversion, include_extras=True).get(parameter, Any)
+    hint = typing.get_type_hints(conversion, include_extras=True).get(parameter, Any)
+    return Declared(f"{conversion.__name__}({parameter})", hint).hint
 
 
 def shapes(
@@ -86,6 +89,20 @@ def shapes(
 ) -> list[str]:
     """The shape of each type that a field has had, oldest first. `[]` is that of a plain type."""
     return [shape(it, key_parts) or "[]" for it in (*map(_old_type, conversions), hint)]
+
+
+def upgrade_check(where: str, hint: Any) -> Callable[[bytes, Any], None]:
+    """It raises unless stored bytes, and the value that they decode to, fit a new version."""
+    declared = Declared(where, hint, is_stored_already=True)
+    decode, own_shape = _stored.decoder(declared.hint), shape(declared.hint)
+
+    def check(stored: bytes, value: Any) -> None:
+        refuse_lost_parts(stored, value, own_shape)
+        if declared.check:
+            if not _stored.is_identical(value, check_part(declared.check, decode(stored))):
+                raise ValueError("a validator would change it")
+
+    return check
 
 
 def refuse_lost_parts(stored: bytes, value: Any, shape: str = "") -> None:

@@ -4,12 +4,12 @@ The cluster compares a repeated call's arguments as JSON, where a set is an arra
 differs between processes, and between equal sets that were filled in different orders.
 """
 
-import copy
-import dataclasses
 import operator
 from typing import Any
 
 import msgspec
+
+from ._stored import with_members
 
 _PLAIN = frozenset((str, int, float, bool, bytes, type(None)))
 
@@ -33,21 +33,4 @@ def with_sorted_sets(value: Any) -> Any:
     if isinstance(value, dict):
         members = {name: with_sorted_sets(member) for name, member in value.items()}
         return value if all(map(operator.is_, members.values(), value.values())) else members
-    record = value
-    for name in _field_names(value):
-        member = getattr(value, name, None)
-        if (in_order := with_sorted_sets(member)) is not member:
-            record = copy.copy(value) if record is value else record
-            if isinstance(record, msgspec.Struct):
-                msgspec.structs.force_setattr(record, name, in_order)
-            else:
-                object.__setattr__(record, name, in_order)
-    return record
-
-
-def _field_names(value: Any) -> list[str]:
-    if isinstance(value, msgspec.Struct):
-        return list(value.__struct_fields__)
-    if dataclasses.is_dataclass(value):
-        return [field.name for field in dataclasses.fields(value)]
-    return [field.name for field in getattr(value, "__attrs_attrs__", ())]
+    return with_members(value, with_sorted_sets)

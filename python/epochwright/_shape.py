@@ -11,7 +11,7 @@ import msgspec
 from msgspec import inspect as kinds
 
 from . import _stored
-from ._hashing import class_of
+from ._hashing import class_of, type_info
 
 _RECORDS = (kinds.StructType, kinds.DataclassType, kinds.NamedTupleType, kinds.TypedDictType)
 #: A type needs a shape if one of its nodes has one of these parts.
@@ -26,7 +26,7 @@ def shape(hint: Any, key_parts: Sequence[type] = ()) -> str:
     A sorted map gives the types of its keys' parts too, since a `datetime` is stored as an `int`.
     """
     nodes = _Nodes()
-    nodes.index(kinds.type_info(hint))
+    nodes.index(type_info(hint))
     if key_parts:
         nodes.all[0]["key_parts"] = [part.__name__ for part in key_parts]
     has_meaning = any(node.keys() & {*_MEANINGS, "key_parts"} for node in nodes.all)
@@ -36,7 +36,7 @@ def shape(hint: Any, key_parts: Sequence[type] = ()) -> str:
 def arguments_shape(arguments: type[msgspec.Struct]) -> str:
     """That of a function's arguments, which timers hold. Their defaults are its own affair."""
     nodes = _Nodes()
-    nodes.index(kinds.type_info(arguments))
+    nodes.index(type_info(arguments))
     for member in nodes.all[0]["records"][0]["members"]:
         member.pop("default", None)
     has_meaning = any(node.keys() & {*_MEANINGS, "float_bits", "is_set"} for node in nodes.all[1:])

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
-from . import _native
+from . import _native, _pydantic
 from ._hashing import all_parts, class_of
 
 
@@ -43,18 +43,19 @@ def check_records(where: str, hint: Any) -> None:
     for kind in all_parts(hint):
         if isinstance(kind, kinds.StructType | kinds.DataclassType | kinds.NamedTupleType):
             for member in kind.fields:
-                if is_mutable(member.default):
+                if is_mutable(member.default) or _pydantic.is_model(type(member.default)):
                     raise TypeError(
                         f"{where}: all keys would share the default of {kind.cls.__name__}."
                         f"{member.name}; give it a `default_factory`, or an immutable default"
                     )
-        if isinstance(kind, kinds.StructType | kinds.DataclassType):
+        is_record = isinstance(kind, kinds.StructType | kinds.DataclassType)
+        if is_record and not _pydantic.is_model(class_of(kind)):
             bases = class_of(kind).__mro__
             hinted = {name for base in bases for name in inspect.get_annotations(base)}
             for name, value in (member for base in bases for member in vars(base).items()):
                 if name not in hinted and not name.startswith("__") and is_mutable(value):
                     raise TypeError(
-                        f"{where}: {kind.cls.__name__}.{name} needs a type hint. Without one it is "
+                        f"{where}: {bases[0].__name__}.{name} needs a type hint. Without one it is "
                         "not stored, and all keys share it. If it is a constant, give it the hint "
                         "`ClassVar`"
                     )

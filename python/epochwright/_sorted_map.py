@@ -6,7 +6,7 @@ read is a copy, so a change to it would be lost. That is why only immutable valu
 
 import dataclasses
 import typing
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
 
@@ -14,8 +14,9 @@ import msgspec
 from msgspec import inspect as kinds
 
 from . import _native, _schema, _stored
+from ._declared import Declared
 from ._entity import START_OF_TIME
-from ._shape import shape
+from ._hashing import type_info
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -123,10 +124,11 @@ class SortedMap(Generic[K, V]):
         return Range(self._storage, low, None if stop is None else self._storage.encode_key(stop))
 
     def prefix(self, *parts: object) -> "Range[K, V]":
-        """The range of the entries whose keys are tuples that begin with these parts."""
-        low = self._storage.encode_prefix(parts)
-        # No part begins with this byte.
-        return Range(self._storage, low, low + b"\xff")
+        """The range of the entries whose keys begin with this text, or with these bytes.
+
+        If the keys are tuples, it takes their first parts, and each must match as a whole.
+        """
+        return Range(self._storage, *self._storage.prefix_bounds(parts))
 
     def _look_up(self, key: K) -> bytes | None:
         low = self._storage.encode_key(key)
@@ -184,22 +186,24 @@ class Storage:
         where: str,
         instance: object,
         schema: dict[str, Any],
-        types: tuple[Any, Any],
+        types: tuple[Declared, Declared],
+        check_stored: Callable[[bytes, Any], None],
         convert: Sequence[_schema.Conversion],
     ) -> None:
         self.name = schema["name"]
-        key, self.value_type = kinds.type_info(types[0]), types[1]
+        self._key_type, self.value_type = types[0], types[1].hint
+        key = _bare(type_info(self._key_type.hint))
         self._is_tuple = isinstance(key, kinds.TupleType)
-        parts = key.item_types if isinstance(key, kinds.TupleType) else (key,)
+        parts = [*map(_bare, key.item_types)] if isinstance(key, kinds.TupleType) else [key]
         if not parts or any(type(part) not in _PART_TYPES for part in parts):
             raise TypeError(
                 f"{where}: a key is an int, a str, a bool, bytes, a datetime, or a tuple of these"
             )
         self._parts = [_PART_TYPES[type(part)] for part in parts]
-        self._codec = _stored.Codec(self.value_type)
+        self._codec = _stored.Codec(self.value_type, types[1].check)
         self._decode = self._codec.decode
         self._converters = [_schema.converter(convert[n:], _encode) for n in range(len(convert))]
-        self._shape = shape(self.value_type)
+        self._check_stored = check_stored
         self.shapes = _schema.shapes(self.value_type, convert, self._parts)
         self._version = bytes([len(convert)])
         self.native = _native.MapField(
@@ -225,12 +229,25 @@ class Storage:
     def encode_new_key(self, key: Any) -> bytes:
         """A time is read back in UTC, where it may be outside the years that a `datetime` has."""
         encoded = self.encode_key(key)
-        if datetime in self._parts:
+        if (is_constrained := self._key_type.is_constrained) or datetime in self._parts:
             try:
-                self._decode_key(encoded)
+                read = self._decode_key(encoded)
+                if is_constrained and self._key_type.validated(read) != read:
+                    raise ValueError("a validator would change the key")
             except _CODEC_ERRORS as error:
                 self._refuse(error)
         return encoded
+
+    def prefix_bounds(self, parts: tuple[Any, ...]) -> tuple[bytes, bytes]:
+        low = self.encode_prefix(parts)
+        if self._is_tuple or not parts:
+            # No part begins with this byte.
+            return low, low + b"\xff"
+        if self._parts[0] not in (str, bytes):
+            raise TypeError(f"`{self.name}.prefix` needs str, bytes or tuple keys; use `range`")
+        # The last byte only ends the text. The first says what kind it is, and is never 0xff.
+        stem = low[:-1].rstrip(b"\xff")
+        return low[:-1], stem[:-1] + bytes([stem[-1] + 1])
 
     def encode_prefix(self, parts: tuple[Any, ...]) -> bytes:
         if len(parts) > len(self._parts):
@@ -277,7 +294,7 @@ class Storage:
 
     def _check_value(self, stored: bytes) -> None:
         converted = self._convert(stored, True)
-        _schema.refuse_lost_parts(converted, self._decode(converted), self._shape)
+        self._check_stored(converted, self._decode(converted))
 
     def _refuse(self, problem: object) -> NoReturn:
         _abort("bad_field", f"the field `{self.name}` cannot hold this: {problem}")
@@ -288,6 +305,10 @@ class Storage:
             f"the stored field `{self.name}` does not fit its type in this version of the "
             f"application ({problem}); restore the old type, or give the field a conversion",
         )
+
+
+def _bare(kind: kinds.Type) -> kinds.Type:
+    return kind.type if isinstance(kind, kinds.Metadata) else kind
 
 
 def _stored_part(kind: type, part: Any) -> Any:

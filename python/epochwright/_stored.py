@@ -21,30 +21,34 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
-from . import _native
+from . import _native, _pydantic
+from ._constraints import Check, check_part
 from ._hashing import all_parts
+from ._hints import member_names
 
 ERRORS = (TypeError, ValueError, OverflowError, msgspec.MsgspecError)
-_encode = msgspec.msgpack.Encoder().encode
+_encode = msgspec.msgpack.Encoder(enc_hook=_pydantic.encode).encode
 
 
 class Codec:
     """Stores the values of one type."""
 
-    def __init__(self, hint: Any) -> None:
-        self.decode: Callable[[bytes], Any] = msgspec.msgpack.Decoder(hint).decode
+    def __init__(self, hint: Any, check: Check | None) -> None:
+        self.decode = decode = decoder(hint)
+        #: Only a write needs the check, since what is stored has passed it.
+        self._read_back = (lambda stored: check_part(check, decode(stored))) if check else decode
         self._has_datetime = any(isinstance(kind, kinds.DateTimeType) for kind in all_parts(hint))
 
     def store(self, value: Any) -> tuple[bytes, Any]:
         """The value's encoding, and what that decodes to. Raises if that is not the same."""
         try:
-            _comparer.check(value, read := self.decode(stored := _encode(value)))
+            _comparer.check(value, read := self._read_back(stored := _encode(value)))
             return stored, read
         except ERRORS:
             if not self._has_datetime:
                 raise
         # Looking for offsets is slow, and most datetimes are in UTC.
-        _comparer.check(value, read := self.decode(stored := encode(value)))
+        _comparer.check(value, read := self._read_back(stored := encode(value)))
         return stored, read
 
     def is_unchanged(self, value: Any, read: Any, stored: bytes) -> bool:
@@ -56,6 +60,10 @@ class Codec:
             return encode(value) == stored and self.store(value)[0] == stored
         except ERRORS:
             return False
+
+
+def decoder(hint: Any) -> Callable[[bytes], Any]:
+    return msgspec.msgpack.Decoder(hint, dec_hook=_pydantic.decode).decode
 
 
 def encode(value: Any) -> bytes:
@@ -84,26 +92,24 @@ def _with_offsets(value: Any) -> Any:
 
 def with_members(value: Any, change: Callable[[Any], Any]) -> Any:
     """A copy of a record with each member changed, or the value itself if none is."""
-    copied = value
+    changes = {}
     for name in member_names(type(value)):
         part = getattr(value, name, None)
         if (new := change(part)) is not part:
-            copied = copy.copy(value) if copied is value else copied
-            is_struct = isinstance(value, msgspec.Struct)
-            (msgspec.structs.force_setattr if is_struct else object.__setattr__)(copied, name, new)
+            changes[name] = new
+    return replaced(value, changes) if changes else value
+
+
+def replaced(record: Any, changes: dict[str, Any]) -> Any:
+    """A copy with other members, for which none of the record's code runs."""
+    copied, is_struct = copy.copy(record), isinstance(record, msgspec.Struct)
+    for name, new in changes.items():
+        (msgspec.structs.force_setattr if is_struct else object.__setattr__)(copied, name, new)
     return copied
 
 
 def _are_same(items: Any, others: Any) -> bool:
     return all(item is other for item, other in zip(items, others, strict=True))
-
-
-def member_names(kind: Any) -> list[str]:
-    """Those of a struct, a dataclass or an `attrs` class. Other types have none."""
-    if dataclasses.is_dataclass(kind):
-        return [member.name for member in dataclasses.fields(kind)]
-    attributes = getattr(kind, "__attrs_attrs__", ())
-    return [*getattr(kind, "__struct_fields__", ()), *(member.name for member in attributes)]
 
 
 class _Splitters(dict[type, Callable[[Any], Any] | None]):
@@ -124,6 +130,8 @@ class _Splitters(dict[type, Callable[[Any], Any] | None]):
             split = type
         elif kind is MethodType:
             split = operator.attrgetter("__func__", "__self__")
+        elif _pydantic.is_model(kind):
+            split = functools.partial(_model_attributes, names)
         elif names or dataclasses.is_dataclass(kind):
             split = functools.partial(_attributes, names)
         elif kind.__eq__ is object.__eq__:
@@ -136,7 +144,9 @@ def _clock_and_zone(value: datetime | time) -> tuple[object, ...]:
     if (zone := value.tzinfo) is None:
         return value.isoformat(), value.fold
     # A zone whose offset varies has no name without a time.
-    return value.isoformat(), zone.utcoffset(None), zone.tzname(None) or repr(zone)
+    name = zone.tzname(None) or repr(zone)
+    # Pydantic names an offset `+02:00`, and Python `UTC+02:00`.
+    return value.isoformat(), zone.utcoffset(None), name.removeprefix("UTC")
 
 
 def _attributes(names: list[str], value: Any) -> dict[str, Any]:
@@ -154,6 +164,11 @@ def _attributes(names: list[str], value: Any) -> dict[str, Any]:
         for name in sorted(found)
         if not isinstance(getattr(kind, name, None), functools.cached_property)
     }
+
+
+def _model_attributes(names: list[str], value: Any) -> dict[str, Any]:
+    """Every member of a model is stored, so all count as set when it is read."""
+    return _attributes(names, value) | {"__pydantic_fields_set__": None}
 
 
 def _attributes_and_state(value: Any) -> dict[str, Any]:

@@ -14,6 +14,9 @@ from typing import Any
 
 import msgspec
 
+from ._hints import member_names
+from ._pydantic import is_model
+
 _CHANGING_METHODS = """
     __delitem__ __iadd__ __iand__ __imul__ __ior__ __isub__ __ixor__ __setitem__ add append clear
     difference_update discard extend insert intersection_update pop popitem remove reverse
@@ -56,10 +59,10 @@ def _watch(value: Any, changes: Changes) -> Any:
             msgspec.structs.force_setattr(value, name, _watch(getattr(value, name), changes))
         if not kind.__struct_config__.frozen:
             _watch_record(value, changes)
-    elif dataclasses.is_dataclass(value):
-        for part in dataclasses.fields(value):
-            object.__setattr__(value, part.name, _watch(getattr(value, part.name), changes))
-        if not kind.__dataclass_params__.frozen:
+    elif dataclasses.is_dataclass(value) or is_model(kind):
+        for name in member_names(kind):
+            object.__setattr__(value, name, _watch(getattr(value, name), changes))
+        if is_model(kind) or not kind.__dataclass_params__.frozen:
             _watch_record(value, changes)
     return value
 

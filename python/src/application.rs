@@ -239,6 +239,7 @@ impl epochwright_engine::Application for Functions {
                     key: invocation.key,
                     scope,
                     fields: Fields::default(),
+                    has_effects: false,
                     stop: None,
                     printed: Default::default(),
                 };

@@ -1,76 +1,97 @@
-//! Makes `functools` caches invisible to the application's functions.
+//! A `functools` cache that carries nothing from one run of a function to another.
 //!
-//! A full cache saves recursion, so a call could fit the limit only after other calls had run. Here
-//! each result is computed with a recursion limit of its own, and only the nesting of cached calls is
-//! limited. A result remembers its *height*, which is how deeply such calls nested below it, and using
-//! it counts as computing it would. Counting the whole height would break the usual loop that fills a
-//! cache from the bottom up. So a tall result counts for less, and lasts only until its function ends.
+//! A cached function may read an entity, and its caller may change its result. So what is computed
+//! inside a run goes into a table of that run, and ends with it. A run also sees what was computed
+//! outside functions, as while the application loaded, and cannot change that table.
 //!
-//! Equal arguments may differ, as one instant does in two time zones. Which came first depends on the
-//! worker, so what a function has computed is used again only for identical arguments.
-//!
-//! Outside functions, as while the application loads, this is an ordinary cache.
+//! Equal arguments may differ, as one instant does in two time zones. So a run uses a result only
+//! if its arguments are alike too. Outside functions this is an ordinary cache.
 
 use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyInt, PyString, PyTuple};
+use pyo3::types::{PyDict, PyInt, PyList, PyString, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, intern};
 
 use crate::frame::is_running;
 use crate::recursion::{is_limit_raised, reach_limit, uncounted, with_full_limit};
 
+/// In a function, each result is computed with a recursion limit of its own, up to this depth.
 const MAX_NESTING: u32 = 1000;
-/// Most recursions stay below this, and a loop that fills a cache still has room for large steps.
-const TALL: u32 = 400;
 /// Eight times the usual, and within what Linux leaves free below the main thread's stack.
 const MAIN_STACK_BYTES: i64 = 64 << 20;
 
 type Arguments<'a, 'py> = (&'a Bound<'py, PyTuple>, Option<&'a Bound<'py, PyDict>>);
-/// A result, its height, and its own key if an equal one will not do.
-type Entry<'py> = (Bound<'py, PyAny>, u32, Option<Bound<'py, PyTuple>>);
 
 thread_local! {
     /// How many cached calls the running function is inside.
     static DEPTH: Cell<u32> = const { Cell::new(0) };
-    /// Of the result that is being computed, so far.
-    static HEIGHT: Cell<u32> = const { Cell::new(0) };
-    /// The running function's tables of tall results, by cache.
-    static TALL_TABLES: RefCell<Option<Py<PyDict>>> = const { RefCell::new(None) };
+    static RUN_MEMORY: RefCell<Option<Py<PyDict>>> = const { RefCell::new(None) };
 }
 
-/// While this lives, its thread is inside no cached call, and has no tall results.
-pub(crate) struct OwnNesting(u32, u32, Option<Py<PyDict>>);
+/// While this lives, its thread has a [`run_memory`] of its own, which starts empty.
+pub(crate) struct OwnMemory(Option<Py<PyDict>>, u32);
 
-impl OwnNesting {
+impl OwnMemory {
     pub(crate) fn begin() -> Self {
-        Self(DEPTH.take(), HEIGHT.take(), TALL_TABLES.take())
+        Self(RUN_MEMORY.take(), DEPTH.take())
     }
 }
 
-impl Drop for OwnNesting {
+impl Drop for OwnMemory {
     fn drop(&mut self) {
-        DEPTH.set(self.0);
-        HEIGHT.set(self.1);
-        drop(TALL_TABLES.replace(self.2.take()));
+        DEPTH.set(self.1);
+        drop(RUN_MEMORY.replace(self.0.take()));
     }
 }
 
-/// Its tables map keys to entries. With a size, they are ordered by their last use.
+/// A dict that only the present run sees, and that is dropped when the run ends.
+#[pyfunction]
+pub(crate) fn run_memory(py: Python<'_>) -> Bound<'_, PyDict> {
+    assert!(is_running(), "nothing would drop it");
+    let memory = RUN_MEMORY.take().map_or_else(|| PyDict::new(py), |it| it.into_bound(py));
+    RUN_MEMORY.set(Some(memory.clone().unbind()));
+    memory
+}
+
+#[pyclass(frozen, module = "epochwright._native")]
+struct Table {
+    /// From a key to a list of the equal keys, each with its result. With a size, it is ordered by
+    /// their last use.
+    entries: Py<PyDict>,
+    hits: AtomicU64,
+    misses: AtomicU64,
+    was_cleared: AtomicBool,
+}
+
+#[pymethods]
+impl Table {
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.entries)
+    }
+}
+
+impl Table {
+    fn empty(py: Python<'_>, max_size: Option<usize>) -> PyResult<Bound<'_, Self>> {
+        let entries = match max_size {
+            Some(_) => py.import("collections")?.call_method0("OrderedDict")?.cast_into()?,
+            None => PyDict::new(py),
+        };
+        let (hits, misses, was_cleared) = Default::default();
+        Bound::new(py, Self { entries: entries.unbind(), hits, misses, was_cleared })
+    }
+}
+
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Cache {
     function: Py<PyAny>,
-    /// Compares two keys.
-    is_identical: Py<PyAny>,
+    /// Compares two equal arguments.
+    are_alike: Py<PyAny>,
     max_size: Option<usize>,
     is_typed: bool,
     /// What was computed outside functions.
-    loaded: Py<PyDict>,
-    /// What was computed inside them, and is not tall.
-    shared: Py<PyDict>,
-    hits: AtomicU64,
-    misses: AtomicU64,
+    loaded: Py<Table>,
 }
 
 #[pymethods]
@@ -78,20 +99,12 @@ impl Cache {
     #[new]
     fn new(
         function: Bound<'_, PyAny>,
-        is_identical: Py<PyAny>,
+        are_alike: Py<PyAny>,
         max_size: Option<usize>,
         is_typed: bool,
     ) -> PyResult<Self> {
-        Ok(Self {
-            loaded: new_table(function.py(), max_size)?.unbind(),
-            shared: new_table(function.py(), max_size)?.unbind(),
-            function: function.unbind(),
-            is_identical,
-            max_size,
-            is_typed,
-            hits: AtomicU64::new(0),
-            misses: AtomicU64::new(0),
-        })
+        let loaded = Table::empty(function.py(), max_size)?.unbind();
+        Ok(Self { function: function.unbind(), are_alike, max_size, is_typed, loaded })
     }
 
     #[pyo3(signature = (*args, **kwargs))]
@@ -101,41 +114,48 @@ impl Cache {
         kwargs: Option<&Bound<'py, PyDict>>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, cache) = (this.py(), this.get());
-        let key = Self::key(this, (args, kwargs))?;
-        let found = Self::find(this, &key)?;
-        if is_running() {
-            return Self::use_in_function(this, &key, found, (args, kwargs));
-        }
-        if let Some((result, ..)) = found {
+        let (key, table) = (Self::key(this, (args, kwargs))?, Self::own_table(this)?);
+        if let Some(result) = cache.find(&table, &key)? {
             return Ok(result);
         }
-        make_room_on_the_stack(py);
-        let result = uncounted(py, || cache.compute(py, (args, kwargs)))?;
-        cache.keep(cache.loaded.bind(py), &key, (result.clone(), 0, None))?;
+        let (compute, depth) = (|| cache.function.bind(py).call(args, kwargs), DEPTH.get());
+        let result = if !is_running() {
+            make_room_on_the_stack(py);
+            uncounted(py, compute)
+        } else if depth < MAX_NESTING {
+            DEPTH.set(depth + 1);
+            let result = with_full_limit(py, compute);
+            DEPTH.set(depth);
+            result
+        } else {
+            Err(reach_limit())
+        }?;
+        cache.keep(table.get(), &key, &result)?;
         Ok(result)
     }
 
-    /// Its hits, its misses, its largest size and its size.
+    /// Its hits, its misses, its largest size and its size. In a function, they are those of the run.
     fn info(this: &Bound<'_, Self>) -> PyResult<(u64, u64, Option<usize>, usize)> {
-        let size = Self::tables(this)?.iter().flatten().map(|table| table.len()).sum();
-        let Self { hits, misses, max_size, .. } = this.get();
-        Ok((hits.load(Relaxed), misses.load(Relaxed), *max_size, size))
+        let table = Self::own_table(this)?;
+        let Table { entries, hits, misses, .. } = table.get();
+        let size = entries.bind(this.py()).len();
+        Ok((hits.load(Relaxed), misses.load(Relaxed), this.get().max_size, size))
     }
 
     fn clear(this: &Bound<'_, Self>) -> PyResult<()> {
-        for table in Self::tables(this)?.iter().flatten() {
-            table.call_method0("clear")?;
-        }
-        this.get().hits.store(0, Relaxed);
-        this.get().misses.store(0, Relaxed);
+        let table = Self::own_table(this)?;
+        let Table { entries, hits, misses, was_cleared } = table.get();
+        entries.call_method0(this.py(), "clear")?;
+        hits.store(0, Relaxed);
+        misses.store(0, Relaxed);
+        was_cleared.store(true, Relaxed);
         Ok(())
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
         visit.call(&self.function)?;
-        visit.call(&self.is_identical)?;
-        visit.call(&self.loaded)?;
-        visit.call(&self.shared)
+        visit.call(&self.are_alike)?;
+        visit.call(&self.loaded)
     }
 }
 
@@ -149,9 +169,6 @@ impl Cache {
         let (kwargs, is_typed) = (kwargs.filter(|it| !it.is_empty()), this.get().is_typed);
         if kwargs.is_none() && !is_typed {
             let only = (args.len() == 1).then(|| args.get_item(0)).transpose()?;
-            let is_plain = |it: &Bound<'_, PyAny>| {
-                it.is_exact_instance_of::<PyInt>() || it.is_exact_instance_of::<PyString>()
-            };
             return Ok(only.filter(is_plain).unwrap_or_else(|| args.clone().into_any()));
         }
         let mut parts: Vec<_> = args.iter().chain([this.clone().into_any()]).collect();
@@ -162,114 +179,93 @@ impl Cache {
         Ok(PyTuple::new(this.py(), parts)?.into_any())
     }
 
-    fn tables<'py>(this: &Bound<'py, Self>) -> PyResult<[Option<Bound<'py, PyDict>>; 3]> {
-        let (py, Self { loaded, shared, .. }) = (this.py(), this.get());
-        let tall = match TALL_TABLES.with_borrow(|it| it.as_ref().map(|it| it.bind(py).clone())) {
-            Some(tables) => tables.get_item(this)?.map(Bound::cast_into).transpose()?,
-            None => None,
-        };
-        let loaded = Some(loaded.bind(py)).filter(|it| !it.is_empty());
-        Ok([loaded.cloned(), Some(shared.bind(py).clone()), tall])
-    }
-
-    fn tall_table<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyDict>> {
-        if let [_, _, Some(table)] = Self::tables(this)? {
-            return Ok(table);
+    /// The table that new results go into: the run's, or else that of loading.
+    #[inline(never)]
+    fn own_table<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, Table>> {
+        let (py, cache) = (this.py(), this.get());
+        if !is_running() {
+            return Ok(cache.loaded.bind(py).clone());
         }
-        let py = this.py();
-        let tables = TALL_TABLES.take().map_or_else(|| PyDict::new(py), |it| it.into_bound(py));
-        TALL_TABLES.set(Some(tables.clone().unbind()));
-        let table = new_table(py, this.get().max_size)?;
-        tables.set_item(this, &table)?;
+        let memory = run_memory(py);
+        if let Some(table) = memory.get_item(this)? {
+            return Ok(table.cast_into()?);
+        }
+        let table = Table::empty(py, cache.max_size)?;
+        memory.set_item(this, &table)?;
         Ok(table)
     }
 
     #[inline(never)]
-    fn find<'py>(this: &Bound<'py, Self>, key: &Bound<'py, PyAny>) -> PyResult<Option<Entry<'py>>> {
-        let cache = this.get();
-        for table in Self::tables(this)?.iter().flatten() {
-            if let Some(entry) = table.get_item(key)? {
-                let entry: Entry<'py> = entry.extract()?;
-                if entry.2.as_ref().is_some_and(|own| !cache.are_identical(own, key)) {
-                    continue;
-                }
-                if cache.max_size.is_some() {
-                    // It fails if another thread has just dropped the entry.
-                    let _ = table.call_method1(intern!(this.py(), "move_to_end"), (key,));
-                }
-                cache.hits.fetch_add(1, Relaxed);
-                return Ok(Some(entry));
+    fn find<'py>(
+        &self,
+        own: &Bound<'py, Table>,
+        key: &Bound<'py, PyAny>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let table = own.get();
+        let mut found = self.find_in(table, key)?;
+        if found.is_some() && self.max_size.is_some() {
+            // It fails if another thread has just dropped the entry.
+            let _ = table.entries.call_method1(own.py(), intern!(own.py(), "move_to_end"), (key,));
+        }
+        if found.is_none() && !own.is(&self.loaded) && !table.was_cleared.load(Relaxed) {
+            found = self.find_in(self.loaded.get(), key)?;
+        }
+        if found.is_some() { &table.hits } else { &table.misses }.fetch_add(1, Relaxed);
+        Ok(found)
+    }
+
+    fn find_in<'py>(
+        &self,
+        table: &Table,
+        key: &Bound<'py, PyAny>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let Some(equal) = table.entries.bind(key.py()).get_item(key)? else { return Ok(None) };
+        for entry in equal.cast_into::<PyList>()? {
+            let (own_key, result): (Bound<'py, PyAny>, _) = entry.extract()?;
+            if !is_running() || self.are_alike(&own_key, key)? {
+                return Ok(Some(result));
             }
         }
-        cache.misses.fetch_add(1, Relaxed);
         Ok(None)
     }
 
-    fn are_identical(&self, one: &Bound<'_, PyTuple>, other: &Bound<'_, PyAny>) -> bool {
-        let compare = || self.is_identical.bind(one.py()).call1((one, other))?.is_truthy();
-        with_full_limit(one.py(), compare).unwrap_or(false)
-    }
-
-    fn compute<'py>(
-        &self,
-        py: Python<'py>,
-        (args, kwargs): Arguments<'_, 'py>,
-    ) -> PyResult<Bound<'py, PyAny>> {
-        self.function.bind(py).call(args, kwargs)
+    /// The two are known to be equal.
+    fn are_alike<'py>(&self, one: &Bound<'py, PyAny>, other: &Bound<'py, PyAny>) -> PyResult<bool> {
+        if one.is(other) || (is_plain(one) && is_plain(other)) {
+            return Ok(true);
+        }
+        let (Ok(parts), Ok(others)) = (one.cast_exact::<PyTuple>(), other.cast_exact::<PyTuple>())
+        else {
+            return self.are_alike.bind(one.py()).call1((one, other))?.is_truthy();
+        };
+        let mut pairs = parts.iter().zip(others);
+        pairs.try_fold(true, |so_far, (one, other)| Ok(so_far && self.are_alike(&one, &other)?))
     }
 
     #[inline(never)]
-    fn use_in_function<'py>(
-        this: &Bound<'py, Self>,
+    fn keep<'py>(
+        &self,
+        table: &Table,
         key: &Bound<'py, PyAny>,
-        found: Option<Entry<'py>>,
-        arguments: Arguments<'_, 'py>,
-    ) -> PyResult<Bound<'py, PyAny>> {
-        let (py, cache, depth, outer) = (this.py(), this.get(), DEPTH.get(), HEIGHT.get());
-        let count = |height: u32| HEIGHT.set(outer.max(TALL.min(height + 1)));
-        if depth + found.as_ref().map_or(0, |(_, height, _)| *height) >= MAX_NESTING {
-            return Err(reach_limit());
-        }
-        if let Some((result, height, _)) = found {
-            count(height);
-            return Ok(result);
-        }
-        DEPTH.set(depth + 1);
-        HEIGHT.set(0);
-        let result = with_full_limit(py, || cache.compute(py, arguments));
-        let height = HEIGHT.get();
-        DEPTH.set(depth);
-        // Also after an exception, which the caller may catch.
-        count(height);
-        let result = result?;
-        let table =
-            if height < TALL { cache.shared.bind(py).clone() } else { Self::tall_table(this)? };
-        cache.keep(&table, key, (result.clone(), height, key.cast().ok().cloned()))?;
-        Ok(result)
-    }
-
-    #[inline(never)]
-    fn keep(
-        &self,
-        table: &Bound<'_, PyDict>,
-        key: &Bound<'_, PyAny>,
-        entry: Entry<'_>,
+        result: &Bound<'py, PyAny>,
     ) -> PyResult<()> {
+        let entries = table.entries.bind(key.py());
+        if let Some(equal) = entries.get_item(key)? {
+            return equal.cast_into::<PyList>()?.append((key, result));
+        }
         // A dictionary's own operation would bypass an `OrderedDict`'s.
-        table.as_any().set_item(key, entry)?;
-        if self.max_size.is_some_and(|max| table.len() > max) {
+        entries.as_any().set_item(key, PyList::new(key.py(), [(key, result)])?)?;
+        if self.max_size.is_some_and(|max| entries.len() > max) {
             // It fails if another thread has just dropped that entry.
-            let _ = table.call_method1(intern!(table.py(), "popitem"), (false,));
+            let _ = entries.call_method1(intern!(key.py(), "popitem"), (false,));
         }
         Ok(())
     }
 }
 
-fn new_table(py: Python<'_>, max_size: Option<usize>) -> PyResult<Bound<'_, PyDict>> {
-    match max_size {
-        Some(_) => Ok(py.import("collections")?.call_method0("OrderedDict")?.cast_into()?),
-        None => Ok(PyDict::new(py)),
-    }
+/// Two equal values of these types cannot be told apart.
+fn is_plain(value: &Bound<'_, PyAny>) -> bool {
+    value.is_exact_instance_of::<PyInt>() || value.is_exact_instance_of::<PyString>()
 }
 
 /// A nested call takes more of the C stack here than in `functools`, and under a raised recursion

@@ -34,7 +34,9 @@ pub(crate) struct Field {
     watch: Option<Py<PyAny>>,
     /// Its type is immutable but has a record, which `force_setattr` could change all the same.
     is_sealed: bool,
-    /// Raises if a decoded value lacks a part of the stored one.
+    /// Its hint is `Final`.
+    is_final: bool,
+    /// Raises if a decoded value lacks a part of the stored one, or breaks a constraint.
     check_parts: Py<PyAny>,
     /// These three are the methods of a `Codec`, in `_stored.py`.
     store: Py<PyAny>,
@@ -45,13 +47,16 @@ pub(crate) struct Field {
 #[pymethods]
 impl Field {
     #[new]
-    #[pyo3(signature = (*, schema, default, codec, watch, is_sealed, converters, check_parts))]
+    #[pyo3(signature = (*, schema, default, codec, watch, is_sealed, is_final, converters,
+                        check_parts))]
+    #[allow(clippy::too_many_arguments)]
     fn new(
         schema: &[u8],
         default: Py<PyBytes>,
         codec: &Bound<'_, PyAny>,
         watch: Option<Py<PyAny>>,
         is_sealed: bool,
+        is_final: bool,
         converters: Vec<Py<PyAny>>,
         check_parts: Py<PyAny>,
     ) -> PyResult<Self> {
@@ -67,6 +72,7 @@ impl Field {
             default,
             watch,
             is_sealed,
+            is_final,
             check_parts,
             store: method("store")?,
             decode: method("decode")?,
@@ -96,7 +102,13 @@ impl Field {
         value: Py<PyAny>,
     ) -> PyResult<()> {
         Frame::with(|frame| {
-            this.get().begin_use(frame, entity)?;
+            let field = this.get();
+            if field.is_final {
+                let message =
+                    format!("the field `{}` is `Final`, so it cannot be assigned", field.name);
+                return Err(Stop::abort("bad_field", message));
+            }
+            field.begin_use(frame, entity)?;
             frame.fields.set(this, value);
             Ok(())
         })
@@ -274,6 +286,7 @@ impl Slot {
 #[derive(Default)]
 pub(crate) struct Fields {
     current: SmallVec<[Slot; 4]>,
+    pub(crate) has_written: bool,
     /// Mutable values that a call which came back has replaced. The function may still hold them.
     outdated: Vec<Slot>,
     /// The values of sealed fields that it has read or saved, until [`sealed_values`] takes them.
@@ -372,6 +385,7 @@ impl Fields {
                 let (bytes, read): (Py<PyBytes>, Py<PyAny>) =
                     store().map_err(|error| field.unfit(py, &error))?;
                 check_limit()?;
+                self.has_written = true;
                 scope.write(field.id, bytes.as_bytes(py));
                 field.ids[..field.converters.len()].iter().for_each(|id| scope.erase(FieldId(*id)));
                 (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);

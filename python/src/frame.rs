@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PyString, PyTuple};
 
 use crate::application::Functions;
-use crate::cache::OwnNesting;
+use crate::cache::OwnMemory;
 use crate::callers::Caller;
 use crate::field::Fields;
 use crate::interpreter::{NewContext, in_new_context, without_exception};
@@ -30,6 +30,8 @@ pub(crate) struct Frame<'a> {
     pub(crate) key: &'a str,
     pub(crate) scope: &'a mut dyn Scope,
     pub(crate) fields: Fields,
+    /// It has changed a sorted map or a timer, emitted an event, or deleted its entity.
+    pub(crate) has_effects: bool,
     /// The first stop, which decides the outcome.
     pub(crate) stop: Option<Stop>,
     pub(crate) printed: PartialLine,
@@ -63,7 +65,7 @@ impl Drop for Restore {
 /// not see the exception that its caller is handling.
 pub(crate) fn isolated<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     let _outer = Restore(RUNNING.replace(Running::Frameless));
-    let _nesting = OwnNesting::begin();
+    let _memory = OwnMemory::begin();
     with_full_limit(py, || in_new_context(py, || without_exception(py, run)))
 }
 
@@ -233,6 +235,7 @@ pub(crate) fn delete() -> PyResult<()> {
     Frame::with(|frame| {
         Caller::save(frame, None)?;
         frame.fields = Fields::default();
+        frame.has_effects = true;
         frame.scope.delete();
         Ok(())
     })
@@ -244,6 +247,7 @@ pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
         crate::function::check_json(json).map_err(|problem| {
             Stop::abort("bad_event", format!("the event's value is not JSON: {problem}"))
         })?;
+        frame.has_effects = true;
         frame.scope.emit(topic, json);
         Ok(())
     })
@@ -251,5 +255,8 @@ pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
 
 #[pyfunction]
 pub(crate) fn cancel_timer(name: &str) -> PyResult<()> {
-    Frame::with(|frame| epochwright_engine::cancel_timer(frame.scope, name))
+    Frame::with(|frame| {
+        frame.has_effects = true;
+        epochwright_engine::cancel_timer(frame.scope, name)
+    })
 }

@@ -12,6 +12,7 @@ use crate::frame::{Frame, isolated};
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Function {
     pub(crate) identity: epochwright_engine::Function,
+    read_only: bool,
     /// What the method gets as `self`.
     pub(crate) instance: Py<PyAny>,
     /// Bound to `instance`.
@@ -20,6 +21,8 @@ pub(crate) struct Function {
     decode_arguments: Py<PyAny>,
     unpack_arguments: Py<PyAny>,
     encode_result: Py<PyAny>,
+    /// Encoding a result checks it, so this one is encoded even if nobody uses it.
+    is_result_constrained: bool,
     decode_result: Py<PyAny>,
     /// A gateway's stand-in for [`Function::check`], which raises if that takes too long.
     pub(crate) limited_check: OnceLock<Py<PyAny>>,
@@ -29,29 +32,34 @@ pub(crate) struct Function {
 #[pymethods]
 impl Function {
     #[new]
-    #[pyo3(signature = (*, entity, name, internal, instance, method, decode_arguments,
-                        unpack_arguments, encode_result, decode_result, arguments_shape))]
+    #[pyo3(signature = (*, entity, name, internal, read_only, instance, method, decode_arguments,
+                        unpack_arguments, encode_result, is_result_constrained, decode_result,
+                        arguments_shape))]
     #[allow(clippy::too_many_arguments)]
     fn new(
         entity: String,
         name: String,
         internal: bool,
+        read_only: bool,
         instance: Py<PyAny>,
         method: Py<PyAny>,
         decode_arguments: Py<PyAny>,
         unpack_arguments: Py<PyAny>,
         encode_result: Py<PyAny>,
+        is_result_constrained: bool,
         decode_result: Py<PyAny>,
         arguments_shape: String,
     ) -> Self {
         let identity = epochwright_engine::Function { entity, name, internal };
         Self {
             identity,
+            read_only,
             instance,
             method,
             decode_arguments,
             unpack_arguments,
             encode_result,
+            is_result_constrained,
             decode_result,
             limited_check: OnceLock::new(),
             arguments_shape,
@@ -105,6 +113,7 @@ impl Function {
     ) -> PyResult<()> {
         Frame::with(|frame| {
             let function = frame.functions.id_of(this)?;
+            frame.has_effects = true;
             frame.scope.schedule(
                 name,
                 time,
@@ -135,8 +144,19 @@ impl Function {
             }
         };
         let result = self.method.bind(py).call1(arguments.cast::<PyTuple>()?)?;
-        Frame::with(|frame| frame.fields.save(py, frame.scope))?;
+        Frame::with(|frame| {
+            frame.fields.save(py, frame.scope)?;
+            if self.read_only && (frame.has_effects || frame.fields.has_written) {
+                let epochwright_engine::Function { entity, name, .. } = &self.identity;
+                let message = format!("{entity}.{name} is `@read_only`, but it changed something");
+                return Err(Stop::abort("not_read_only", message));
+            }
+            Ok(())
+        })?;
         if !invocation.result_used {
+            if self.is_result_constrained {
+                self.encode_result.bind(py).call1((result,))?;
+            }
             return Ok(Json::new());
         }
         let json = self.encode_result.bind(py).call1((result,))?;

@@ -88,7 +88,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         application::{Application, check_kept},
-        cache::Cache,
+        cache::{Cache, run_memory},
         client::Connection,
         collisions::{collides, json_entries},
         compare::Comparer,

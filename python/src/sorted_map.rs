@@ -64,10 +64,12 @@ impl MapField {
     }
 
     fn put(&self, key: &[u8], value: Option<&[u8]>) -> PyResult<()> {
+        Frame::if_running(|frame| frame.has_effects = true);
         self.with_scope(|scope, field| scope.put_entry(field, key, value))
     }
 
     fn clear(&self) -> PyResult<()> {
+        Frame::if_running(|frame| frame.has_effects = true);
         self.with_scope(|scope, field| scope.clear_entries(field))
     }
 }

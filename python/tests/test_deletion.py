@@ -24,18 +24,18 @@ class Note(Entity):
 
     @read_only
     def delete_in_a_read(self) -> None:
-        self.delete()
+        Note.delete(self)
 
     def restart(self) -> list[str]:
         old_tags = self.tags
-        self.delete()
+        Note.delete(self)
         old_tags.append("not stored")
         self.tags.append("new")
         return old_tags
 
     def delete_both(self, other: str, then_abort: bool = False) -> None:
         Note(other).delete()
-        self.delete()
+        Note.delete(self)
         if then_abort:
             raise Abort("undone")
 

@@ -175,9 +175,10 @@ def test_an_event_that_python_cannot_decode_does_not_block_the_next(text: str) -
     assert [it.value for it in kit.events("documents")] == [msgspec.Raw(text), "next"]
 
 
-def test_a_value_that_its_class_refuses_reaches_a_client_and_no_function() -> None:
+def test_a_value_that_its_class_refuses_reaches_no_client_and_no_function() -> None:
     relay = Kit(Relay).entity("relay", "a")
-    assert relay.sell_out() == {"left": 0}
+    with pytest.raises(Aborted, match="unreadable_result"):
+        relay.sell_out()
     with pytest.raises(Aborted, match="unreadable_arguments"):
         relay.order_nothing()
 

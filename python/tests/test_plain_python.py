@@ -243,16 +243,7 @@ def test_earlier_calls_do_not_help_a_function_that_remembers_its_results(functio
 def test_a_cache_still_helps_within_a_call_and_with_what_was_loaded() -> None:
     assert fan().evaluate("[remembered(n) for n in range(0, 5001, 100)][-1]") == 5000
     assert fan().evaluate("loaded(3500)") == 3500
-    assert fan().evaluate("remembered(3)") == 3
-    misses = remembered.cache_info().misses
-    assert fan().evaluate("remembered(3)") == 3 and remembered.cache_info().misses == misses
     assert pickle.loads(pickle.dumps(remembered)) is remembered
-
-
-def test_an_ordinary_recursion_is_remembered_between_calls() -> None:
-    fan().evaluate("remembered(350)")
-    misses = remembered.cache_info().misses
-    assert fan().evaluate("remembered(350)") == 350 and remembered.cache_info().misses == misses
 
 
 @pytest.mark.parametrize(
@@ -264,11 +255,9 @@ def test_an_ordinary_recursion_is_remembered_between_calls() -> None:
     ],
 )
 def test_a_cache_does_not_answer_for_an_argument_that_is_only_equal(values: str) -> None:
-    for at, value in enumerate(eval(values)):
-        assert fan().evaluate(f"shown([*({values})][{at}])") == repr(value)
-        misses = shown.cache_info().misses
-        fan().evaluate(f"shown([*({values})][{at}])")
-        assert shown.cache_info().misses == misses
+    twice = f"[shown(it) for _ in 'ab' for it in ({values})], shown.cache_info().misses"
+    expected = [*map(repr, eval(values))]
+    assert fan().evaluate(twice) == [expected * 2, len(expected)]
 
 
 def test_a_cache_that_a_function_makes_for_itself_is_the_usual_one() -> None:

@@ -61,7 +61,7 @@ class Cart(Entity):
         rest = ("s", b"b", True, date.min, self.now(), timedelta(1), UUID(int=1), Colour.RED)
         for n in range(count):
             notes, nan = frozenset({Part(n), Part(-n)}), float("nan")
-            self.items |= {Item(Part(n), Pair(n, None), notes, weight=nan, price=Decimal(nan))}
+            self.items |= {Item(Part(n), Pair(n, None), notes, weight=nan, price=Decimal(n))}
             self.plain.setdefault("a", set()).add(Plain(n, rest))
 
     def order(self, given: set[Part]) -> tuple[set[Part], list[int]]:
@@ -165,7 +165,8 @@ if sys.version_info < (3, 12):
 def test_a_set_that_hashes_by_address_is_refused(body: str, hint: Any) -> None:
     namespace: dict[str, Any] = {"Entity": Entity, "T": hint}
     exec(f"class Bad(Entity):\n {body}", namespace)
-    with pytest.raises(TypeError, match="different order in each process"):
+    problem = "does not fit" if hint == set[Careless] else "different order in each process"
+    with pytest.raises(TypeError, match=problem):
         Kit(namespace["Bad"])
 
 

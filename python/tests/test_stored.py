@@ -221,7 +221,7 @@ LEAVES: list[tuple[Any, list[Any], list[Any]]] = [
     (bytes, [b"", b"\xff"], [bytearray(b"a")]),
     (bool, [False, True], [1]),
     (float, [-0.0, 0.1, float("inf"), float("nan")], [2**53 + 1]),
-    (Decimal, [Decimal("1.50"), Decimal("-0"), Decimal("NaN")], [0.1, "1.5"]),
+    (Decimal, [Decimal("1.50"), Decimal("-0")], [0.1, "1.5", Decimal("NaN")]),
     (date, [date.min, date.max], ["2027-03-01"]),
     (timedelta, [timedelta(-1, 0, 1), timedelta(999)], ["P1D"]),
     (UUID, [UUID(int=7)], [str(UUID(int=7))]),

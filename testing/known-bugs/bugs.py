@@ -17,7 +17,6 @@ BUGS = [
     Bug("L10", "broker-goes-back-with-its-memory.py"),
     Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
-    Bug("W16", "recursion-limit-depends-on-a-deep-cache.py"),
     Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
     Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),
     Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),

@@ -262,6 +262,10 @@ impl Reads {
             (Step::Restart, _) => self.keep(read.restarted()),
             (Step::Shed, _) | (Step::Finish, None) => self.answer(read.waiter, &Answer::Shed),
             (Step::Finish, Some(Ok(_))) if writes => self.answer(read.waiter, &Answer::NotReadOnly),
+            // A function that is declared read-only may have found that out by itself.
+            (Step::Finish, Some(Err(abort))) if abort.code == "not_read_only" => {
+                self.answer(read.waiter, &Answer::NotReadOnly);
+            }
             (Step::Finish, Some(Ok(result))) => {
                 self.answer(read.waiter, &Answer::committed(position, &result));
             }

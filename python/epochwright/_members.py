@@ -1,0 +1,182 @@
+"""What an entity type's methods declare, under any inheritance, alias and decorator."""
+
+import dis
+import functools
+import gc
+import inspect
+import itertools
+import typing
+from collections.abc import Callable, Iterator
+from types import CodeType, FunctionType
+from typing import Any
+
+from . import _hints, _native
+from ._constraints import Invalid, check_part
+from ._declared import Declared
+from ._entity import INTERNAL_NAMES, Abort, Entity
+from ._reference import looks_up_method
+
+#: What the application wrote, by the `id` of what has taken its place in a class, which it keeps.
+_replaced: dict[int, tuple[Any, Any]] = {}
+#: For a function that has constraints: by entity type, the place and type of each, by name.
+_constrained: dict[Any, dict[type, dict[str, tuple[int, Declared]]]] = {}
+
+
+def written_members(entity: type) -> list[tuple[type, str, Any]]:
+    """Each member with its class and name, also those that are overridden. Bases come first."""
+    return [
+        (base, name, _replaced.get(id(member), (member,))[0])
+        for base in reversed(entity.__mro__)
+        if base not in (Entity, object)
+        for name, member in vars(base).items()
+    ]
+
+
+def _replace(cls: type, name: str, written: Any, replacement: Any) -> None:
+    _replaced[id(replacement)] = written, replacement
+    setattr(cls, name, replacement)
+
+
+def layers(member: Any) -> list[Any]:
+    """A member and all that it wraps, whether or not its decorators use `functools.wraps`."""
+    found = [member]
+    for layer in found:
+        if isinstance(layer, FunctionType):
+            held = [*gc.get_referents(*layer.__closure__ or ()), *(layer.__defaults__ or ())]
+            held += [*(layer.__kwdefaults__ or {}).values(), *vars(layer).values()]
+        elif _is_method_like(layer):
+            held = [*gc.get_referents(layer), *getattr(layer, "__dict__", {}).values()]
+        else:
+            held = []
+        found += [it for it in held if _is_method_like(it) and id(it) not in map(id, found)]
+    return found
+
+
+def _is_method_like(thing: Any) -> bool:
+    return not isinstance(thing, type) and (callable(thing) or hasattr(type(thing), "__get__"))
+
+
+def is_marked(member: Any, mark: str) -> bool:
+    return any(getattr(layer, "__dict__", {}).get(mark) is True for layer in layers(member))
+
+
+def internal_names(entity: type) -> set[str]:
+    """A name that is internal in any base stays so, as does any other name for its function."""
+    members = written_members(entity)
+    names = {name for base in entity.__mro__ for name in vars(base).get(INTERNAL_NAMES, ())}
+    names |= {name for _, name, member in members if is_marked(member, "_internal")}
+    while True:
+        closed = {id(it) for _, name, it in members if name in names and _is_method_like(it)}
+        aliases = {name for _, name, it in members if closed & {*map(id, layers(it))}}
+        if aliases <= names:
+            return names
+        names |= aliases
+
+
+def function_hints(entity: type, owner: type, name: str, function: Any) -> dict[str, Any]:
+    """The hints of a function that `entity` has from `owner`, which may be generic."""
+    hints = typing.get_type_hints(function, include_extras=True)
+    for layer in layers(function)[1:]:
+        if getattr(layer, "__qualname__", None) == f"{owner.__qualname__}.{name}":
+            for lost, hint in inspect.get_annotations(layer).items():
+                if function.__annotations__.get(lost, Any) != hint:
+                    raise TypeError(
+                        f"{entity.__name__}.{name}: a decorator hides the hint of `{lost}`, which "
+                        "would go unchecked; put `@functools.wraps(function)` on its wrapper"
+                    )
+    given = _hints.type_arguments(entity)[owner]
+    return {name: _hints.substitute(hint, given) for name, hint in hints.items()}
+
+
+def check_direct_calls(entity: type) -> None:
+    """Makes constraints hold in `self.name(...)` and `super().name(...)`, which send nothing."""
+    for owner, name, function in written_members(entity):
+        if inspect.isfunction(function) and not name.startswith("_"):
+            hints = function_hints(entity, owner, name, function)
+            names = [*inspect.signature(function).parameters][1:]
+            types = {
+                it: (at, Declared(place(f"{owner.__name__}.{name}", it), hints[it]))
+                for at, it in enumerate([*names, "return"])
+                if it in hints
+            }
+            if types := {it: found for it, found in types.items() if found[1].is_constrained}:
+                _constrained.setdefault(function, {})[entity] = types
+                _replace(owner, name, function, _checking(name, function))
+
+
+def place(function: str, parameter: str) -> str:
+    return f"the result of {function}" if parameter == "return" else f"{function}({parameter})"
+
+
+def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(function)
+    def check_and_call(self: Entity, /, *given: Any, **named: Any) -> Any:
+        def enforce(parameter: str, value: Any) -> Any:
+            try:
+                return check_part(types[parameter][1].enforce, value)
+            except Invalid as error:
+                code = "unreadable_result" if parameter == "return" else "unreadable_arguments"
+                raise abort(code, f"{place(f'{self._name}.{name}', parameter)}: {error}") from None
+
+        types, arguments = _constrained[function].get(type(self), {}), [*given]
+        for parameter, (at, _) in types.items():
+            if parameter in named:
+                named[parameter] = enforce(parameter, named[parameter])
+            elif at < len(arguments) and parameter != "return":
+                arguments[at] = enforce(parameter, arguments[at])
+        result = function(self, *arguments, **named)
+        return enforce("return", result) if "return" in types else result
+
+    return check_and_call
+
+
+def abort(code: str, message: str) -> Abort:
+    """Aborts the running function even if it catches the result, which the caller must raise."""
+    _native.abort(code, message)
+    return Abort(code, message)
+
+
+def guard_hidden_names(entity: type, fields: set[str]) -> None:
+    """A type may have its own `cancel` or the like, as long as no code could mean either."""
+    written = written_members(entity)
+    members = {name: member for _, name, member in written}
+    functions = [it for _, _, member in written for it in layers(member) if inspect.isfunction(it)]
+    for name in sorted(vars(Entity).keys() & (members.keys() | fields)):
+        if name.startswith("_"):
+            continue
+        if isinstance(vars(Entity)[name], property):
+            raise TypeError(f"{entity.__name__}.{name}: every entity has this already; rename it")
+        problem = (
+            f"{entity.__name__}.{name} hides the `{name}` that every entity has. In place of "
+            f"`self.{name}(...)`, write `Entity.{name}(self, ...)` for that one"
+        )
+        if name not in fields:
+            problem += f", or `{entity.__name__}.{name}(self, ...)` for your own"
+        for function in functions:
+            if name in _called_on_self(function.__code__):
+                raise TypeError(f"{function.__qualname__}: {problem}")
+        if name not in fields and _is_method_like(own := members[name]):
+            if not isinstance(own, property):
+                _replace(entity, name, own, _Unclear(entity, own, problem))
+
+
+def _called_on_self(code: CodeType) -> Iterator[str]:
+    for load, lookup in itertools.pairwise(dis.get_instructions(code)):
+        if load.argval == "self" and looks_up_method(lookup):
+            yield lookup.argval
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _called_on_self(inner)
+
+
+class _Unclear:
+    """Stops the uses that a class's own code does not show, as in a helper that is given `self`."""
+
+    def __init__(self, entity: type, own: Any, problem: str) -> None:
+        self._entity, self._own, self._problem = entity, own, problem
+
+    def __get__(self, instance: object, owner: type) -> Any:
+        # An instance of another type has come here through `super()`.
+        if type(instance) is self._entity:
+            raise abort("exception", f"TypeError: {self._problem}")
+        return self._own.__get__(instance, owner) if hasattr(self._own, "__get__") else self._own
