@@ -4,10 +4,12 @@ Opening a socket, a file or a process raises an audit event, which a hook here r
 random numbers and the use of something that is open already raise none, so each of those is
 replaced by a guard that behaves as the original does outside functions. This catches mistakes. It
 is not a sandbox: a C extension gets past it.
+
+Anything may read a library's files. A library that reads anything else is not interrupted, since it
+may be filling in a table that later calls will use. Its call aborts all the same.
 """
 
 import concurrent.futures
-import contextlib
 import datetime
 import functools
 import gc
@@ -16,7 +18,6 @@ import inspect
 import io
 import itertools
 import os
-import platform
 import random
 import resource
 import socket
@@ -26,16 +27,14 @@ import threading
 import time
 import traceback
 import uuid
-import zoneinfo
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from multiprocessing.pool import Pool
 from typing import Any
 
 import msgspec
 
-from . import _caches, _environment, _native
+from . import _caches, _native, _owners
 from ._connection import Connection
-from ._log_lines import is_logging
 from ._native import is_running
 from ._reference import is_call_between_entities
 from ._sharing import is_sealed
@@ -58,10 +57,8 @@ _IO_EVENTS = frozenset(
     _thread.start_new_thread _thread.start_joinable_thread
     """.split()
 )
-_IO_FUNCTIONS = """
-    stat lstat fstat statvfs fstatvfs access readlink mkfifo mknod
-    read write pread pwrite readv writev preadv pwritev sendfile pipe lseek
-"""
+_READING_FUNCTIONS = "stat lstat access readlink"
+_IO_FUNCTIONS = "statvfs mkfifo mknod read write pread pwrite readv writev sendfile pipe"
 _IO_METHODS: dict[type, str] = {
     socket.socket: "accept send sendall recv recv_into recvfrom recvfrom_into recvmsg recvmsg_into",
     ssl.SSLSocket: "send read write",
@@ -72,34 +69,20 @@ _IO_METHODS: dict[type, str] = {
     Connection: "ask",
 }
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
-_FILE_METHODS = """
-    read read1 readall readinto readinto1 readline readlines peek __next__
-    write writelines truncate seek
-"""
+_READING_METHODS = "read read1 readall readinto readinto1 readline readlines peek __next__ seek"
+_WRITING_METHODS = "write writelines truncate"
 
-_PROCESS = "differs between workers; use it only in the arguments of `print` or of a logger"
-_PROCESS_FUNCTIONS = {
-    os: "getpid getppid getcwd getcwdb getlogin getuid geteuid getloadavg cpu_count uname",
-    platform: "node",
-}
-
-#: Code that may do all of this. Some of it does so only until a cache is full, so refusing it would
-#: make a call's outcome depend on what the worker ran before.
-_EXEMPT_MODULES = frozenset(
-    """
-    logging importlib._bootstrap warnings linecache zoneinfo._common zoneinfo._tzpath
-    bdb coverage.control
-    """.split()
-)
+#: Code that may do all of this: loggers, debuggers, and what fills Python's own caches.
+_EXEMPT = _owners.MACHINERY | {"logging", "warnings", "bdb", "coverage.control"}
+_EXEMPT_PACKAGES = ("loguru", "structlog", "zoneinfo")
 
 #: By module. Which of them exist depends on Python's version.
 _CACHING_FUNCTIONS = {"re": "_compile _compile_repl _compile_template", "_strptime": "_strptime"}
 
 _ENVIRONMENT = "may differ between workers and in a replay; read it while the module loads"
 _SEALED = "a field's `Value` cannot be changed; assign it `msgspec.structs.replace(value, ...)`"
-#: The names of the application's modules.
-own_modules: set[str] = set()
 
+_IsSafe = Callable[..., bool] | None
 #: By the `id` of the original.
 _guards: dict[int, "_Guard"] = {}
 
@@ -108,41 +91,39 @@ class NotDeterministic(BaseException):
     """It is not an `Exception`, so that no fallback in a library hides it."""
 
 
-class _Guard:
+class StandIn:
     """A class, because a function would bind `self` where the built-in original did not."""
 
-    def __init__(self, original: Callable[..., Any], problem: str, safe_from: int):
-        functools.update_wrapper(self, original)
+    def __init__(self, original: Callable[..., Any]) -> None:
+        functools.update_wrapper(self, original)  # type: ignore[arg-type]
         self._original = original
-        self._problem = problem
-        self._safe_from = safe_from
-        _guards[id(original)] = self
-
-    def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        if is_running() and sum(arg is not None for arg in args) < self._safe_from:
-            _refuse(self._problem)
-        return self._original(*args, **kwargs)
 
     # For `os.stat in os.supports_fd` and the like.
     def __eq__(self, other: object) -> bool:
-        return other is self or other is self._original
+        return other is self or self._original == other
 
     def __hash__(self) -> int:
         return hash(self._original)
 
 
-class _OnlyForLogs(_Guard):
-    """For a fact about the process or the machine. Libraries use those for their own ends."""
+class _Guard(StandIn):
+    """For a function that only reads."""
 
-    # Finalizers still call these after the modules are cleared.
-    _is_running = staticmethod(is_running)
+    def __init__(self, original: Callable[..., Any], problem: str, is_safe: _IsSafe = None):
+        super().__init__(original)
+        self._problem, self._is_safe = problem, is_safe
+        _guards[id(original)] = self
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        if self._is_running():
-            caller = sys._getframe(1)
-            is_own = caller.f_globals.get("__name__") in own_modules
-            if is_own and not is_logging(caller, own_modules):
-                _refuse(self._problem)
+        if is_running() and not (self._is_safe and self._is_safe(*args)):
+            refuse_read(self._problem)
+        return self._original(*args, **kwargs)
+
+
+class _Effect(_Guard):
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        if is_running():
+            _refuse(self._problem)
         return self._original(*args, **kwargs)
 
 
@@ -173,14 +154,27 @@ class _NotOnStoredValues(_Guard):
         return self._original(*args, **kwargs)
 
 
+def is_exempt() -> bool:
+    frames = itertools.takewhile(lambda it: not is_call_between_entities(it), _owners.callers())
+    for frame in frames:
+        name = _owners.module_of(frame)
+        if name in _EXEMPT or name.partition(".")[0] in _EXEMPT_PACKAGES:
+            return True
+    return False
+
+
 def _refuse(problem: str) -> None:
     """Aborts the transaction, even if the exception is caught, unless exempt code is running."""
-    frame = inspect.currentframe()
-    while (frame := frame.f_back if frame else None) and not is_call_between_entities(frame):
-        if frame.f_globals.get("__name__") in _EXEMPT_MODULES:
-            return
-    _native.abort("not_deterministic", problem)
-    raise NotDeterministic(problem)
+    if not is_exempt():
+        _native.abort("not_deterministic", problem)
+        raise NotDeterministic(problem)
+
+
+def refuse_read(problem: str) -> None:
+    """The same, but lets a library go on if there is a call to abort. A conversion has none."""
+    if not (is_running() and is_exempt()):
+        if not (_native.abort("not_deterministic", problem) and _owners.is_asked_by_library()):
+            raise NotDeterministic(problem)
 
 
 def guard() -> None:
@@ -204,12 +198,9 @@ def _install() -> None:
     _guard_randomness()
     _guard_io()
     _guard_environment()
-    for module, names in _PROCESS_FUNCTIONS.items():
-        for name in names.split():
-            _guard_function(module, name, _PROCESS, kind=_OnlyForLogs)
-    sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "", 0)
-    os._exit = _CrashInFunctions(os._exit, "", 0)
-    msgspec.structs.force_setattr = _NotOnStoredValues(msgspec.structs.force_setattr, _SEALED, 0)
+    sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "")
+    os._exit = _CrashInFunctions(os._exit, "")
+    msgspec.structs.force_setattr = _NotOnStoredValues(msgspec.structs.force_setattr, _SEALED)
     # Under this name `pickle` finds it.
     globals()["RecursionError"] = _native.watch_recursion()
 
@@ -252,10 +243,14 @@ def _guard_clock() -> None:
     _guard_function(os, "times", _CLOCK)
     _guard_function(resource, "getrusage", _CLOCK)
     for name, arguments in _CONVERTERS.items():
-        _guard_function(time, name, _CLOCK, arguments)
+        _guard_function(time, name, _CLOCK, functools.partial(_has_arguments, arguments))
     _guard_method(datetime.datetime, "now", _CLOCK)
     _guard_method(datetime.datetime, "utcnow", _CLOCK)
     _guard_method(datetime.date, "today", _CLOCK)
+
+
+def _has_arguments(count: int, *args: object) -> bool:
+    return sum(it is not None for it in args) >= count
 
 
 def _guard_randomness() -> None:
@@ -279,35 +274,39 @@ def _guard_randomness() -> None:
 
 def _guard_io() -> None:
     sys.addaudithook(_hook.hear)
-    for name in vars(os).keys() & _IO_FUNCTIONS.split():
-        _guard_function(os, name, _IO)
+    for name in _READING_FUNCTIONS.split():
+        _guard_function(os, name, _IO, _is_of_a_library)
+    for name in _IO_FUNCTIONS.split():
+        _guard_function(os, name, _IO, kind=_Effect)
     for owner, names in _IO_METHODS.items():
         for name in names.split():
-            _guard_method(owner, name, _IO)
+            _guard_method(owner, name, _IO, refuse=_refuse)
     for owner in _FILES:
-        for name in _FILE_METHODS.split():
-            if hasattr(owner, name):
-                _guard_method(owner, name, _IO, _is_memory_or_console)
+        for name in filter(functools.partial(hasattr, owner), _READING_METHODS.split()):
+            _guard_method(owner, name, _IO, _may_be_read)
+        for name in _WRITING_METHODS.split():
+            _guard_method(owner, name, _IO, _is_memory_or_console, refuse=_refuse)
 
 
 def _guard_environment() -> None:
+    """What libraries see of it is up to `_settings.py`."""
+
     def is_for_a_library(*_: object) -> bool:
-        return _environment.reader() not in own_modules
+        return _owners.is_asked_by_library() or _is_asked_by_python()
 
     for name in ("__getitem__", "__iter__", "__len__"):
         _guard_method(type(os.environ), name, _ENVIRONMENT, is_for_a_library, "os.environ")
 
 
-@contextlib.contextmanager
-def listening(listener: Callable[[str, tuple[Any, ...]], None]) -> Iterator[None]:
-    """Meanwhile, `listener` gets the events of IO that happens outside functions."""
+def _is_asked_by_python() -> bool:
+    tops = (_owners.module_of(it).partition(".")[0] for it in _owners.callers())
+    asker = next((it for it in tops if it not in ("epochwright", "os", "collections")), "")
+    return asker in sys.stdlib_module_names
+
+
+def listen(listener: Callable[[str, tuple[Any, ...]], None]) -> None:
+    """From now on, `listener` gets the events of IO that happens outside functions."""
     _listeners.append(listener)
-    _hook.hear_all(True)
-    try:
-        yield
-    finally:
-        _hook.hear_all(False)
-        _listeners.pop()
 
 
 def _on_event(event: str, args: tuple[Any, ...]) -> None:
@@ -320,9 +319,23 @@ _hook = _native.AuditHook(_IO_EVENTS, _on_event)
 
 
 def _refuse_event(event: str, args: tuple[Any, ...]) -> None:
-    # `ZoneInfo` opens its file from C, so no exempt module is on the stack.
-    if not (event == "open" and isinstance(args[0], str) and args[0].startswith(zoneinfo.TZPATH)):
-        _refuse(f"{event.removesuffix('.__new__')}() {_IO}")
+    problem = f"{event.removesuffix('.__new__')}() {_IO}"
+    only_reads = event in ("os.listdir", "os.scandir", "mmap.__new__", "sqlite3.connect") or (
+        event == "open" and not args[2] & (os.O_WRONLY | os.O_RDWR | os.O_CREAT)
+    )
+    if not (only_reads and _is_of_a_library(args[0])):
+        (refuse_read if only_reads and event != "sqlite3.connect" else _refuse)(problem)
+
+
+def _is_of_a_library(file: object = None, *_: object) -> bool:
+    if isinstance(file, int):
+        file = _native.call_apart(os.path.realpath, f"/proc/self/fd/{file}")
+    is_path = isinstance(file, str | bytes | os.PathLike)
+    return is_path and _owners.is_installed(os.path.abspath(os.fsdecode(file)))  # type: ignore[arg-type]
+
+
+def _may_be_read(file: object, *_: object) -> bool:
+    return _is_memory_or_console(file) or _is_of_a_library(getattr(file, "name", None))
 
 
 def _is_memory_or_console(file: object, *_: object) -> bool:
@@ -337,14 +350,19 @@ def _descriptor(file: Any) -> int | None:
 
 
 def _guard_function(
-    module: Any, name: str, advice: str, safe_from: int = 99, kind: type[_Guard] = _Guard
+    module: Any, name: str, advice: str, is_safe: _IsSafe = None, kind: type[_Guard] = _Guard
 ) -> None:
     problem = f"{module.__name__}.{name}() {advice}"
-    setattr(module, name, kind(getattr(module, name), problem, safe_from))
+    setattr(module, name, kind(getattr(module, name), problem, is_safe))
 
 
 def _guard_method(
-    owner: type, name: str, advice: str, is_safe: Callable[..., bool] | None = None, title: str = ""
+    owner: type,
+    name: str,
+    advice: str,
+    is_safe: _IsSafe = None,
+    title: str = "",
+    refuse: Callable[[str], None] = refuse_read,
 ) -> None:
     original = inspect.getattr_static(owner, name)
     is_class_method = type(original).__name__ == "classmethod_descriptor"
@@ -355,7 +373,7 @@ def _guard_method(
     @functools.wraps(original)
     def guarded(*args: Any, **kwargs: Any) -> Any:
         if running() and not (is_safe and is_safe(*args, **kwargs)):
-            _refuse(f"{title or f'{owner.__name__}.{name}()'} {advice}")
+            refuse(f"{title or f'{owner.__name__}.{name}()'} {advice}")
         return original(*args, **kwargs)
 
     # A subclass in its place would break `type(x) is datetime`, on which codecs rely.

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect as kinds
 
-from . import _ambient, _arithmetic, _native, _pydantic, _schema
+from . import _ambient, _arithmetic, _native, _owners, _pydantic, _schema
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
 from ._hashing import parts_of
@@ -30,7 +30,7 @@ def application(
                 f'`class {entity.__name__}(Entity, name="...")`'
             )
     functions = [f for name in sorted(by_name) for f in declare(by_name[name]).values()]
-    _ambient.own_modules.update(entity.__module__ for entity in by_name.values())
+    _owners.claim(_owners.packages_of(by_name.values()))
     _ambient.guard()
     _arithmetic.adopt()
     natives = [function.native for function in functions]

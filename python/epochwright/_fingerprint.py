@@ -1,141 +1,114 @@
-"""The hash in an application's version.
+"""The hash in an application's version: that of its bundle, and of its libraries' releases.
 
-Workers check stored data only when the version changes, and replay only what their own version ran.
-So it covers the application's own code, data files and variables, the releases of its libraries,
-and all that decides how a field is stored or starts.
+It ignores where the application lies, and on which platform it runs.
 """
 
-import ast
 import base64
 import contextlib
+import functools
 import hashlib
 import importlib.metadata
 import os
 import re
 import sys
 import sysconfig
-import typing
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from types import ModuleType
 from zipimport import zipimporter
 
 from . import _native
-from ._declaration import declare
+from ._bundle import Bundle
 from ._entity import Entity
-from ._hashing import all_parts, class_of
-from ._sorted_map import SortedMap
-from ._sources import NOT_THE_APPLICATIONS, Sources
+from ._owners import NOT_THE_APPLICATIONS, is_installed
 
 _STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib"))
-_MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
-#: With these, a comment or a docstring can end up in a result, or move a line number that does.
-_READS_OWN_TEXT = re.compile(rb"\b__doc__\b|^\s*(import|from)\b.*\b(traceback|inspect)\b", re.M)
+_releases_by_top = functools.cache(importlib.metadata.packages_distributions)
 
 
-def fingerprints(
-    sources: Sources,
-    files_and_variables: Iterable[str],
-    imported: Sequence[ModuleType],
+def fingerprint(
+    bundle: Bundle,
+    variables: dict[str, str],
+    libraries: "Libraries",
     entities: Sequence[type[Entity]],
-) -> tuple[str, str]:
-    """Ignores where the files are, and their layout, comments and docstrings if it can.
+) -> str:
+    parts = [f"main {bundle.module}", f"optimize {sys.flags.optimize}"]
+    parts += [f"module {name} {_digest(it.code)}" for name, it in bundle.modules.items()]
+    # Their folders may differ between nodes, so files of one name are told apart by their order.
+    for number, (path, entry) in enumerate(bundle.entries.items()):
+        is_inside = Path(path).is_relative_to(bundle.root)
+        name = os.path.relpath(path, bundle.root) if is_inside else (number, Path(path).name)
+        parts.append(f"file {name!r} {entry.is_folder} {entry.digest}")
+    parts += [f"variable {it!r}" for it in variables.items()]
+    return hash_of([*parts, *libraries.parts(), *defaults(entities)])
 
-    The second hash covers less, as in the builds that recorded no shapes. If a checkpoint's version
-    has it, the code is unchanged, and so are the types.
-    """
-    modules = {
-        it for it in imported if _file(it).is_file() and sources.owns(it.__name__, _file(it))
-    }
-    own = [f"optimize = {sys.flags.optimize}"] if sys.flags.optimize else []
-    is_reflective = any(_READS_OWN_TEXT.search(it.code) for it in sources.modules.values())
-    for name, source in sources.modules.items():
-        text = repr(source.code) if is_reflective else _essence(source.code)
-        own.append(("" if source.path == sources.main else name) + text)
-    own += [f"{n}{_essence(code)}" for n, code in enumerate(sources.files.values())]
-    own += [*files_and_variables, *_libraries(sources, imported)]
-    parts = []
+
+def defaults(entities: Iterable[type[Entity]]) -> Iterator[str]:
+    """These differ between the loads of one bundle if they come from the clock, say."""
     for entity in entities:
-        declare(entity)
-        classes = list(entity.__mro__)
-        for name, hint in typing.get_type_hints(entity).items():
-            if isinstance(field := vars(entity).get(name), _native.Field):
-                parts.append(f"{entity._name}.{name} = {field.default!r}")
-                classes += [class_of(kind) for kind in all_parts(hint) if hasattr(kind, "cls")]
-            elif isinstance(field, SortedMap):
-                value_parts = all_parts(field._storage.value_type)
-                classes += [class_of(kind) for kind in value_parts if hasattr(kind, "cls")]
-        names = {base.__module__ for cls in classes for base in cls.__mro__}
-        found = [sys.modules[n] for n in names if n.split(".")[0] not in NOT_THE_APPLICATIONS]
-        # A library's compiled modules differ between platforms.
-        modules |= {module for module in found if _file(module).suffix == ".py"}
-
-    # What is left was not imported from `sources`: libraries, and its own compiled modules.
-    files = [_file(module) for module in modules]
-    seen = {Path(source.path) for source in sources.modules.values()}
-    seen.update(map(Path, sources.files))
-    while files:
-        file = files.pop()
-        if seen.isdisjoint([file, Path(os.path.abspath(file))]) and file.is_file():
-            seen.add(file)
-            parts.append(_essence(code := file.read_bytes()))
-            if file.suffix == ".py":
-                files += _imported_from_own_package(ast.parse(code), file)
-    early = [_essence(source.code) for source in sources.modules.values()]
-    return _hash(parts + own), _hash(parts + early)
+        for name, field in vars(entity).items():
+            if isinstance(field, _native.Field):
+                yield f"{entity._name}.{name} = {field.default!r}"
 
 
-def _libraries(sources: Sources, imported: Iterable[ModuleType]) -> set[str]:
-    """Their releases, which are alike on every platform, and any source that is of no release."""
-    files: list[tuple[str, bytes]] = []
-    for module in filter(lambda it: _file(it).name, imported):
-        name, file = module.__name__, _file(module)
-        if (top := name.partition(".")[0]) in NOT_THE_APPLICATIONS or name in sources.modules:
-            continue
-        if isinstance(loader := getattr(module, "__loader__", None), zipimporter):
-            files.append((top, loader.get_data(str(file))))
-        elif file.is_file() and not sources.owns(name, file) and file.parent != _STANDARD_LIBRARY:
-            # A library's compiled modules differ between platforms.
-            files.append((top, file.read_bytes() if file.suffix == ".py" else b""))
-    by_top = importlib.metadata.packages_distributions() if files else {}
-    parts, released = set(), set()
-    for name in {name for top, _ in files for name in by_top.get(top, ()) if name}:
-        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-            library = importlib.metadata.distribution(name)
-            parts.add(f"{name}=={library.version}")
-            released.update(re.findall(r",sha256=([\w-]+)", library.read_text("RECORD") or ""))
-    for top, code in files:
-        digest = base64.urlsafe_b64encode(hashlib.sha256(code).digest()).decode().rstrip("=")
-        if code and digest not in released:
-            parts.add(f"{top} {digest}")
-    return parts
+class Libraries:
+    """Those that loading has imported, and all that they require."""
+
+    def __init__(self, imported: dict[str, ModuleType]) -> None:
+        self._modules = {
+            name: it
+            for name, it in imported.items()
+            if name.partition(".")[0] not in NOT_THE_APPLICATIONS
+            and file_of(it).name
+            and file_of(it).parent != _STANDARD_LIBRARY
+        }
+        self._tops = {name.partition(".")[0] for name in sys.modules} | NOT_THE_APPLICATIONS
+        self._releases: dict[str, importlib.metadata.Distribution] = {}
+        tops = {name.partition(".")[0] for name in self._modules}
+        names = [name for top in tops for name in _releases_by_top().get(top, ()) if name]
+        for name in names:
+            with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+                release = importlib.metadata.distribution(name)
+                if self._releases.setdefault(release.name, release) is release:
+                    # One with a condition is for an extra, or for some platforms.
+                    required = (it for it in release.requires or () if ";" not in it)
+                    names += [re.split(r"[^\w.-]", it)[0] for it in required]
+
+    def has(self, top: str) -> bool:
+        if top in self._tops or top.startswith("_sysconfigdata"):
+            return True
+        return any(it in self._releases for it in _releases_by_top().get(top, ()))
+
+    def parts(self) -> Iterator[str]:
+        """Their releases, and each imported file that is not as released."""
+        released = set()
+        for name, release in self._releases.items():
+            yield f"library {name} {release.version}"
+            # One that was installed from a folder may change and keep its number.
+            if "dir_info" not in (release.read_text("direct_url.json") or ""):
+                released.update(re.findall(r",sha256=([\w-]+)", release.read_text("RECORD") or ""))
+        for name, module in self._modules.items():
+            if (code := _code_of(module)) and _digest(code) not in released:
+                yield f"module {name} {_digest(code)}"
 
 
-def _hash(parts: list[str]) -> str:
+def _code_of(module: ModuleType) -> bytes:
+    file = file_of(module).absolute()
+    if isinstance(loader := getattr(module, "__loader__", None), zipimporter):
+        return loader.get_data(str(file_of(module)))
+    # A library's compiled modules differ between platforms.
+    counts = file.suffix == ".py" or not is_installed(str(file))
+    return file.read_bytes() if counts and file.is_file() else b""
+
+
+def _digest(content: bytes) -> str:
+    """As in a wheel's `RECORD`."""
+    return base64.urlsafe_b64encode(hashlib.sha256(content).digest()).decode().rstrip("=")
+
+
+def hash_of(parts: list[str]) -> str:
     return hashlib.blake2b("\n".join(sorted(parts)).encode(), digest_size=8).hexdigest()
 
 
-def _file(module: ModuleType) -> Path:
+def file_of(module: ModuleType | None) -> Path:
     return Path(getattr(module, "__file__", None) or "")
-
-
-def _essence(code: bytes) -> str:
-    try:
-        tree = ast.parse(code)
-    except (SyntaxError, ValueError):
-        return hashlib.blake2b(code).hexdigest()
-    for node in ast.walk(tree):
-        if isinstance(node, _MAY_HAVE_DOCSTRING) and ast.get_docstring(node):
-            del node.body[0]
-    return ast.dump(tree)
-
-
-def _imported_from_own_package(tree: ast.AST, file: Path) -> Iterator[Path]:
-    """The files that its relative imports may name."""
-    for node in ast.walk(tree):
-        if isinstance(node, ast.ImportFrom) and node.level:
-            for alias in node.names:
-                path = file.parents[node.level - 1]
-                for step in filter(None, f"{node.module or ''}.{alias.name}".split(".")):
-                    path /= step
-                    yield from (path.with_suffix(".py"), path / "__init__.py")

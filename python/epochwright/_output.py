@@ -43,10 +43,14 @@ def _text(record: logging.LogRecord) -> str:
     return text if record.name == "root" else f"{record.name}: {text}"
 
 
-def divert() -> None:
-    """Call it once the application has been imported, and has configured `logging` if it does."""
+def divert_streams() -> None:
+    """Call it before the application is imported, since a logging library keeps what it finds."""
     sys.stdout = _Stream(sys.stdout, is_error=False)
     sys.stderr = _Stream(sys.stderr, is_error=True)
+
+
+def divert_logging() -> None:
+    """Call it once the application has been imported, and has configured `logging` if it does."""
     if logging.root.level == logging.WARNING and not logging.root.handlers:
         logging.root.setLevel(logging.INFO)
 

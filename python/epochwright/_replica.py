@@ -26,6 +26,8 @@ from ._entity import Entity
 
 #: The name of a method of `MemoryCluster`, and its arguments.
 Command = tuple[str, tuple[Any, ...]]
+#: A digest, or why the entity types could not be loaded, or why their calls failed.
+Answer = int | ImportError | AssertionError
 
 _lock = threading.Lock()
 _kit_ids = itertools.count()
@@ -52,22 +54,30 @@ class Replicas:
         if self._is_working:
             self._commands.append((method, args))
 
-    def agree(self) -> bool:
-        """Runs the commands so far."""
+    def compare(self, what: str) -> None:
+        """Runs the commands so far, and fails the test unless both get the same from them."""
+        __tracebackhide__ = True
         if not self._is_working:
-            return True
+            return
         commands, self._commands = self._commands, []
         with _lock:
             closed = [_closed.pop() for _ in range(len(_closed))]
             try:
                 first, second = _ask(pickle.dumps((closed, self._id, commands)))
             except (OSError, EOFError):
-                first = second = "one of the processes died"
+                first = second = AssertionError(f"one of them died while it ran {what}")
         for answer in (first, second):
-            if isinstance(answer, str):
-                self._give_up(answer)
-                return True
-        return first == second
+            if isinstance(answer, ImportError):
+                return self._give_up(answer)
+            if isinstance(answer, AssertionError):
+                self._is_working = False
+                raise AssertionError(f"in the kit's other processes, {answer}")
+        if first != second:
+            raise AssertionError(
+                f"{what} is not deterministic: its runs in two processes differed. Look in it, and "
+                "in what it calls, for id(), hash(), the repr of an object, or a set that holds "
+                "None, a NaN or objects that compare by identity."
+            )
 
     def _give_up(self, reason: object) -> None:
         self._is_working = False
@@ -78,7 +88,7 @@ class Replicas:
         )
 
 
-def _ask(request: bytes) -> list[int | str]:
+def _ask(request: bytes) -> list[Answer]:
     processes = _processes(os.getpid())
     try:
         for process in processes:
@@ -122,7 +132,7 @@ def serve() -> None:
         closed, kit, commands = pickle.load(sys.stdin.buffer)
         for other in closed:
             clusters.pop(other, None)
-        answer: int | str
+        answer: Answer
         try:
             for method, args in commands:
                 if method == "open":
@@ -133,6 +143,6 @@ def serve() -> None:
                     getattr(clusters[kit], method)(*args)
             answer = clusters[kit].digest()
         except Exception as error:
-            answer = repr(error)
+            answer = AssertionError(str(error)) if kit in clusters else ImportError(repr(error))
         pickle.dump(answer, answers)
         answers.flush()

@@ -93,21 +93,19 @@ class _Cluster:
         if self._replicas and ticket in self._waiting:
             functions, self._waiting = sorted({*self._waiting.values()}), {}
             self._replicas.record("finish", ticket)
-            if not self._replicas.agree():
-                raise AssertionError(
-                    f"{' or '.join(functions)} is not deterministic: its runs in two processes "
-                    "differed. Look in it, and in what it calls, for id(), hash(), the repr of an "
-                    "object, or a set that holds None, a NaN or objects that compare by identity."
-                )
+            self._replicas.compare(" or ".join(functions))
         return finished
 
     def events(self, topic: str) -> list[Event]:
         return _read_events(self._native.events(topic))
 
     def advance(self, by: int) -> int:
+        __tracebackhide__ = True
+        now = self._native.advance(by)
         if self._replicas:
             self._replicas.record("advance", by)
-        return self._native.advance(by)
+            self._replicas.compare(" or ".join([*sorted({*self._waiting.values()}), "a timer"]))
+        return now
 
 
 class Queued:

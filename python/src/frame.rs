@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::ptr::NonNull;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use epochwright_engine::{FunctionId, Invocation, Json, Scope, Stop};
 use pyo3::create_exception;
@@ -178,37 +177,31 @@ pub(crate) fn is_running() -> bool {
     !matches!(RUNNING.get(), Running::Nothing)
 }
 
-/// Makes this the running function's outcome, unless it has one. The caller must then raise.
+/// Makes this the running function's outcome, unless it has one. Returns false in a codec, which has
+/// no frame, and fails only if the caller raises.
 #[pyfunction]
-pub(crate) fn abort(code: &str, message: &str) {
-    // A codec has no frame. The caller's exception then fails the codec.
+pub(crate) fn abort(code: &str, message: &str) -> bool {
     let _ = Frame::with(|_| Err::<(), _>(Stop::abort(code, message)));
+    matches!(RUNNING.get(), Running::Frame(_))
 }
 
-/// An audit hook that passes on the chosen events of running functions. It is native because every
-/// call between entities raises several other events.
+/// An audit hook that passes on the chosen events. It is native because every call between entities
+/// raises several other events.
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct AuditHook {
     events: Py<PyFrozenSet>,
     handler: Py<PyAny>,
-    hears_all: AtomicBool,
 }
 
 #[pymethods]
 impl AuditHook {
     #[new]
     fn new(events: Py<PyFrozenSet>, handler: Py<PyAny>) -> Self {
-        Self { events, handler, hears_all: AtomicBool::new(false) }
-    }
-
-    /// Whether it also passes on those events outside functions.
-    fn hear_all(&self, wanted: bool) {
-        self.hears_all.store(wanted, Ordering::Relaxed);
+        Self { events, handler }
     }
 
     fn hear(&self, event: &Bound<'_, PyString>, arguments: &Bound<'_, PyAny>) -> PyResult<()> {
-        let is_wanted = is_running() || self.hears_all.load(Ordering::Relaxed);
-        if is_wanted && self.events.bind(event.py()).contains(event)? {
+        if self.events.bind(event.py()).contains(event)? {
             self.handler.call1(event.py(), (event, arguments))?;
         }
         Ok(())

@@ -37,11 +37,15 @@ mod recursion;
 mod sorted_map;
 
 use std::ffi::OsString;
+use std::fs::File;
+use std::os::fd::{IntoRawFd, RawFd};
+use std::os::unix::fs::FileExt;
 use std::process::ExitCode;
 
 use epochwright_local::Program;
 use epochwright_new::{Language, NewProject};
 use epochwright_node::Subcommands;
+use nix::sys::memfd::{MFdFlags, memfd_create};
 use pyo3::prelude::*;
 
 #[global_allocator]
@@ -77,6 +81,14 @@ fn main(
         == ExitCode::SUCCESS
 }
 
+/// The descriptor of a new file in memory. Some builds of Python lack `os.memfd_create`.
+#[pyfunction]
+fn memory_file(content: &[u8]) -> std::io::Result<RawFd> {
+    let file = File::from(memfd_create("bundle", MFdFlags::MFD_CLOEXEC)?);
+    file.write_all_at(content, 0)?;
+    Ok(file.into_raw_fd())
+}
+
 /// Writes to the node's log.
 #[pyfunction]
 fn warn(text: &str) {
@@ -101,7 +113,7 @@ mod _native {
         function::Function,
         interpreter::set_class_attribute,
         kit::MemoryCluster,
-        main,
+        main, memory_file,
         output::{log, write_output},
         recursion::{call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},

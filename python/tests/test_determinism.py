@@ -10,7 +10,7 @@ import resource
 import secrets
 import time
 import uuid
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from random import choice
 from time import time_ns
 
@@ -39,6 +39,7 @@ AMBIENT = {
 }
 USED_BY_EVAL = (os, platform, random, resource, secrets, time, uuid, UTC, date, datetime)
 counter = itertools.count()
+WARM: list[None] = []
 
 
 def where() -> str:
@@ -59,6 +60,12 @@ class Oracle(Entity):
     def evaluate(self, expression: str) -> None:
         with contextlib.suppress(BaseException):
             eval(expression)
+
+    def tell(self, expression: str) -> float:
+        return float(eval(expression))
+
+    def note_process(self) -> None:
+        self.picky = Picky(os.getpid())
 
     def harmless(self) -> tuple[int, int, datetime]:
         logging.getLogger(__name__).warning("a log record has a time")
@@ -90,25 +97,23 @@ def test_an_ambient_source_aborts_inside_a_function_only(expression: str) -> Non
     eval(expression)
 
 
-@pytest.mark.parametrize(
-    "expression",
-    [
-        "os.getpid()",
-        "len(os.getcwd())",
-        "len(platform.node())",
-        pytest.param(
-            "logging.makeLogRecord({}).created",
-            marks=pytest.mark.xfail(strict=True, reason="W5: `logging` may read the clock"),
-        ),
-    ],
-)
-def test_what_is_meant_for_a_log_cannot_become_a_result(expression: str) -> None:
-    class Teller(Entity):
-        def tell(self) -> float:
-            return float(eval(expression))
+@pytest.mark.parametrize("expression", ["os.getpid()", "logging.makeLogRecord({}).created"])
+def test_the_kit_fails_if_what_is_meant_for_a_log_becomes_a_result(expression: str) -> None:
+    with pytest.raises(AssertionError, match="oracle.tell is not deterministic"):
+        Kit(Oracle).entity(Oracle, "a").tell(expression)
 
-    with pytest.raises(Aborted, match="not_deterministic"):
-        Kit(Teller, compare_processes=False).entity(Teller, "a").tell()
+
+def test_the_kit_fails_if_only_its_other_processes_find_a_difference() -> None:
+    WARM.append(None)
+    with pytest.raises(AssertionError, match="other processes, oracle.tell is not deterministic"):
+        Kit(Oracle).entity(Oracle, "a").tell("1 if WARM else WARM.append(None) or 0")
+
+
+def test_the_kit_compares_what_timers_do() -> None:
+    kit = Kit(Oracle)
+    kit.entity(Oracle, "a").evaluate("self.after(timedelta(seconds=1)).note_process()")
+    with pytest.raises(AssertionError, match="a timer is not deterministic"):
+        kit.advance(timedelta(seconds=2))
 
 
 def test_deterministic_uses_are_allowed() -> None:

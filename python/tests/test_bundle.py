@@ -1,0 +1,187 @@
+"""An application reads only its bundle, and what is not in that leaves its version alone."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from cluster import run, up
+from epochwright import Aborted, Client
+from test_sources import ENTITY, version, write
+
+HEAD = (
+    "import glob, logging, os, pathlib, sqlite3\nHERE = pathlib.Path(__file__).resolve().parent\n"
+)
+
+
+def make(folder: Path, top_level: str, declared: str = "", body: str = "pass") -> Path:
+    write(folder, {"app.py": f"{HEAD}{top_level}\n{ENTITY.format(body)}"})
+    write(folder, {"pyproject.toml": f"[tool.epochwright]\n{declared}"})
+    return folder / "app.py"
+
+
+@pytest.mark.parametrize(
+    "look",
+    [
+        "(HERE / 'fees/new.txt').exists()",
+        "os.access(HERE / 'fees/new.txt', os.R_OK)",
+        "glob.glob(f'{HERE}/fees/new.txt')",
+        "[*HERE.glob('fees/*.txt')]",
+        "[*os.walk(HERE)]",
+    ],
+)
+def test_which_data_files_exist_is_in_the_version(tmp_path: Path, look: str) -> None:
+    write(tmp_path, {"fees/old": ""})
+    before = version(app := make(tmp_path, look))
+    write(tmp_path, {"fees/new.txt": ""})
+    assert version(app) != before
+
+
+def test_what_only_lies_beside_it_is_not(tmp_path: Path) -> None:
+    before = version(app := make(tmp_path, "[it.read_text() for it in HERE.rglob('*.json')]"))
+    beside = """
+        up.log app.log.1 nohup.out app.py~ .app.py.swp .git/a.json data/up.lock
+        data/cluster.json env/pyvenv.cfg env/tool.py __pycache__/app.pyc
+    """
+    write(tmp_path, dict.fromkeys(beside.split(), ""))
+    assert version(app) == before
+
+
+def test_nor_are_the_logs_and_locks_that_it_looks_after(tmp_path: Path) -> None:
+    """They change while a cluster runs, which must still recover after a crash."""
+    source = """
+for it in sorted(HERE.glob("logs/*.log"))[:-5]: it.unlink()
+if (old := HERE / "old.log").exists() and old.stat().st_size > 1e6: old.unlink()
+LOCK, FEES = open(HERE / "lock", "r+"), [it for it in os.listdir(HERE / "fees") if it[-1] != "~"]
+if not (HERE / "made").exists(): (HERE / "made").mkdir()
+os.makedirs(HERE / "out/deep", exist_ok=True)
+logging.basicConfig(filename=HERE / "out/deep/journal.txt")
+logging.error("started")
+"""
+    write(tmp_path, {"fees/a": "", "lock": ""})
+    before = version(app := make(tmp_path, source))
+    write(tmp_path, dict.fromkeys(["logs/1.log", "old.log", "lock", "fees/a~", "notes"], "1"))
+    assert version(app) == before
+
+
+def test_nor_is_the_place_where_it_lies(tmp_path: Path) -> None:
+    write(first := tmp_path / "first", {"a/fee": "1", "b/fee": "2"})
+    before = version(make(first, "[it.read_text() for it in HERE.glob('*/fee')]"))
+    (tmp_path / "link").symlink_to(shutil.copytree(first, tmp_path / ".deep/logs/second"))
+    assert version(tmp_path / "link/app.py") == before
+    write(first, {"a/fee": "2", "b/fee": "1"})
+    assert version(first / "app.py") != before
+
+
+@pytest.mark.parametrize(
+    ("source", "name"),
+    [
+        ("try: os.environ['FEE']\nexcept BaseException: pass", "FEE"),
+        ("os.path.expandvars('$FEE')", "FEE"),
+        ("open('/etc/passwd')", "/etc/passwd"),
+        ("open(HERE / '.config/fee')", ".config/fee"),
+        ("open(HERE / 'fee', 'r+')", "fee"),
+        ("sqlite3.connect(HERE / 'fee')", "fee"),
+        ("if not (HERE / 'cache').exists(): (HERE / 'cache').touch()", "cache"),
+        ("os.popen(f'cat {HERE}/fee').read()", "cat"),
+    ],
+)
+def test_an_error_says_what_to_declare(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str, name: str
+) -> None:
+    monkeypatch.setenv("FEE", "1")
+    write(tmp_path, {"fee": "", ".config/fee": ""})
+    refused = run("version", make(tmp_path, source))
+    assert refused.returncode != 0
+    assert f'"{name}" to `' in refused.stderr and f"{tmp_path}/pyproject.toml" in refused.stderr
+
+    before = version(app := make(tmp_path, source, f"per-node = ['{name}']"))
+    monkeypatch.setenv("FEE", "2")
+    write(tmp_path, {"fee": "2", ".config/fee": "2"})
+    assert version(app) == before
+
+
+def test_a_declared_file_is_in_the_version_whatever_its_name(tmp_path: Path) -> None:
+    source = "open(HERE / '.config/fee'), open(HERE / 'rates.log')"
+    write(tmp_path, files := {".config/fee": "", "rates.log": ""})
+    versions = {version(app := make(tmp_path, source, "settings = ['.config', 'rates.log']"))}
+    for name in files:
+        write(tmp_path, {name: "1"})
+        versions.add(version(app))
+    assert len(versions) == 3
+
+
+def test_a_bad_declaration_is_refused(tmp_path: Path) -> None:
+    assert "unknown field `per_node`" in run("version", make(tmp_path, "", "per_node = []")).stderr
+
+
+def test_an_installed_application_declares_its_settings_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    till = "import os\nFEE = os.getenv('FEE')\n" + ENTITY.format("pass")
+    write(tmp_path, {"app.py": "import bank.till", "site-packages/bank/till.py": till})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    monkeypatch.setenv("FEE", "1")
+    assert '"FEE" to `settings`' in run("version", tmp_path / "app.py").stderr
+
+
+def test_an_application_in_a_package_imports_relatively(tmp_path: Path) -> None:
+    files = {"__init__.py": "", "till.py": ENTITY.format("pass"), "api/__init__.py": ""}
+    files |= {"api/app.py": "from ..till import Till\nimport beside", "api/beside.py": ""}
+    write(tmp_path / "shop", files)
+    assert "till.f" in run("openapi", tmp_path / "shop/api/app.py").stdout
+
+
+SHOP = """
+import dotenv, importlib, pydantic_settings, rates
+logging.basicConfig(filename="own-logs/app.log")
+dotenv.load_dotenv()
+class Settings(pydantic_settings.BaseSettings, env_prefix="APP_"):
+    fee: str
+    other: str = "hidden"
+FEES = [Settings().fee, os.environ["COST"], os.environ["PASSWORD"], open("fee").read()]
+FEES += [Settings().other, (HERE / "flag").exists(), *(it.name for it in HERE.glob("rules/*"))]
+FEES += [it for it in os.environ if it.startswith("RATE_")]
+"""
+
+
+def test_a_copy_loads_alike_from_any_folder_and_without_the_environment(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    files = {".env": "COST=old", "fee": "old", "own-logs/app.log": "", "unread": ""}
+    write(tmp_path, files | {f"rules/{it}": "" for it in "cadb"})
+    write(tmp_path, {"late.py": "import app\nopen(app.HERE / 'unread')"})
+    libraries = {"rates.py": "import os\ndef get(name): return os.getenv(name)", "unused.py": ""}
+    libraries["sitecustomize.py"] = "import os\nvars(os).pop('memfd_create', None)"
+    write(tmp_path / "site-packages", libraries)
+    monkeypatch.setenv("PYTHONPATH", "site-packages")
+    for name in ("APP_FEE", "APP_OTHER", "PASSWORD", "RATE_B", "RATE_A"):
+        monkeypatch.setenv(name, "old")
+    monkeypatch.chdir(tmp_path)
+    assert "reads the whole environment" in run("version", make(tmp_path, SHOP)).stderr
+
+    declared = "settings = ['APP_FEE', 'RATE_*']\nper-node = ['PASSWORD']"
+    with (
+        up(make(tmp_path, SHOP, declared, "return eval(self.key)"), tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        expected = [*["old"] * 4, "hidden", False, *"abcd", "RATE_A", "RATE_B"]
+        assert client.entity("till", "FEES").f() == expected
+        for expression, error in (
+            ("rates.get('APP_OTHER')", '"APP_OTHER" to `settings`'),
+            ("importlib.import_module('late')", "unread is not in the application's bundle"),
+            ("importlib.import_module('unused')", "No module named 'unused'"),
+        ):
+            with pytest.raises(Aborted, match=error):
+                client.entity("till", expression).f()
+
+        write(tmp_path, {".env": "COST=new", "flag": "", "rules/e": ""})
+        for name in ("fee", "rules/a", "pyproject.toml"):
+            (tmp_path / name).unlink()
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.signal(name, signal.SIGKILL)
+        for name in ("worker-0", "worker-1", "worker-2"):
+            cluster.revive(name)
+        assert client.entity("till", "FEES").f() == expected
+        assert client.entity("till", "rates.get('APP_FEE')").f() == "old"
