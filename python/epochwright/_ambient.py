@@ -48,7 +48,7 @@ _IO = "would happen again in every run and replay; have the client do it, and pa
 #: Audit events: https://docs.python.org/3/library/audit_events.html
 _IO_EVENTS = frozenset(
     """
-    open mmap.__new__ sqlite3.connect builtins.input syslog.syslog
+    open mmap.__new__ sqlite3.connect builtins.input syslog.syslog tempfile.mkdtemp
     os.listdir os.scandir os.mkdir os.rmdir os.remove os.rename os.link os.symlink os.truncate
     os.chdir os.chmod os.chown os.utime os.putenv os.unsetenv
     socket.__new__ socket.bind socket.connect socket.sendto socket.sendmsg socket.getaddrinfo

@@ -41,6 +41,8 @@ class Bundle(msgspec.Struct):
     root: str = ""
     #: By name.
     modules: dict[str, Source] = {}
+    #: The top-level names that those import, also inside functions.
+    importable: list[str] = []
     #: Top-level packages that are the application's own, even if they are installed.
     packages: list[str] = []
     #: By absolute path, in the order in which they were first asked about.

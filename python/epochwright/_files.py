@@ -22,7 +22,7 @@ from typing import Any
 
 from . import _ambient, _native
 from ._bundle import Bundle, Entry
-from ._owners import is_installed, is_loading_own_code, on_the_machine
+from ._owners import is_asked_by_library, is_installed, is_loading_own_code, on_the_machine
 from ._settings import Settings
 
 MAX_COPIED_BYTES = 16 << 20
@@ -40,6 +40,7 @@ class Files:
         self._listed: set[str] = set()
         #: What it wrote without asking about it first, such as a temporary file.
         self._outputs: set[str] = set()
+        self._temporary_folders: tuple[str, ...] = ()
 
     def install(self) -> None:
         # From Python 3.13, `Path.glob` has references of its own.
@@ -68,8 +69,8 @@ class Files:
         if not os.fspath(file) or not is_loading_own_code(self._settings.is_first_load):
             return None
         path = os.path.abspath(os.fsdecode(file))
-        is_outside = path in self._outputs or is_installed(path) or self._settings.is_per_node(path)
-        return None if is_outside else path
+        is_output = path in self._outputs or f"{path}/".startswith(self._temporary_folders)
+        return None if is_output or is_installed(path) or self._settings.is_per_node(path) else path
 
     def _leads_to_it(self, path: str) -> bool:
         """The number and the names of these folders differ between machines."""
@@ -171,6 +172,8 @@ class Files:
         elif event in _CHANGES and args[-1] == -1:
             for path in filter(None, map(self._path_in_bundle, args[: _CHANGES[event]])):
                 self._hear_change(path, event == "os.mkdir")
+        elif event == "tempfile.mkdtemp" and (path := self._path_in_bundle(args[0])):
+            self._temporary_folders += (f"{path}/",)
         elif event in ("subprocess.Popen", "os.system"):
             self._hear_program(args[0] if event == "os.system" else args[1])
 
@@ -196,7 +199,7 @@ class Files:
         self._outputs.add(f"{path}/" if makes_folder else path)
 
     def _hear_program(self, command: Any) -> None:
-        if is_loading_own_code(self._settings.is_first_load):
+        if is_loading_own_code(self._settings.is_first_load) and not is_asked_by_library():
             words = [
                 *map(os.fsdecode, command if isinstance(command, list) else ["", "-c", command])
             ]

@@ -52,9 +52,9 @@ def defaults(entities: Iterable[type[Entity]]) -> Iterator[str]:
 
 
 class Libraries:
-    """Those that loading has imported, and all that they require."""
+    """Those that loading has imported or that a function may import, and all that they require."""
 
-    def __init__(self, imported: dict[str, ModuleType]) -> None:
+    def __init__(self, imported: dict[str, ModuleType], importable: Iterable[str]) -> None:
         self._modules = {
             name: it
             for name, it in imported.items()
@@ -64,7 +64,8 @@ class Libraries:
         }
         self._tops = {name.partition(".")[0] for name in sys.modules} | NOT_THE_APPLICATIONS
         self._releases: dict[str, importlib.metadata.Distribution] = {}
-        tops = {name.partition(".")[0] for name in self._modules}
+        tops = {name.partition(".")[0] for name in (*self._modules, *importable)}
+        tops -= NOT_THE_APPLICATIONS
         names = [name for top in tops for name in _releases_by_top().get(top, ()) if name]
         for name in names:
             with contextlib.suppress(importlib.metadata.PackageNotFoundError):

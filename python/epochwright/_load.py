@@ -33,7 +33,7 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
     _owners.claim(bundle.packages, [bundle.root])
     settings, sources = Settings(bundle), Sources(bundle)
     _ambient.guard()
-    with bundle.where_it_first_loaded():
+    with bundle.where_it_first_loaded(), settings.first_load():
         modules_before, variables_before = set(sys.modules), set(os.environ)
         settings.hide_other_variables()
         Files(bundle, settings).install()
@@ -53,19 +53,17 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
         sources.complete()
         for entity in entities:
             declare(entity)
-        settings.is_first_load = False
 
     if not bundle.is_sealed:
-        if settings.problems:
-            sys.exit(
-                "\n".join(f"error: cannot load {bundle.main}: {it}" for it in settings.problems)
-            )
         # Nodes inherit these from `up`, and must start without them, as it did.
         added = os.environ.keys() - variables_before - bundle.environment.keys()
         bundle.environment |= dict.fromkeys(sorted(added))
         bundle.is_sealed = True
     others = sys.modules.keys() - modules_before - bundle.modules.keys()
-    libraries = Libraries({name: sys.modules[name] for name in others})
+    libraries = Libraries(
+        {name: sys.modules[name] for name in others},
+        {*bundle.importable} - modules_before - {it.partition(".")[0] for it in bundle.modules},
+    )
     sources.has_library = libraries.has
 
     start = f"{getattr(module, '__version__', '0')}+{sys.implementation.cache_tag}."

@@ -33,6 +33,8 @@ MACHINERY = frozenset(
     pkg_resources zipimport inspect linecache sysconfig mimetypes platform ctypes.util
     """.split()
 )
+#: An HTTP client looks for proxies with the second.
+_MACHINES_FUNCTIONS = ("on_the_machine", "getproxies_environment")
 
 _own_packages: set[str] = set()
 _own_folders: set[PurePath] = set()
@@ -104,7 +106,7 @@ def is_loading_own_code(is_first_load: bool) -> bool:
     for frame in callers():
         if frame.f_code is for_the_application.__code__:
             return True
-        if frame.f_code is on_the_machine.__code__ or module_of(frame) in MACHINERY:
+        if module_of(frame) in MACHINERY or frame.f_code.co_name in _MACHINES_FUNCTIONS:
             return False
         if (is_first_load or frame.f_code.co_name == "<module>") and is_own(frame):
             return True

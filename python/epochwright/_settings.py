@@ -8,6 +8,7 @@ A variable that is in neither list does not exist for the application. If it ask
 set, hiding it would silently give a default, so that is an error.
 """
 
+import contextlib
 import os
 import sys
 import tomllib
@@ -69,6 +70,17 @@ class Settings:
         self.is_first_load = True
         #: Loading goes on after each of these, so none can be caught, and all are told at once.
         self.problems: dict[str, None] = {}
+
+    @contextlib.contextmanager
+    def first_load(self) -> Iterator[None]:
+        """Exits if there are problems, which may also be why loading has failed."""
+        try:
+            yield
+        finally:
+            self.is_first_load = False
+            if self.problems and not self._bundle.is_sealed:
+                start = f"error: cannot load {self._bundle.main}:"
+                sys.exit("\n".join(f"{start} {it}" for it in self.problems))
 
     def versioned(self) -> dict[str, str]:
         """The variables that are in the version."""

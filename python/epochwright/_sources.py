@@ -1,8 +1,9 @@
 """The application's modules: read into the bundle once, and imported from there.
 
 People edit files while a cluster runs, so what is hashed must be what is compiled.
-The bundle has every module of the application's folder and packages, since a function may import
-any of them. Once it is sealed, no other module of the application can be imported.
+The bundle has the modules that loading imports, those that they may import later, and the whole
+package of each. Once it is sealed, no other module of the application can be imported, so one that
+was missed is missing on every node alike.
 """
 
 import contextlib
@@ -82,15 +83,33 @@ class Sources:
 
     def complete(self) -> None:
         """Takes in the modules that a function may import later."""
-        for folder in {self._bundle.root, os.path.dirname(self._bundle.main)}:
-            on_the_machine(self._add_folder, Path(folder), "")
+        self._add_importable()
         self._import_early()
-        for top in {name.partition(".")[0] for name in self._modules} & sys.modules.keys():
-            for folder in getattr(sys.modules[top], "__path__", ()):
-                on_the_machine(self._add_folder, Path(folder), f"{top}.")
+        self._add_importable()
 
-    def _add_folder(self, folder: Path, package: str) -> None:
-        for path in () if self._bundle.is_sealed else sorted(folder.glob("*")):
+    def _add_importable(self) -> None:
+        """A script that only lies beside the application must not change its version."""
+        home = [self._bundle.root, os.path.dirname(self._bundle.main)]
+        names = {it for code in _Loader.compiled.values() for it in _importable(code)}
+        searched, done = {*_Loader.compiled}, set[str]()
+        while not self._bundle.is_sealed:
+            for name in self._modules.keys() - searched:
+                searched.add(name)
+                with contextlib.suppress(SyntaxError, ValueError):
+                    names.update(_importable(compile(self._modules[name].code, name, "exec")))
+            tops = {it.partition(".")[0] for it in (*names, *self._modules)} - done
+            if not tops:
+                self._bundle.importable = sorted(done)
+                return
+            done |= tops
+            for top in sorted(it for it in tops if it.isidentifier() or it == "*"):
+                for folder in getattr(sys.modules.get(top), "__path__", ()):
+                    on_the_machine(self._add_folder, Path(folder), f"{top}.")
+                for folder in () if top in sys.modules else home if top == "*" else sys.path:
+                    on_the_machine(self._add_folder, Path(os.path.abspath(folder)), "", top)
+
+    def _add_folder(self, folder: Path, package: str, name: str = "*") -> None:
+        for path in sorted({*folder.glob(name), *folder.glob(f"{name}.py")}):
             stem = path.name.removesuffix(".py")
             if not stem.isidentifier() or any(fnmatchcase(stem, it) for it in _NOT_FOR_FUNCTIONS):
                 continue
@@ -179,11 +198,22 @@ def _inner(code: CodeType) -> list[CodeType]:
     return [it for it in code.co_consts if isinstance(it, CodeType)]
 
 
+def _importable(code: CodeType) -> Iterator[str]:
+    """The absolute names that it imports at any depth. A computed one is `*`."""
+    if {"import_module", "__import__"} & {*code.co_names}:
+        yield "*"
+    yield from (name for name, _, level in _imports(code, []) if not level)
+    for inner in _inner(code):
+        yield from _importable(inner)
+
+
 def _imports(code: CodeType, modules: list[str]) -> Iterator[tuple[str, Any, int]]:
     """The module, the members and the level of each import, as for `__import__`."""
     if "import_module" in code.co_names:
         starts = tuple(it for it in code.co_consts if isinstance(it, str) and "." in it)
         yield from ((name, (), 0) for name in sorted(modules) if name.startswith(starts))
+    if dis.opmap["IMPORT_NAME"] not in code.co_code[::2]:
+        return
     steps = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
     for level, members, step in zip(steps, steps[1:], steps[2:], strict=False):
         if step.opname == "IMPORT_NAME":

@@ -48,6 +48,12 @@ def test_what_only_lies_beside_it_is_not(tmp_path: Path) -> None:
     assert version(app) == before
 
 
+def test_nor_is_a_script_that_it_does_not_import(tmp_path: Path) -> None:
+    before = version(app := make(tmp_path, ""))
+    write(tmp_path, {"scratch.py": "", "tools/__init__.py": "", "export.json": ""})
+    assert version(app) == before
+
+
 def test_nor_are_the_logs_and_locks_that_it_looks_after(tmp_path: Path) -> None:
     """They change while a cluster runs, which must still recover after a crash."""
     source = """
@@ -58,6 +64,9 @@ if not (HERE / "made").exists(): (HERE / "made").mkdir()
 os.makedirs(HERE / "out/deep", exist_ok=True)
 logging.basicConfig(filename=HERE / "out/deep/journal.txt")
 logging.error("started")
+import shutil, tempfile, urllib.request
+with tempfile.TemporaryDirectory() as scratch: shutil.copy(HERE / "fees/a", scratch)
+urllib.request.getproxies()
 """
     write(tmp_path, {"fees/a": "", "lock": ""})
     before = version(app := make(tmp_path, source))

@@ -255,7 +255,7 @@ def test_a_function_whose_native_thread_crashes_is_set_aside(tmp_path: Path) -> 
         client.entity("box", "a").crash()
 
 
-def test_the_version_follows_code_and_ignores_prose(tmp_path: Path) -> None:
+def test_the_version_follows_every_edit(tmp_path: Path) -> None:
     def version(app: str, helper: str) -> str:
         (tmp_path / "small.py").write_text("import helper\n" + app)
         (tmp_path / "helper.py").write_text(helper)
@@ -264,7 +264,8 @@ def test_the_version_follows_code_and_ignores_prose(tmp_path: Path) -> None:
         return printed.stdout
 
     plain = version(SMALL_APP, "x = 1")
-    assert plain == version(SMALL_APP.replace("Shows", "Reveals"), "x = 1  # one")
+    assert plain == version(SMALL_APP, "x = 1")
+    assert plain != version(SMALL_APP, "x = 1  # one")
     assert plain != version(SMALL_APP.replace("1 / by", "10 / by"), "x = 1")
     assert plain != version(SMALL_APP, "x = 22")
 

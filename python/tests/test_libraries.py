@@ -13,6 +13,9 @@ APP = """
 import datetime, zoneinfo
 import babel.numbers, dateutil.tz, lazy, loguru, pytz, structlog
 zoneinfo.reset_tzpath([])
+LATE = {}
+@lambda it: LATE.update(late=it)
+def late(): import dotenv; return dotenv.__name__
 DAY = datetime.datetime(2020, 1, 1)
 """
 #: As in `pytz`, an exception would leave its table empty for good.
@@ -24,6 +27,7 @@ def size():
     return len(TABLE)
 """
 USES = {
+    "LATE['late']()": "dotenv",
     "'Europe/Oslo' in pytz.all_timezones_set": True,
     "pytz.timezone('Asia/Tokyo').localize(DAY).tzname()": "JST",
     "zoneinfo.ZoneInfo('Europe/Oslo').tzname(DAY)": "CET",
