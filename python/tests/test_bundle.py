@@ -146,6 +146,7 @@ SHOP = """
 import dotenv, importlib, pydantic_settings, rates
 logging.basicConfig(filename="own-logs/app.log")
 dotenv.load_dotenv()
+load = importlib.import_module
 class Settings(pydantic_settings.BaseSettings, env_prefix="APP_"):
     fee: str
     other: str = "hidden"
@@ -179,8 +180,8 @@ def test_a_copy_loads_alike_from_any_folder_and_without_the_environment(
         assert client.entity("till", "FEES").f() == expected
         for expression, error in (
             ("rates.get('APP_OTHER')", '"APP_OTHER" to `settings`'),
-            ("importlib.import_module('late')", "unread is not in the application's bundle"),
-            ("importlib.import_module('unused')", "No module named 'unused'"),
+            ("load('late')", "unread is not in the application's bundle"),
+            ("load('unused')", "No module named 'unused'"),
         ):
             with pytest.raises(Aborted, match=error):
                 client.entity("till", expression).f()
