@@ -17,3 +17,5 @@ Keeping the answers in the copy is not enough. A node on a machine of its own ha
 **Attacked.** An independent check ran 26 small applications against the second attempt. Ten got another version for a file that decided no result, where they had kept theirs before.
 Six ran in a cluster, and four of those stopped: after a log was rotated, a log or an editor's backup was deleted, or a number was written to a lock file. A restarted worker then committed nothing, and `up` refused to recover from a crash.
 `test_nor_are_the_logs_and_locks_that_it_looks_after` now guards against that.
+
+**Closed.** Existence and listings are now answered from [the bundle](../python-bundle.md), whose hash is the version. Logs and locks are left out by name. A file that is opened with `"r+"`, or a program that the application runs, must be declared as per node. The tests are in `python/tests/test_bundle.py`.

@@ -75,3 +75,5 @@ An independent check built a package with odd layouts of modules, a loop of link
 With 70,000 lines in a dependency from a path, the unoptimized macro made the build take 5.0 s, where commit d99d4fe took 2.2 s.
 An application with serde's `derive` took over its cluster of commit d99d4fe after a clean stop. After a crash it refused, said why, and took over once the old build had run again.
 That feature cannot matter, but it still counts: such applications are the ones whose replay [L27](L27.md) may change, and a refusal is better than a replay that differs.
+
+**Closed for Python.** The search for what can reach a function is deleted. A version is the hash of [a bundle](../python-bundle.md), and variables are declared. Outside it remain what is per node, the network, and what a C extension reads for itself.
