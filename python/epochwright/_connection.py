@@ -3,9 +3,10 @@
 import contextlib
 import itertools
 import os
+import selectors
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from datetime import timedelta
 from typing import Any, NoReturn, TypeVar
@@ -88,8 +89,20 @@ class Connection:
             self._thread.join()
 
 
+def _batches(native: _native.Connection) -> Iterator[list[tuple[int, bool, str]]]:
+    process = os.getpid()
+    with selectors.DefaultSelector() as selector:
+        selector.register(native, selectors.EVENT_READ)
+        # Unlike a thread, a greenlet goes on after a fork, and would take its parent's wakeups.
+        while os.getpid() == process and (answers := native.answers()) is not None:
+            if answers:
+                yield answers
+            else:
+                selector.select()
+
+
 def _deliver(native: _native.Connection, questions: _Open) -> None:
-    while answers := native.answers():
+    for answers in _batches(native):
         for ticket, succeeded, text in answers:
             future, read, room = questions.pop(ticket)
             if room:

@@ -2,8 +2,16 @@
 //!
 //! Its thread never enters the interpreter. Answers wait in a queue, which one Python thread
 //! empties in batches. The Python side bounds the number of requests in flight.
+//!
+//! Nothing here blocks. That thread waits for a descriptor, through Python's own library, because
+//! under gevent it is a greenlet, and a wait in native code would stop all the others.
 
+use std::io::{Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use epochwright::client::{Call, Client, Error, Options};
@@ -33,6 +41,33 @@ pub(crate) struct Connection {
     sender: Mutex<Option<mpsc::UnboundedSender<Answer>>>,
     is_closed: watch::Sender<bool>,
     answers: Mutex<mpsc::UnboundedReceiver<Answer>>,
+    wakeup: Arc<Wakeup>,
+}
+
+/// A waker that makes a descriptor readable.
+struct Wakeup {
+    reader: UnixStream,
+    writer: UnixStream,
+}
+
+impl Wakeup {
+    fn new() -> std::io::Result<Self> {
+        let (reader, writer) = UnixStream::pair()?;
+        reader.set_nonblocking(true)?;
+        writer.set_nonblocking(true)?;
+        Ok(Self { reader, writer })
+    }
+
+    fn clear(&self) {
+        let _ = (&self.reader).read(&mut [0; 64]);
+    }
+}
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        // A socket that is full is readable already.
+        let _ = (&self.writer).write(&[0]);
+    }
 }
 
 #[pymethods]
@@ -62,6 +97,7 @@ impl Connection {
             sender: Mutex::new(Some(sender)),
             is_closed: watch::Sender::default(),
             answers: answers.into(),
+            wakeup: Wakeup::new()?.into(),
         })
     }
 
@@ -107,12 +143,18 @@ impl Connection {
         self.ask(ticket, async move { client.status().await })
     }
 
-    /// Waits for some answers. Returns none once the connection is closed and every request is
-    /// answered.
-    fn answers(&self, py: Python<'_>) -> Vec<Answer> {
-        let mut answers = Vec::new();
-        py.detach(|| self.answers.lock().blocking_recv_many(&mut answers, usize::MAX));
-        answers
+    /// The answers so far, or `None` once the connection is closed and every request is answered.
+    fn answers(&self) -> Option<Vec<Answer>> {
+        self.wakeup.clear();
+        let (waker, mut answers) = (Waker::from(self.wakeup.clone()), Vec::new());
+        let context = &mut Context::from_waker(&waker);
+        let count = self.answers.lock().poll_recv_many(context, &mut answers, usize::MAX);
+        (count != Poll::Ready(0)).then_some(answers)
+    }
+
+    /// After `answers` has given an empty list, this becomes readable when it has more to tell.
+    fn fileno(&self) -> RawFd {
+        self.wakeup.reader.as_raw_fd()
     }
 
     fn close(&self) {

@@ -75,8 +75,38 @@ print(inherited.entity("a", "k").f()["id"])
 """
 
 
-def test_forked_processes_make_their_own_ids_and_let_go_of_inherited_clients(gateway: str) -> None:
-    assert len(set(output(FORKS, gateway))) == 5
+PATCH = "from gevent import monkey; monkey.patch_all()"
+
+
+@pytest.mark.parametrize("start", ["", PATCH])
+def test_forked_processes_make_their_own_ids_and_let_go_of_inherited_clients(
+    gateway: str, start: str
+) -> None:
+    assert len(set(output(start + FORKS, gateway))) == 5
+
+
+GREENLETS = """
+import gevent, sys
+from epochwright import Client
+
+client = Client(sys.argv[1], timeout=60)
+stuck = gevent.spawn(client.entity("a", "held").f)
+for call in [gevent.spawn(client.entity("a", str(it)).f) for it in range(200)]:
+    print(call.get()["key"])
+with gevent.Timeout(0.05, False):
+    print(client.entity("a", "held").f())
+with Client(sys.argv[1]) as other:
+    print(other.entity("a", "200").f()["key"])
+assert not stuck.ready()
+"""
+
+
+@pytest.mark.parametrize("start", [PATCH, f"import epochwright\n{PATCH}"])
+def test_under_gevent_a_call_holds_up_only_its_own_greenlet(
+    gateway: str, start: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Echo, "held", "held")
+    assert output(start + GREENLETS, gateway) == [*map(str, range(201))]
 
 
 SETS = """
