@@ -113,7 +113,7 @@ class Sources:
             stem = path.name.removesuffix(".py")
             if not stem.isidentifier() or any(fnmatchcase(stem, it) for it in _NOT_FOR_FUNCTIONS):
                 continue
-            if is_installed(str(path)) or is_foreign_folder(str(path)):
+            if _is_library(package + stem, str(path)) or is_foreign_folder(str(path)):
                 continue
             file = path if path.suffix else path / "__init__.py"
             if os.path.isfile(file) and os.access(file, os.R_OK):
