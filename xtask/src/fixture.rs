@@ -3,19 +3,28 @@
 //! It replaces what was recorded for the same release and protocol number. So once a release is out,
 //! raise the workspace's version before running it again.
 
+use std::path::Path;
 use std::process::Command;
 
-use anyhow::ensure;
+use crate::{python, run};
 
 pub(crate) fn record() -> anyhow::Result<()> {
-    let archive = format!("testing/apps/fixture/fixtures/{}.tar.gz", env!("CARGO_PKG_VERSION"));
-    let made = Command::new("cargo")
-        .args("test -p fixture -p epochwright-fuzz --test stored_data --test protocol".split(' '))
-        .args(["--", "a_new_fixture", "the_formats"])
-        .env("FIXTURE_ARCHIVE", std::path::absolute(&archive)?)
-        .env("RECORD_PROTOCOL", "1")
-        .status()?;
-    ensure!(made.success(), "the fixture could not be made, or could not be read back");
-    println!("Commit {archive} and testing/fuzz/tests/protocols.");
+    let name = [("FIXTURE_NAME", env!("CARGO_PKG_VERSION"))];
+    run(tests("stored_data").args(["a_new_", "--ignored"]).envs(name))?;
+    run(tests_in_python(&python::install()?).args(["a_new_fixture", "--ignored"]).envs(name))?;
+    run(tests("protocol").arg("the_formats").env("RECORD_PROTOCOL", "1"))?;
+    println!("Commit testing/apps/fixture/fixtures and testing/fuzz/tests/protocols.");
     Ok(())
+}
+
+pub(crate) fn tests_in_python(venv: &Path) -> Command {
+    let mut command = tests("stored_data");
+    command.env("FIXTURE_PYTHON", venv.join("bin/python"));
+    command
+}
+
+fn tests(name: &str) -> Command {
+    let mut command = Command::new("cargo");
+    command.args(["test", "--workspace", "--locked", "--test", name, "--"]);
+    command
 }

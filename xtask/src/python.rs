@@ -39,6 +39,7 @@ pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
         epochwright_infra::tools::program("chromium", "chromium")?;
     }
     tool(&["pytest"])?;
+    run(&mut crate::fixture::tests_in_python(&venv))?;
 
     let path = format!("{}/bin:{}", venv.display(), std::env::var("PATH")?);
     run(Command::new("cargo")

@@ -46,6 +46,17 @@ impl Cluster {
         options: &[&str],
         environment: &[(&str, &str)],
     ) -> anyhow::Result<Self> {
+        Self::start_on(Lease::acquire()?, program, dir, options, environment)
+    }
+
+    /// Like [`start_with`](Self::start_with), on these ports.
+    pub fn start_on(
+        ports: Lease,
+        program: impl Into<Program>,
+        dir: &Path,
+        options: &[&str],
+        environment: &[(&str, &str)],
+    ) -> anyhow::Result<Self> {
         fs::create_dir_all(dir)?;
         let mut cluster = Self {
             program: program.into(),
@@ -54,7 +65,7 @@ impl Cluster {
                 .iter()
                 .map(|&(name, value)| (name.into(), value.into()))
                 .collect(),
-            ports: Lease::acquire()?,
+            ports,
             up: None,
             manifest: Manifest::default(),
             revived: Vec::new(),

@@ -20,15 +20,17 @@ impl Lease {
     const SIZE: u16 = 100;
 
     pub fn acquire() -> anyhow::Result<Self> {
+        Self::acquire_in(Self::POOL)
+    }
+
+    pub fn acquire_in(pool: Range<u16>) -> anyhow::Result<Self> {
         let try_lease = |first: u16| {
             let file = std::env::temp_dir().join(format!("epochwright-ports-{first}.lock"));
             let lock = File::create(file).ok()?;
             lock.try_lock().ok()?;
             (first..first + Self::SIZE).all(is_free).then_some(Self { first, _lock: lock })
         };
-        let lease = Self::POOL.step_by(Self::SIZE.into()).find_map(try_lease);
-        lease.with_context(|| {
-            format!("no {} ports in a row are free in {:?}", Self::SIZE, Self::POOL)
-        })
+        let lease = pool.clone().step_by(Self::SIZE.into()).find_map(try_lease);
+        lease.with_context(|| format!("no {} ports in a row are free in {pool:?}", Self::SIZE))
     }
 }

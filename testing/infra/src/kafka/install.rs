@@ -24,7 +24,7 @@ impl Installation {
     }
 
     /// A JVM with Kafka on its class path.
-    pub(super) fn java(&self) -> Command {
+    pub fn java(&self) -> Command {
         let mut java = Command::new(&self.java);
         java.arg("-cp").arg(self.folder.join("libs/*")).stdin(Stdio::null());
         java
