@@ -80,8 +80,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         per_function: Duration::from_millis(24),
         max_backlog: Duration::from_millis(250),
         max_bytes: crate::limits::TRANSACTION_BYTES,
-        quick_run: Duration::from_millis(1),
-        quick_byte: Duration::from_nanos(40),
     },
     run: Run {
         max_accesses: 16,
@@ -307,10 +305,6 @@ pub(crate) struct Budget {
     pub(crate) max_backlog: Duration,
     /// An account is exhausted after this much output, however few calls produced it.
     pub(crate) max_bytes: usize,
-    /// A function is slow if its runs take longer than this on average,
-    pub(crate) quick_run: Duration,
-    /// plus this for each byte. The log then takes its writes faster than it makes them.
-    pub(crate) quick_byte: Duration,
 }
 
 /// Running application code.

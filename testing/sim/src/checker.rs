@@ -180,6 +180,7 @@ impl Checker {
         mut timers: BTreeMap<Position, TimerRun>,
         stamps: &BTreeMap<Epoch, Stamp>,
         bad_calls: &BadCalls,
+        begin_epoch: impl Fn(Epoch),
     ) -> Result<(), String> {
         let mut serial = BTreeMap::new();
         for (id, history) in &self.ids {
@@ -215,6 +216,7 @@ impl Checker {
         times.dedup_by_key(|time| *time / 1_000_000);
         let mut unexplained = Vec::new();
         for (&epoch, stamp) in stamps {
+            begin_epoch(epoch);
             let mut run_timers_before = |end: Position, oracle: &mut Oracle| {
                 while let Some(next) = timers.first_entry().filter(|it| *it.key() <= end) {
                     if *next.key() == end {

@@ -64,13 +64,13 @@ impl Log {
 }
 
 impl World {
-    /// The result is `None` if the outcome is unknown.
+    /// The result is the record's offset, or `None` if the outcome is unknown.
     pub(crate) fn append(
         self: &Rc<Self>,
         from: Node,
         stream: Stream,
         record: Bytes,
-    ) -> impl Future<Output = Option<()>> + use<> {
+    ) -> impl Future<Output = Option<u64>> + use<> {
         let world = Rc::clone(self);
         let appended = self.request(from, Node::Log, move || {
             if [from, Node::Log]
@@ -88,7 +88,7 @@ impl World {
             if stream == Stream::Control {
                 world.follow_control(&mut log, from, offset, &record);
             }
-            Some(())
+            Some(offset)
         });
         async { appended.await.flatten() }
     }

@@ -82,9 +82,12 @@ struct Kind {
     /// Erase data that an upgrade has dropped, as a purge does. `--mixed` leaves this out too
     #[arg(long)]
     erasures: bool,
-    /// Spill redo logs in small pieces, and lose all workers meanwhile. `--mixed` leaves this out too
+    /// Record outputs in small pieces, and lose all workers meanwhile. `--mixed` leaves this out too
     #[arg(long)]
     pieces: bool,
+    /// Let functions act differently in each view, and lose all workers now and then. `--mixed` leaves this out too
+    #[arg(long)]
+    fickle: bool,
     /// Always send large bursts of cheap calls at hot keys. `--mixed` leaves this out too
     #[arg(long)]
     bursts: bool,
@@ -105,6 +108,7 @@ impl Kind {
             Self { stalls: true, .. } => epochwright_sim::stalls,
             Self { erasures: true, .. } => epochwright_sim::erasures,
             Self { pieces: true, .. } => epochwright_sim::pieces,
+            Self { fickle: true, .. } => epochwright_sim::fickle,
             Self { bursts: true, .. } => epochwright_sim::bursts,
             _ => epochwright_sim::run,
         }

@@ -1,7 +1,7 @@
-//! The usual run, with redo logs that are spilled in small pieces.
+//! The usual run, with outputs that are recorded in small pieces.
 //!
 //! Checkpoints are late and appends are lost, so pieces are repeated. All workers die now and then,
-//! often between two pieces. A redo that gets wrong writes from the log is refused, which fails the run.
+//! often between two pieces. Their recoveries take many rounds.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,21 +16,21 @@ use crate::{Run, nemesis, scenario};
 /// Runs one seed. `trace` prints what happens.
 pub fn pieces(seed: u64, trace: bool) -> Run {
     let configure = |world: &mut World| {
-        // Such small pieces are slow. With a shorter unsaved time, or with bursts of slow calls, every
-        // epoch would wait a second for them.
         world.config.settings = Settings {
             shard_record_bytes: 80 << world.below(3),
             unsaved_time: Duration::from_secs(2),
             redo_log_bytes: Settings::default().redo_log_bytes,
+            inline_output_bytes: 0,
             ..world.config.settings.clone()
         };
         world.config.has_cheap_calls = true;
         world.config.damages_redos = false;
     };
-    let play = async |world: Rc<World>| {
-        join(scenario::play(Rc::clone(&world)), lose_all_workers(&world)).await;
-    };
     crate::simulate(seed, trace, configure, play)
+}
+
+pub(crate) async fn play(world: Rc<World>) {
+    join(scenario::play(Rc::clone(&world)), lose_all_workers(&world)).await;
 }
 
 async fn lose_all_workers(world: &Rc<World>) {

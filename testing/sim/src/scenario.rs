@@ -10,6 +10,7 @@ use epochwright_engine::testing::{Oracle, SeededRng};
 use futures::future::{join, join_all};
 
 use crate::checker::ClientRequest;
+use crate::fickle::Fickle;
 use crate::nemesis;
 use crate::world::World;
 
@@ -55,6 +56,8 @@ pub(crate) struct RunConfig {
     pub(crate) has_additions: bool,
     /// Whether loads ask other workers for the store's bytes first.
     pub(crate) shares_reads: bool,
+    /// One invocation in this many is [not deterministic](mod@crate::fickle). Zero for none.
+    pub(crate) fickle_one_in: u64,
 }
 
 fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
@@ -113,7 +116,15 @@ impl RunConfig {
             has_cheap_calls: rng.below(2) == 0,
             has_additions: false,
             shares_reads: false,
+            fickle_one_in: 0,
         }
+    }
+
+    /// Half of the runs record few epochs, and others change their minds as the load varies.
+    pub(crate) fn draw_recording(&mut self, rng: &mut SeededRng) {
+        let settings = &mut self.settings;
+        settings.heavy_load = pick(rng, &[0.0, 0.0, 0.0, 30.0, 150.0, settings.heavy_load]);
+        settings.inline_output_bytes = pick(rng, &[0, 600, settings.inline_output_bytes]);
     }
 
     /// Now and then enough for the exchange's grid, which costs as much as dozens of other seeds.
@@ -185,7 +196,8 @@ pub(crate) async fn conclude(world: &World) {
     }
 
     let secret = world.log.borrow().control.view().expect("a view was accepted").secret;
-    let mut oracle = Oracle::new(world.application.clone(), secret);
+    let application = Fickle::new(world);
+    let mut oracle = Oracle::new(application.clone(), secret);
     let verdict = world.reveal_outcomes().and_then(|()| {
         let timers = world.accepted_timers()?;
         world.checker.borrow().check_history(
@@ -193,6 +205,7 @@ pub(crate) async fn conclude(world: &World) {
             timers,
             &world.log.borrow().stamps,
             &world.bad_calls,
+            |epoch| application.enter(world.log.borrow().cuts[&epoch].0),
         )
     });
     world.conclude(verdict.and_then(|()| world.check_events(&oracle.events)));

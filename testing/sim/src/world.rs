@@ -72,10 +72,11 @@ pub(crate) struct World {
 impl World {
     pub(crate) fn new(seed: u64, spawner: LocalSpawner, trace: bool) -> Self {
         let mut rng = SeededRng(SeededRng(seed).roll());
-        let config = RunConfig::draw(&mut rng);
+        let mut config = RunConfig::draw(&mut rng);
         let mut aside = SeededRng(seed.rotate_left(32) ^ 1);
         let secrets = [(); 3]
             .map(|()| Secret::new(u128::from(aside.roll()) << 64 | u128::from(aside.roll())));
+        config.draw_recording(&mut aside);
         let application = match config.hot_calls {
             _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),

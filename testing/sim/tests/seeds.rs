@@ -346,7 +346,18 @@ fn the_check_waits_for_the_event_of_a_timer_that_runs_at_the_very_end() {
 }
 
 #[test]
-fn a_few_seeds_redo_what_was_spilled_in_pieces() {
+fn functions_that_are_not_deterministic_keep_every_promise() {
+    let survey = survey_of(epochwright_sim::fickle, 0..24, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    for needed in
+        ["redos from the log", "recoveries with a replay", "epochs that were not recorded"]
+    {
+        assert!(survey.counts.contains_key(needed), "{needed}: {:#?}", survey.counts);
+    }
+}
+
+#[test]
+fn a_few_seeds_redo_what_was_recorded_in_pieces() {
     let survey = survey_of(epochwright_sim::pieces, 0..16, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
     assert!(survey.counts["redos from the log"] >= 8, "{:#?}", survey.counts);

@@ -31,6 +31,7 @@ pub(crate) mod events;
 pub(crate) mod intent;
 pub(crate) mod lease;
 mod legacy;
+pub(crate) mod output;
 pub(crate) mod placement;
 pub(crate) mod record;
 pub(crate) mod restore;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::encoding::is_default;
 use super::events::{EventProgress, TopicEnds};
 use super::lease;
+use super::output::Output;
 use crate::{
     CrashReport, Drain, Intent, Lease, Quarantine, ScreenedBatch, Upgrade, UpgradeRefusal, View,
     ViewNumber,
@@ -60,6 +61,13 @@ pub struct Cut {
     /// Empty unless the cut announces a checkpoint.
     #[serde(rename = "_15", skip_serializing_if = "is_default")]
     pub metadata: CheckpointMetadata,
+    /// What each member wrote, if anything. `None` if the epoch is not recorded, so that a recovery may have
+    /// to run it again.
+    #[serde(rename = "_16", skip_serializing_if = "is_default")]
+    pub outputs: Option<Vec<Output>>,
+    /// This version's functions may not be deterministic, so all its later epochs are recorded.
+    #[serde(rename = "_17", skip_serializing_if = "is_default")]
+    pub doubts_determinism: bool,
     /// Set when the cut is read from the log. See [`Cut::hash`].
     #[serde(skip)]
     pub stored_hash: Option<u128>,

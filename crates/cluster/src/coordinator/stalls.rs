@@ -125,6 +125,11 @@ impl Stalls {
         if heard.len() < health.members.len() || !heard.values().all(|it| is_still(it)) {
             return Blamed::new();
         }
+        let is_recording = |index: usize| {
+            heard
+                .get(&index)
+                .is_some_and(|it| matches!(it.heartbeat.condition.wait, Wait::Output { .. }))
+        };
         let mut links = BTreeSet::new();
         for (&waiter, entry) in heard.iter().filter(|(_, it)| it.has_long_waited(now)) {
             let peers = match entry.heartbeat.condition.wait {
@@ -133,7 +138,7 @@ impl Stalls {
                     let peer = heard.get(&usize::from(*peer)).map(|it| it.heartbeat.condition);
                     peer.is_some_and(|it| it.sent >= Some(at) || it.wait == Wait::Nothing)
                 })),
-                Wait::Report { from, .. } => vec![from],
+                Wait::Report { from, .. } if !is_recording(from.into()) => vec![from],
                 _ => continue,
             };
             let peers = peers.into_iter().map(usize::from).filter(|it| heard.contains_key(it));
@@ -163,8 +168,10 @@ impl Stalls {
         for (&index, entry) in heard.iter().filter(|(_, it)| it.is_responsive_in(health.number)) {
             let (condition, reaches_log) =
                 (entry.heartbeat.condition, entry.heartbeat.self_check.reaches_log);
-            let waits = matches!(condition.wait, Wait::Append(_) | Wait::Input { .. })
-                && reaches_log
+            let waits = matches!(
+                condition.wait,
+                Wait::Append(_) | Wait::Input { .. } | Wait::Output { .. }
+            ) && reaches_log
                 && entry.has_long_waited(now);
             self.doubts_log |= waits && quiet >= timeout / 2;
             let is_behind = condition.read.is_some_and(|read| read < self.log_end)

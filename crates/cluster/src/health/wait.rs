@@ -16,10 +16,12 @@ pub enum Wait {
     Nothing,
     /// Frames of this hop. `from` has the first and the last of the peers whose frames are missing.
     Frames { at: Position, from: [WorkerIndex; 2] },
-    /// Worker 0 lacks a reader's report for this epoch's cut.
+    /// Worker 0 lacks a member's report for this epoch's cut.
     Report { epoch: Epoch, from: WorkerIndex },
     /// Worker 0 has appended this epoch's cut, and has not read it back.
     Append(Epoch),
+    /// The log has taken only so many pieces of this worker's output of this epoch.
+    Output { epoch: Epoch, appended: usize },
     /// A record that it knows to be in this shard.
     Input { shard: u16, offset: u64 },
     /// A recovery needs something from the store.

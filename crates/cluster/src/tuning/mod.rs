@@ -6,6 +6,7 @@
 
 mod detection;
 mod exchange;
+mod outputs;
 pub(crate) mod overload;
 mod placement;
 mod quarantine;
@@ -24,6 +25,7 @@ pub struct Tuning {
     pub(crate) placement: placement::Placement,
     pub(crate) quarantine: quarantine::Quarantine,
     pub(crate) exchange: exchange::Exchange,
+    pub(crate) outputs: outputs::Outputs,
     pub(crate) worker: worker::Worker,
 }
 
@@ -33,5 +35,6 @@ pub const TUNING: Tuning = Tuning {
     placement: placement::PLACEMENT,
     quarantine: quarantine::QUARANTINE,
     exchange: exchange::EXCHANGE,
+    outputs: outputs::OUTPUTS,
     worker: worker::WORKER,
 };

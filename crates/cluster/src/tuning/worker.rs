@@ -22,15 +22,6 @@ pub(crate) struct Worker {
     /// [`Settings::unsaved_time`](super::Settings::unsaved_time), however much that checkpoint holds.
     /// It is about twice as long as the largest such checkpoint takes to encode and store.
     pub(crate) catch_up_divisor: u32,
-    /// Input stops once the epochs that no spilled redo log covers have taken this fraction of
-    /// [`Settings::unsaved_time`](super::Settings::unsaved_time), which is later than spills begin,
-    pub(crate) unspilled_divisor: u32,
-    /// and the workers' busy time in them adds up to this fraction. The rest is left for the calls that
-    /// were already admitted, and for loading.
-    pub(crate) replay_divisor: u32,
-    /// Slow functions get only the second of those limits. Once they have passed it, the next epoch waits
-    /// this long for the log or the store to take their writes.
-    pub(crate) cover_timeout: Duration,
     /// Input waits at most this long for compactions that are behind, since their store may be slow or
     /// hang. The store then grows instead, and input waits again only for one that falls behind anew.
     pub(crate) compaction_timeout: Duration,
@@ -112,17 +103,6 @@ pub(crate) struct Worker {
     /// A worker that is short of memory cuts its redo logs to this fraction of their limit, since a
     /// replay needs no memory.
     pub(crate) low_memory_redo_divisor: usize,
-    /// A redo log is spilled once its epochs took this fraction of [`Settings::unsaved_time`](super::Settings::unsaved_time). A
-    /// shorter one is cheap to replay.
-    pub(crate) spill_divisor: u32,
-    /// The size of a spilled record. With `spill_pause` it bounds a worker's rate, since calls
-    /// share the shard.
-    pub(crate) spill_bytes: usize,
-    /// The pause after each spilled record.
-    pub(crate) spill_pause: Duration,
-    /// While calls are late, spills rest and run for these times in turn. A rest outlasts the queue
-    /// that spills leave. On a log with room, a turn catches up with it.
-    pub(crate) late_spill_turns: [Duration; 2],
     /// A topic's ends are forgotten once they have not moved for this long. A topic that an operator
     /// has deleted then counts from its new start.
     pub(crate) topic_ends_micros: u64,
@@ -139,9 +119,6 @@ pub(super) const WORKER: Worker = Worker {
     max_gap_factor: 4,
     max_epoch_wait: Duration::from_secs(1),
     catch_up_divisor: 4,
-    unspilled_divisor: 6,
-    replay_divisor: 3,
-    cover_timeout: Duration::from_secs(1),
     compaction_timeout: Duration::from_secs(10),
     timer_share: 0.25,
     min_timer_budget: Duration::from_millis(2),
@@ -173,8 +150,4 @@ pub(super) const WORKER: Worker = Worker {
     max_lease_gap: Duration::from_millis(500),
     save_again_bytes: 16 << 20,
     low_memory_redo_divisor: 8,
-    spill_divisor: 10,
-    spill_bytes: 512 << 10,
-    spill_pause: Duration::from_millis(10),
-    late_spill_turns: [Duration::from_secs(2), Duration::from_millis(500)],
 };

@@ -12,6 +12,7 @@ use super::control_relay::ControlRelay;
 use super::epoch::clock::Clock;
 use super::epoch::load_meter::LoadMeter;
 use super::epoch::read_queue::ReadQueue;
+use super::epoch::recording_rule::RecordingRule;
 use super::recovery::planned_view::PlannedView;
 use super::{Effect, Identity, Now, PeerSummary, Pressure, Settings};
 use crate::exchange::Mailbox;
@@ -30,6 +31,7 @@ pub(super) struct Context {
     pub(super) store: StoreWatch,
     pub(super) relay: ControlRelay,
     pub(super) reads: ReadQueue,
+    pub(super) recording: RecordingRule,
     pub(super) redo_logs: RedoLogs,
     pub(super) planned_view: Option<PlannedView>,
     /// When the last [`Drain`](crate::Drain) that applies to this version expires.
@@ -74,6 +76,7 @@ impl Context {
             is_cut_off: false,
             is_anyone_cut_off: false,
             reads: ReadQueue::default(),
+            recording: RecordingRule::default(),
             planned_view: None,
             draining_until: Duration::ZERO,
             is_handing_over: false,

@@ -5,13 +5,15 @@
 //! [`retry_pause`](super::Settings::retry_pause) between attempts, until they succeed, find damage
 //! or are cancelled.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use epochwright_engine::{
     Absent, Epoch, EventChunk, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret, Topic,
     WorkerIndex,
 };
 
-use super::{Observation, PeerFrame, PeerMessage, Replies, Snapshot};
+use super::{Observation, PeerFrame, PeerMessage, PieceAppend, Replies, Snapshot};
 use crate::{Checkpoint, Member, View, ViewNumber};
 
 pub enum Effect {
@@ -32,22 +34,22 @@ pub enum Effect {
         record: Bytes,
     },
 
+    /// Follow a shard, in place of any earlier reader of it.
     ReadShard {
         view: ViewNumber,
         shard: u16,
         from: u64,
     },
-    /// Append part of a redo log to a shard, again and again until that succeeds or the view is left.
-    Spill {
-        view: ViewNumber,
-        shard: u16,
+    /// Append a piece of an output to a shard, once.
+    AppendPiece {
+        append: PieceAppend,
         record: Bytes,
     },
-    /// Read a shard up to its current end, to find its spilled records.
-    ReadSpilled {
+    /// Read these records of a shard, among which are pieces of outputs.
+    ReadPieces {
         view: ViewNumber,
         shard: u16,
-        from: u64,
+        offsets: Range<u64>,
     },
     /// Advice: these shards may be read within seconds, from these offsets or later ones.
     ExpectShards(Vec<(u16, u64)>),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
-use super::{Loss, LostStack, PeerFrame, PeerMessage, Pressure, ReceivedClock};
+use super::{Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pressure, ReceivedClock};
 use crate::{Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,14 +65,17 @@ pub enum Event {
         detail: String,
     },
 
-    Spilled {
-        view: ViewNumber,
+    /// Without an offset, the append may or may not have happened.
+    PieceAppended {
+        append: PieceAppend,
+        offset: Option<u64>,
     },
-    /// The next record of those asked for. `None` ends them, also if the rest is trimmed or damaged.
-    SpillRead {
+    /// One of the records of `ReadPieces`. If one is trimmed or damaged, `InputLost` comes instead.
+    PieceRead {
         view: ViewNumber,
         shard: u16,
-        record: Option<Bytes>,
+        offset: u64,
+        bytes: Bytes,
     },
 
     /// With an offset for each partition of the topic, before which those events are.

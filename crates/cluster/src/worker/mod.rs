@@ -8,8 +8,8 @@
 //! 2. *Loading*: while those arrive, it rolls the others back in memory. Large values stay in the
 //!    store until they are read (`fetches`). If another version of the application stored the
 //!    partitions, the load also checks that this version can decode every field.
-//! 3. *Replaying*: it repeats the writes since the checkpoint, as far as the redo logs are intact
-//!    (`redo`). It then runs every later cut again with its peers, and checks each digest.
+//! 3. *Replaying*: it applies the writes of the epochs since the checkpoint (`redo`). If an epoch was not
+//!    recorded and no redo log has it, the members run it again, and check its digest.
 //! 4. *Running*: the members run new epochs, and worker 0 appends their cuts.
 //!
 //! The next view may arrive in any phase, and starts again from the first. Workers prepare for a
@@ -50,6 +50,7 @@ pub use effect::{Effect, TrimPoint};
 pub(crate) use epoch::clock::Clock;
 pub use epoch::clock::{CoordinatorClock, ReceivedClock};
 pub use epoch::confirm::{Replies, Snapshot};
+pub use epoch::recorder::PieceAppend;
 pub use epoch::status::{PeerFrame, PeerSummary};
 pub use event::{Event, Now};
 pub use halt::Halt;
@@ -333,7 +334,7 @@ impl Worker {
                 let loading = Loading::begin(cx, &mut self.owned_partitions, &mut self.preloads)?;
                 Ok((Phase::Loading(Box::new(loading)), Some(cx.now.elapsed)))
             }
-            Phase::Loading(loading) => Ok(loading.advance(cx, &self.owned_partitions)),
+            Phase::Loading(loading) => loading.advance(cx, &self.owned_partitions),
             Phase::Replaying(replaying) => replaying.advance(cx),
             Phase::Running(mut running) => {
                 let wake = running.advance(cx)?;

@@ -5,6 +5,7 @@ use epochwright_engine::{Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use super::epoch::input_reader::Logged;
+use super::epoch::recorder::Recorded;
 use crate::ViewNumber;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,8 +21,8 @@ pub struct PeerMessage {
 pub(super) enum Payload {
     /// From a hub to its spokes: the control log has this record.
     Control { offset: u64, bytes: Bytes },
-    /// From the readers of shards to worker 0, by way of hubs.
-    Logged { view: ViewNumber, inputs: Vec<Logged> },
+    /// From members to worker 0, by way of hubs: what the cuts need.
+    Logged { view: ViewNumber, inputs: Vec<Logged>, outputs: Vec<Recorded> },
 }
 
 impl PeerMessage {

@@ -5,7 +5,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [redo=] [screening-ms=]` | start workers, as new incarnations |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [heavy=] [screening-ms=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
@@ -18,11 +18,10 @@
 //! | `call-time ID [shard=]` | append a call that returns the cluster's time |
 //! | `call-later ID` | append a call that sets a timer, which adds as soon as it can |
 //! | `busy` | from now on, workers count all the time that passes as work |
-//! | `slow MS` | from now on, each run of a function counts as this long, although no time passes |
 //! | `call-large ID` | append a call that also writes 10 kB |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
-//! | `hold WHAT..`, `release WHAT..` | delay `appends`, `saves`, `loads`, or `W`'s control reads |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `saves`, `loads`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `break W W`, `heal W W` | a link |
 //! | `damage input`, `damage store` | |
@@ -34,7 +33,6 @@ mod world;
 
 use std::error::Error;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use epochwright_cluster::worker::Settings;
@@ -62,9 +60,10 @@ impl Runner for World {
                     ),
                     record_bytes,
                     shard_record_bytes: record_bytes,
+                    inline_output_bytes: arguments.lookup_parse("inline")?.unwrap_or(4000),
+                    heavy_load: arguments.lookup_parse("heavy")?.unwrap_or(f64::INFINITY),
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
-                    redo_log_bytes: arguments.lookup_parse("redo")?.unwrap_or(usize::MAX),
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
                         .map_or(Duration::MAX, Duration::from_millis),
@@ -81,8 +80,7 @@ impl Runner for World {
             ("drain", [version]) => self.drain(version),
             ("stop", names) => names.iter().for_each(|name| self.stop(name)),
             ("call", ids) => {
-                let age = Duration::from_millis(arguments.lookup_parse("waited-ms")?.unwrap_or(0));
-                self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids, age);
+                self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids);
             }
             ("preview", ids) => self.preview(ids),
             ("preview-again", []) => self.send_preview_again(),
@@ -93,7 +91,6 @@ impl Runner for World {
             }
             ("call-later", [id]) => self.call_other("add_later", 0, id),
             ("busy", []) => self.is_busy = true,
-            ("slow", [millis]) => self.run_millis.store(millis.parse()?, Relaxed),
             ("call-large", [id]) => self.call_other("add_and_fill", 0, id),
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
@@ -148,20 +145,16 @@ scenarios! {
     evicted_first_worker
     failure_during_recovery
     redo_logs
-    long_redo_logs
     all_workers_lost
-    spills_give_way
     planned_move
     stalled_store
     compaction_is_behind
-    too_much_to_replay
     the_store_returns
     workers_are_lost_as_the_store_returns
     long_epochs
-    gap_in_a_redo_log
-    slow_calls_are_spilled
-    slow_calls_after_a_gap
-    oversized_redo_entry
+    heavy_load
+    stalled_shard
+    lost_output
     calls_behind_a_long_recovery
     trimming
     trimming_during_a_move

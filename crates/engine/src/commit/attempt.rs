@@ -119,7 +119,6 @@ impl Attempt {
             && !cx.directives.is_replay()
             && packed.order.lane() == Lane::New;
         let status = match cx.directives.for_call(&transaction) {
-            Directive::Run if cx.policy.sheds_all => Status::Shed,
             Directive::Run => Status::Ready,
             Directive::Defer(lane) => policy::defer(transaction.order, lane),
             Directive::Screen(lane) => {

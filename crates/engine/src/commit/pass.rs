@@ -250,7 +250,6 @@ impl<'a, 'b> Pass<'a, 'b> {
         self.budget.charge(budget_key, now, output);
         state.charge(key.hash(), Work::Check);
         stats.checks += 1;
-        stats.check_bytes = stats.check_bytes.saturating_add(output as u32);
         stats.call_time += took * u32::from(!header.order.is_timer());
         match verdict {
             _ if size >> header.allowance > 0 => VisitResult::Fails(Cause::Conflict),

@@ -188,6 +188,10 @@ impl Changes {
         }
     }
 
+    pub(crate) fn forget_recent(&mut self) {
+        (self.recent_start, self.recent_shared) = (self.appended.len(), Vec::new());
+    }
+
     fn append(&mut self, key: &[u8], value: Option<&[u8]>) {
         append(&mut self.appended, &(Bytes::new(key), value.map(Bytes::new)));
     }

@@ -1,8 +1,8 @@
 //! One partition's events, from the epoch that emitted them until a cut says that the log has them.
 //!
 //! Most stay for a few milliseconds. So a checkpoint stores only those that are still here, as the
-//! difference from the checkpoint before, and the rest never reach the store. The redo log gets every
-//! addition and removal.
+//! difference from the checkpoint before, and the rest never reach the store. An epoch's
+//! writes have every addition. Removals follow from its cut.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -57,7 +57,7 @@ impl EventOutbox {
         while self.chunks.contains_key(&id) {
             id.part += 1;
         }
-        self.note(&id, Some(&bytes));
+        append(&mut self.recent, &(ByteSlice::new(&id.encode()), Some(ByteSlice::new(&bytes))));
         self.set(id, Some(bytes));
     }
 
@@ -67,7 +67,6 @@ impl EventOutbox {
         while let Some((id, _)) = self.chunks.range((after.as_ref(), Unbounded)).next() {
             let id = id.clone();
             if id.epoch < unpublished.get(&id.topic).copied().unwrap_or(epoch) {
-                self.note(&id, None);
                 self.set(id, None);
             } else {
                 after = Excluded(ChunkId { epoch: Epoch::MAX, ..id });
@@ -121,10 +120,6 @@ impl EventOutbox {
     pub(crate) fn fingerprint(&self) -> u64 {
         let each = self.chunks.iter().map(|(id, it)| xxh3_64_with_seed(it, xxh3_64(&id.encode())));
         each.fold(0, u64::wrapping_add)
-    }
-
-    fn note(&mut self, id: &ChunkId, value: Option<&[u8]>) {
-        append(&mut self.recent, &(ByteSlice::new(&id.encode()), value.map(ByteSlice::new)));
     }
 
     fn set(&mut self, id: ChunkId, value: Option<Bytes>) {

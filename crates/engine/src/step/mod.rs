@@ -16,7 +16,6 @@ use crate::model::stamp::{Epoch, Stamp};
 use crate::model::transaction::Order;
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
-use crate::tuning::{Budget, TUNING};
 use crate::{
     Batch, CallReport, CoolDown, EventChunk, FunctionId, GatewayId, Plan, QuarantineDecision,
     Refusals, RequestHash, Sample, StatsByFunction,
@@ -84,7 +83,6 @@ pub struct StepSummary {
     pub(crate) finished: u64,
     pub(crate) deferred: u64,
     pub(crate) max_epochs: u32,
-    pub(crate) slow_work: Duration,
     /// What the next epoch's serial lane will touch. Every worker divides the lane in the same way
     /// from this.
     pub(crate) serial_footprints: Vec<Bytes>,
@@ -115,7 +113,6 @@ impl StepSummary {
         self.finished += other.finished;
         self.deferred += other.deferred;
         self.max_epochs = self.max_epochs.max(other.max_epochs);
-        self.slow_work += other.slow_work;
     }
 }
 
@@ -156,9 +153,6 @@ pub struct EpochReport {
     pub deferred: u64,
     /// The most epochs that a transaction finished in this one took, in the whole cluster.
     pub max_epochs: u32,
-    /// The time that slow functions took on all workers together. A replay of them takes much longer
-    /// than copying their writes.
-    pub slow_work: Duration,
     /// Encoded [`Reply`](crate::Reply)s. They must not be sent before the epoch's cut is accepted.
     pub replies: Vec<(GatewayId, Bytes)>,
     /// Those that this worker's entities emitted. The same holds for them.
@@ -185,8 +179,6 @@ pub struct EpochStats {
     pub runs: u64,
     /// Runs of one entity's part of a transaction, by its owner.
     pub checks: u64,
-    /// What those put out.
-    pub check_bytes: u32,
     /// Transactions that finished in the serial lane.
     pub serial: u64,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
@@ -219,21 +211,6 @@ pub struct TimerStats {
 }
 
 impl EpochStats {
-    /// For how much longer each function has run so far than a quick one with the same bytes would.
-    pub(crate) fn slow_work(&self) -> Duration {
-        let quick = |runs: u64, bytes: u64| {
-            let Budget { quick_run, quick_byte, .. } = TUNING.budget;
-            quick_run.mul_f64(runs as f64) + quick_byte.mul_f64(bytes as f64)
-        };
-        let runs = self.costs.iter().map(|(_, it)| (it.time, quick(it.runs.into(), it.bytes)));
-        let checks = self
-            .functions
-            .0
-            .iter()
-            .map(|(_, it)| (it.time, quick(it.checks, self.check_bytes.into())));
-        runs.chain(checks).map(|(time, quick)| time.saturating_sub(quick)).sum()
-    }
-
     pub(crate) fn cost(&mut self, function: FunctionId) -> &mut Cost {
         let at = self.costs.iter().position(|(known, _)| *known == function).unwrap_or_else(|| {
             self.costs.push((function, Cost::default()));

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use super::links::Links;
 use super::monitor::{ErraticMonitor, tick_limit_micros};
 use super::snapshots::StoreTasks;
 use super::{Host, machine_of};
+use crate::fickle::Fickle;
 use crate::log::{Stream, Trimmed};
 use crate::network::NetworkFault;
 use crate::poison::{self, Kind};
@@ -28,13 +30,14 @@ use crate::world::World;
 pub(super) struct Driver {
     host: Host,
     worker: Worker,
+    application: Arc<Fickle>,
     links: Links,
     store_tasks: StoreTasks,
     control_reader: Rc<Scope>,
     shard_readers: Rc<Scope>,
     paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
-    /// The last view in which this worker looked for spilled redo logs.
-    read_spilled_in: ViewNumber,
+    /// The last view in which this worker read outputs from a shard.
+    read_pieces_in: ViewNumber,
     /// What this worker last appended to the control log.
     last_record: Bytes,
 }
@@ -53,16 +56,18 @@ impl Driver {
             world.bad_calls.clone(),
             Arc::clone(&process.observed),
         );
-        let engine = Engine::new(world.application.clone(), Box::new(monitor));
+        let application = Fickle::new(world);
+        let engine = Engine::new(application.clone(), Box::new(monitor));
         let progress = process.liveness.borrow().progress();
         Self {
             worker: Worker::new(identity, world.config.settings.clone(), engine, progress),
+            application,
             links: Links::default(),
             store_tasks: StoreTasks::new(&host),
             control_reader: Scope::inside(&process.scope),
             shard_readers: Scope::inside(&process.scope),
             paused_shards: BTreeMap::new(),
-            read_spilled_in: 0,
+            read_pieces_in: 0,
             last_record: Bytes::new(),
             host,
         }
@@ -156,14 +161,11 @@ impl Driver {
                 self.paused_shards.insert(shard, Rc::clone(&paused));
                 host.spawn(&self.shard_readers, |host| read_shard(host, view, shard, from, paused));
             }
-            Effect::Spill { view, shard, record } => {
-                assert!(record.len() <= world.config.settings.shard_record_bytes, "a long spill");
-                host.spawn(&self.shard_readers, async move |host| {
-                    let append = || host.world.append(node, Stream::Shard(shard), record.clone());
-                    while append().await.is_none() {
-                        host.world.sleep_random(5..50).await;
-                    }
-                    host.tell(Event::Spilled { view });
+            Effect::AppendPiece { append, record } => {
+                assert!(record.len() <= world.config.settings.shard_record_bytes, "a long piece");
+                let appending = world.append(node, Stream::Shard(append.shard), record);
+                host.spawn(&host.process.scope, async move |host| {
+                    host.tell(Event::PieceAppended { append, offset: appending.await });
                 });
             }
             Effect::Publish { view, topic, chunks } => {
@@ -172,9 +174,9 @@ impl Driver {
                     host.tell(Event::Published { view, topic, ends });
                 });
             }
-            Effect::ReadSpilled { view, shard, from } => {
-                self.read_spilled_in = view;
-                host.spawn(&self.shard_readers, |host| read_spilled(host, view, shard, from));
+            Effect::ReadPieces { view, shard, offsets } => {
+                self.read_pieces_in = view;
+                host.spawn(&self.shard_readers, |host| read_pieces(host, view, shard, offsets));
             }
             Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),
             Effect::Link(peers) => self.links.keep(host, peers),
@@ -245,6 +247,7 @@ impl Driver {
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),
             Effect::ExpectShards(_) | Effect::Discard(_) => {}
             Effect::Observe(Observation::View(view)) => {
+                self.application.enter(view.number);
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }
             Effect::Observe(Observation::Began { epoch, at }) => {
@@ -261,7 +264,7 @@ impl Driver {
                 world.trace(format_args!("{node:?}: {times:?}"));
                 if times.redone_epochs > 0 {
                     world.count("recoveries with a redo");
-                    if self.read_spilled_in == times.view {
+                    if self.read_pieces_in == times.view {
                         world.count("redos from the log");
                     }
                 }
@@ -275,7 +278,10 @@ impl Driver {
                     world.count("recoveries with a replay");
                 }
             }
-            Effect::Observe(Observation::Epoch { stats, .. }) => {
+            Effect::Observe(Observation::Epoch { stats, recorded_bytes, .. }) => {
+                if recorded_bytes.is_none() {
+                    world.count("epochs that were not recorded");
+                }
                 if stats.serial > 0 {
                     world.count("epochs with a serial lane");
                 }
@@ -342,22 +348,27 @@ async fn follow_control(host: Host, mut offset: u64, slowly: bool) {
     host.tell(Event::ControlTrimmed);
 }
 
-async fn read_spilled(host: Host, view: ViewNumber, shard: u16, from: u64) {
+async fn read_pieces(host: Host, view: ViewNumber, shard: u16, mut offsets: Range<u64>) {
     let (world, node) = (&host.world, host.process.node);
-    let mut offsets = from..world.bounds(node, Stream::Shard(shard)).await.end;
-    while !offsets.is_empty()
-        && let Ok(records) = world.read(node, Stream::Shard(shard), offsets.start).await
-    {
-        for (record, _) in records.into_iter().zip(&mut offsets) {
-            host.tell(Event::SpillRead { view, shard, record: Some(record) });
+    while !offsets.is_empty() {
+        let Ok(records) = world.read(node, Stream::Shard(shard), offsets.start).await else {
+            return host.tell(Event::InputLost {
+                view,
+                shard,
+                detail: "an output was trimmed".into(),
+            });
+        };
+        for (bytes, offset) in records.into_iter().zip(&mut offsets) {
+            host.tell(Event::PieceRead { view, shard, offset, bytes });
         }
     }
-    host.tell(Event::SpillRead { view, shard, record: None });
 }
 
 async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused: Rc<Cell<bool>>) {
     let (world, mut offset) = (&host.world, from);
-    loop {
+    // A reader that has been replaced still delivers the records that it was waiting for.
+    let is_replaced = || Rc::strong_count(&paused) == 1;
+    while !is_replaced() {
         while paused.get() {
             world.sleep_random(5..20).await;
         }
@@ -373,6 +384,7 @@ async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused:
                 host.tell(Event::Input { view, shard, offset, bytes, read_at });
                 offset += 1;
             }),
+            Err(Trimmed) if is_replaced() => {}
             Err(Trimmed) => {
                 return host.tell(Event::InputLost { view, shard, detail: "trimmed".into() });
             }

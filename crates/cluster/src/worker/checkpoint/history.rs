@@ -2,6 +2,7 @@
 //! on.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use epochwright_engine::Epoch;
 
@@ -130,12 +131,24 @@ impl History {
         self.cuts.get(epoch.checked_sub(self.cuts.front()?.0.epoch)? as usize)
     }
 
+    /// The accepted cuts of these epochs, which must not begin before the checkpoint.
+    pub(crate) fn cuts(&self, epochs: RangeInclusive<Epoch>) -> impl Iterator<Item = &Cut> {
+        epochs.map_while(|epoch| self.accepted(epoch)).map(AcceptedCut::cut)
+    }
+
     /// The control log keeps the checkpoint's own cut, for its offsets. A view has at most one
     /// checkpoint in flight, so the checkpoint cut that the announcement names is not after that
     /// cut.
+    ///
+    /// The outputs of the next few epochs may have reached a shard before the checkpoint's input did. Those
+    /// of the announcing epoch cannot, since it began after the checkpoint's cut, and nor can later ones.
     pub(crate) fn trim_point(&self) -> Option<TrimPoint> {
         let checkpoint = self.checkpoint()?.clone();
-        let shards = self.accepted(checkpoint.epoch)?.0.ends.clone();
+        let mut shards = self.accepted(checkpoint.epoch)?.0.ends.clone();
+        let outputs = self.cuts(checkpoint.epoch + 1..=Epoch::MAX).flat_map(Cut::logged_outputs);
+        for &(shard, offset) in outputs.flat_map(|(places, _)| places) {
+            shards[usize::from(shard)] = offset.min(shards[usize::from(shard)]);
+        }
         Some(TrimPoint { checkpoint, pinned: Vec::new(), control: self.log.trim_offset(), shards })
     }
 }

@@ -1,10 +1,8 @@
-//! The redo log: the writes of the epochs since the checkpoint, kept in memory so that a recovery
-//! need not run those epochs.
+//! The redo log: the writes of the [unrecorded](crate::worker::epoch::recording_rule) epochs since the
+//! checkpoint, kept in memory so that a recovery seldom has to run those epochs.
 //!
-//! A worker records each epoch's writes as one entry. In the next epoch's first step it sends the
-//! entry to its *backup*, which therefore has a copy of the log if the author dies. While
-//! checkpoints are late the log grows long, and so would a replay. It is then also
-//! [spilled](super::spill) to the input log.
+//! A worker keeps each such epoch's writes as one entry. In the next epoch's first step it sends the
+//! entry to its *backup*, which therefore has a copy of the log if the author dies.
 //!
 //! - An entry is made before its epoch's cut is accepted. It is used only if the accepted cut is
 //!   from the same view, which attempted that epoch once.
@@ -19,9 +17,8 @@ use epochwright_engine::{Epoch, PartitionId, WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::history::History;
 use crate::tuning::TUNING;
-use crate::{Checkpoint, View, ViewNumber};
+use crate::{Checkpoint, Cut, View, ViewNumber};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RedoEntry {
@@ -65,9 +62,16 @@ impl Digest {
         Self(xxh3_64([view, epoch, epoch_digest].map(u64::to_le_bytes).as_flattened()))
     }
 
+    pub(crate) fn of_cut(cut: &Cut) -> Self {
+        Self::new(cut.view, cut.epoch, cut.digest)
+    }
+
     pub(crate) fn of_entry(self, author: WorkerIndex, writes: &Writes) -> u64 {
-        let parts = writes.by_partition().map(|(id, part)| self.of_part(id, part));
-        parts.fold(self.of_author(author), u64::wrapping_add)
+        self.of_writes(writes).wrapping_add(self.of_author(author))
+    }
+
+    pub(crate) fn of_writes(self, writes: &Writes) -> u64 {
+        writes.by_partition().map(|(id, part)| self.of_part(id, part)).fold(0, u64::wrapping_add)
     }
 
     /// The author's term in the sum. It reveals a missing or wrong entry even if that has no
@@ -109,16 +113,6 @@ struct RedoLog {
     /// In order.
     entries: VecDeque<RedoEntry>,
     bytes: usize,
-    took: Duration,
-    /// The epoch of the last entry that was spilled.
-    spilled: Epoch,
-}
-
-impl RedoLog {
-    fn forget(&mut self, entry: &RedoEntry) {
-        self.bytes -= entry.bytes();
-        self.took -= entry.took;
-    }
 }
 
 impl RedoLogs {
@@ -133,43 +127,13 @@ impl RedoLogs {
         let is_new = redo_log.entries.back().is_none_or(|last| last.epoch < entry.epoch);
         if is_new && redo_log.bytes + entry.bytes() <= self.max_bytes {
             redo_log.bytes += entry.bytes();
-            redo_log.took += entry.took;
             redo_log.entries.push_back(entry);
         }
     }
 
-    /// The entry to send to the backup after `epoch`.
-    pub(crate) fn entry_for_backup(&self, author: Author, epoch: Epoch) -> Option<&RedoEntry> {
-        self.by_author.get(&author)?.entries.back().filter(|entry| entry.epoch == epoch)
-    }
-
-    /// The next entries to spill, if the log's epochs took `long`. They end at
-    /// `confirmed`, and fit in `room` bytes unless there is only one.
-    pub(crate) fn take_unspilled(
-        &mut self,
-        author: Author,
-        confirmed: Epoch,
-        long: Duration,
-        room: usize,
-    ) -> Vec<&RedoEntry> {
-        let redo_log = self.by_author.get_mut(&author).filter(|redo_log| redo_log.took >= long);
-        let Some(RedoLog { entries, spilled, .. }) = redo_log else { return Vec::new() };
-        let (mut taken, mut bytes) = (Vec::new(), 0);
-        for entry in entries.range(entries.partition_point(|entry| entry.epoch <= *spilled)..) {
-            bytes += entry.bytes();
-            if entry.epoch > confirmed || (bytes > room && !taken.is_empty()) {
-                break;
-            }
-            *spilled = entry.epoch;
-            taken.push(entry);
-        }
-        taken
-    }
-
-    /// Whether there are entries to spill.
-    pub(crate) fn has_unspilled(&self, author: Author) -> bool {
-        let redo_log = self.by_author.get(&author);
-        redo_log.is_some_and(|it| it.entries.back().is_some_and(|last| last.epoch > it.spilled))
+    pub(crate) fn get(&self, author: Author, epoch: Epoch) -> Option<&RedoEntry> {
+        let entries = &self.by_author.get(&author)?.entries;
+        entries.get(entries.binary_search_by_key(&epoch, |entry| entry.epoch).ok()?)
     }
 
     /// Frees memory by dropping the ends of long redo logs. Those epochs can be replayed instead.
@@ -178,7 +142,7 @@ impl RedoLogs {
             while redo_log.bytes > self.max_bytes / TUNING.worker.low_memory_redo_divisor
                 && let Some(entry) = redo_log.entries.pop_back()
             {
-                redo_log.forget(&entry);
+                redo_log.bytes -= entry.bytes();
             }
         }
     }
@@ -191,19 +155,8 @@ impl RedoLogs {
             while let Some(entry) =
                 redo_log.entries.pop_front_if(|entry| entry.epoch <= checkpoint.epoch)
             {
-                redo_log.forget(&entry);
+                redo_log.bytes -= entry.bytes();
             }
         }
-    }
-
-    /// The consecutive entries after the newest checkpoint whose epochs were accepted.
-    pub(crate) fn usable(&self, author: Author, history: &History) -> Vec<&RedoEntry> {
-        let counts = |epoch| history.accepted(epoch).is_some_and(|it| it.cut().view == author.0);
-        let all = self.by_author.get(&author).into_iter().flat_map(|redo_log| &redo_log.entries);
-        let unbroken =
-            all.zip(history.base() + 1..).take_while(|(entry, epoch)| entry.epoch == *epoch);
-        let mut entries = Vec::from_iter(unbroken.map(|(entry, _)| entry));
-        while entries.pop_if(|entry| !counts(entry.epoch)).is_some() {}
-        entries
     }
 }

@@ -5,7 +5,6 @@
 //!    status.
 //! 3. The cut of the first epoch in which all workers have reported announces the checkpoint.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochwright_engine::Epoch;
@@ -31,25 +30,12 @@ pub(crate) struct CheckpointSchedule {
     time_since: Duration,
     /// The time taken by the epochs that ran while the last announced checkpoint was in flight.
     backlog: Duration,
-    /// For each epoch since the last announced checkpoint, the sums over this view's epochs before it.
-    sums_before: VecDeque<(Epoch, Effort)>,
-    sum: Effort,
     /// A planned view change, or a drain, is waiting for a recent checkpoint.
     pub(crate) is_wanted_for_change: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
     pub(crate) is_wanted_for_memory: bool,
     /// A command's [`Lease`](crate::Lease) asks for checkpoints.
     pub(crate) is_wanted_by_lease: bool,
-}
-
-/// What some epochs took.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Effort {
-    pub(crate) time: Duration,
-    /// The busy time of all workers together, which is what one worker would need to replay them.
-    pub(crate) work: Duration,
-    /// The part of that which slow functions took.
-    pub(crate) slow_work: Duration,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -98,24 +84,6 @@ impl CheckpointSchedule {
     pub(crate) fn note_time(&mut self, took: Duration) {
         self.time_since += took;
         self.epochs_since += 1;
-    }
-
-    pub(crate) fn note_effort(&mut self, epoch: Epoch, effort: Effort) {
-        self.sums_before.push_back((epoch, self.sum));
-        self.sum.time += effort.time;
-        self.sum.work += effort.work;
-        self.sum.slow_work += effort.slow_work;
-    }
-
-    /// What the unsaved epochs after `epoch` took.
-    pub(crate) fn effort_after(&self, epoch: Epoch) -> Effort {
-        let first = self.sums_before.partition_point(|(other, _)| *other <= epoch);
-        let before = self.sums_before.get(first).map_or(self.sum, |(_, sum)| *sum);
-        Effort {
-            time: self.sum.time - before.time,
-            work: self.sum.work - before.work,
-            slow_work: self.sum.slow_work - before.slow_work,
-        }
     }
 
     /// About how long a replay from the last announced checkpoint would take.
@@ -195,7 +163,6 @@ impl CheckpointSchedule {
         }
         let (epoch, _) = self.flight.take_if(|_| status.saved == workers)?;
         (self.time_in_flight, self.backlog) = (Duration::ZERO, self.time_since);
-        while self.sums_before.pop_front_if(|(other, _)| *other <= epoch).is_some() {}
         Some(epoch)
     }
 }

@@ -58,14 +58,15 @@ pub(crate) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u
 }
 
 impl InputReader {
-    /// Starts reading at `from`, which has an offset for every shard.
-    pub(crate) fn open(cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) -> Self {
-        let mut shards = Vec::new();
-        for (shard, from) in shards_of(view, me, from) {
-            cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from });
-            shards.push(Shard::new(shard, from));
+    /// Starts reading at `from`, which has an offset for every shard, and forgets what was read before.
+    pub(crate) fn open(&mut self, cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) {
+        let is_reopened = !std::mem::take(&mut self.shards).is_empty();
+        for (number, from) in shards_of(view, me, from) {
+            cx.effects.push_back(Effect::ReadShard { view: view.number, shard: number, from });
+            let mut shard = Shard::new(number, from);
+            shard.is_reopened = is_reopened;
+            self.shards.push(shard);
         }
-        Self { shards, ..Self::default() }
     }
 
     pub(crate) fn accept(
@@ -103,7 +104,7 @@ impl InputReader {
     /// Takes a new epoch's input from each shard, and returns it with the calls that are shed.
     pub(crate) fn take_share(&mut self, cx: &mut Context) -> (Input, Refusals) {
         let (mut input, mut refusals) = (Input::new(), Refusals::new());
-        for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty()) {
+        for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty() || shard.has_skipped) {
             let (batches, shed) = shard.take_share(cx, &mut self.usage);
             let refusal = |(index, refusal)| ((shard.number, index), refusal);
             refusals.append(&mut shed.into_iter().map(refusal).collect());

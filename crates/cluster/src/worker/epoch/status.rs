@@ -7,6 +7,7 @@ use epochwright_engine::{PartitionId, StepSummary, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Reading;
+use super::recording_rule::RecordingVote;
 use crate::EventProgress;
 use crate::exchange::{Frame, Merge};
 use crate::overload::Usage;
@@ -16,7 +17,7 @@ pub type PeerFrame = Frame<PeerSummary>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerSummary {
     pub(crate) engine: StepSummary,
-    /// Empty in a replay. After the first step it has at most the clocks.
+    /// Empty in a replay. After the first step it has at most the clocks and the vote on recording.
     pub(crate) status: EpochStatus,
 }
 
@@ -54,8 +55,7 @@ pub(crate) struct EpochStatus {
     pub(crate) full: bool,
     /// Some worker's compaction is far behind, so the next epoch takes no input.
     pub(crate) awaits_compaction: bool,
-    /// A recovery would have to replay too many slow calls, so this epoch runs no transaction.
-    pub(crate) sheds_all: bool,
+    pub(crate) recording: RecordingVote,
     /// Some worker has requests that wait for the store.
     pub(crate) has_reply_lookups: bool,
     pub(crate) events: EventProgress,
@@ -88,7 +88,7 @@ impl Merge for PeerSummary {
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
         ours.awaits_compaction |= theirs.awaits_compaction;
-        ours.sheds_all |= theirs.sheds_all;
+        ours.recording.merge(theirs.recording);
         ours.has_reply_lookups |= theirs.has_reply_lookups;
         ours.events.merge(&theirs.events);
         ours.blocked_topics.extend(theirs.blocked_topics.iter().cloned());

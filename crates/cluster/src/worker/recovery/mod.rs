@@ -1,5 +1,6 @@
-//! From a new view to the end of the log: roll back, load, redo, replay.
+//! From a new view to the end of the log: roll back, load, and then redo or replay each epoch.
 
+mod output_reader;
 pub(super) mod planned_view;
 pub(super) mod preload;
 pub(super) mod redo;
@@ -7,6 +8,7 @@ pub(super) mod shutdown;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochwright_engine::{Epoch, EpochInput, EpochReport, is_source_version};
 
 use super::checkpoint::owned_partitions::OwnedPartitions;
@@ -34,6 +36,8 @@ pub(super) struct Replaying {
     pub(super) membership: Membership,
     pub(super) redo: Redo,
     last: Epoch,
+    /// It has reached that epoch, and waits until all members have.
+    is_waiting: bool,
     /// The transactions that the last epoch left to the next.
     deferred: u64,
     began: Duration,
@@ -49,11 +53,11 @@ impl Loading {
         let view = cx.history.view().expect("a view is being joined").clone();
         check_replayable(cx)?;
         cx.release_redo_logs();
-        let mut membership = Membership::join(cx, view.clone());
+        let membership = Membership::join(cx, view.clone());
         owned_partitions.join(cx, &membership, preloads);
         let from = cx.history.checkpoint().cloned();
         cx.effects.push_back(Effect::OpenSnapshots { view, me: membership.me, from });
-        let redo = Redo::begin(cx, &mut membership);
+        let redo = Redo::new(cx);
         let (began, partitions) = (cx.now.elapsed, owned_partitions.lacking());
         Ok(Self { membership, redo, began, has_rolled_back: false, rolled_back: None, partitions })
     }
@@ -62,25 +66,25 @@ impl Loading {
         mut self: Box<Self>,
         cx: &mut Context,
         owned_partitions: &OwnedPartitions,
-    ) -> (Phase, Wake) {
+    ) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
         // Agreeing on the redo opens the shards, which are then read while the partitions roll back
         // and load.
         let queued = cx.effects.len();
-        if !self.redo.agree(cx, &mut self.membership) && owned_partitions.lacking() > 0 {
-            return (Phase::Loading(self), None);
+        if !self.redo.agree(cx, &mut self.membership)? && owned_partitions.lacking() > 0 {
+            return Ok((Phase::Loading(self), None));
         }
         if cx.effects.len() > queued {
-            return (Phase::Loading(self), Some(now));
+            return Ok((Phase::Loading(self), Some(now)));
         }
         if !std::mem::replace(&mut self.has_rolled_back, true) {
             owned_partitions.roll_back(cx);
-            return (Phase::Loading(self), Some(now));
+            return Ok((Phase::Loading(self), Some(now)));
         }
         let rolled_back = *self.rolled_back.get_or_insert(now);
-        self.redo.apply(cx);
+        self.redo.apply(cx, false);
         if owned_partitions.lacking() > 0 {
-            return (Phase::Loading(self), None);
+            return Ok((Phase::Loading(self), None));
         }
         let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         let times = RecoveryTimes {
@@ -91,8 +95,9 @@ impl Loading {
             ..RecoveryTimes::default()
         };
         let Self { membership, redo, .. } = *self;
-        let replaying = Replaying { membership, redo, last, deferred: 0, began: now, times };
-        (Phase::Replaying(Box::new(replaying)), Some(now))
+        let replaying =
+            Replaying { membership, redo, last, is_waiting: false, deferred: 0, began: now, times };
+        Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
     }
 }
 
@@ -107,7 +112,7 @@ fn check_replayable(cx: &Context) -> Result<(), Halt> {
             return Err(Halt::Shards { logged: cut.ends.len(), found: shards });
         }
         // Empty epochs follow every checkpoint, if only to announce it, and any version can run those.
-        if !may_run(cx, cut) && !cut.inputs.is_empty() {
+        if !may_run(cx, cut) && cut.binds_version() {
             return Err(other_version(cx, cut));
         }
     }
@@ -139,13 +144,23 @@ fn other_version(cx: &Context, &Cut { epoch, application: needed, .. }: &Cut) ->
 impl Replaying {
     pub(super) fn advance(mut self: Box<Self>, cx: &mut Context) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
-        if !self.redo.agree(cx, &mut self.membership) {
-            return Ok((Phase::Replaying(self), None));
-        }
-        if self.redo.apply(cx) {
-            return Ok((Phase::Replaying(self), Some(now)));
+        if self.membership.is_between_epochs() {
+            if !self.redo.agree(cx, &mut self.membership)? {
+                return Ok((Phase::Replaying(self), None));
+            }
+            if self.redo.apply(cx, true) {
+                return Ok((Phase::Replaying(self), Some(now)));
+            }
         }
         if self.membership.epoch() == self.last {
+            // The time limits of a running view must not begin while a member is still loading.
+            if !std::mem::replace(&mut self.is_waiting, true) {
+                let nothing = vec![Bytes::new(); self.membership.view.members.len()];
+                self.membership.begin_recovery_step(cx, nothing);
+            }
+            if self.membership.finish_recovery_step(cx).is_none() {
+                return Ok((Phase::Replaying(self), None));
+            }
             self.times.replay = now - self.began;
             self.times.redone_epochs = self.redo.epochs;
             self.times.redo_refused = self.redo.is_refused;
@@ -207,6 +222,7 @@ impl Replaying {
         if report.digest != accepted.cut().digest {
             if is_waived(cx, epoch) {
                 tracing::warn!(epoch, "accepting a replay that differs from the first run");
+                self.redo.abandon();
                 return Ok(());
             }
             if is_source_version(accepted.cut().application) {

@@ -1,260 +1,313 @@
-//! Redo: the fast way from the checkpoint towards the end of the log. It repeats writes instead of
-//! calls.
+//! Redo: going from the checkpoint to the end of the log by applying writes, without running calls.
 //!
-//! Each [redo log](crate::worker::checkpoint::redo_log) of the checkpoint's view has one sender in
-//! the new view: its author, or else its backup, or else the reader of the shard to which it may
-//! have been [spilled](crate::worker::checkpoint::spill). In one step every member sends every
-//! other a [`RedoBatch`], with the writes to that member's partitions and the last epoch that they
-//! cover. All members redo up to the earliest of those epochs, and replay from there.
+//! The writes of a recorded epoch are its [outputs](crate::control::output). Every member has those that
+//! are in the cut, and a shard's reader fetches those that are in the shard. The writes of any other epoch
+//! may still be in the [redo logs](crate::worker::checkpoint::redo_log) of the checkpoint's view, which
+//! their authors supply, or else their backups. An epoch that has neither is left to a replay.
 //!
-//! Nothing is redone before it is checked. In a second step each member broadcasts the difference
-//! between the [digests](Digest) of the entries that it sent and of the writes that it received.
-//! The differences cancel out only if every write of every accepted epoch has reached its owner
-//! unchanged. Otherwise all members replay from the checkpoint.
+//! The members go through the epochs in *rounds*, which bounds their memory. If any has writes that the
+//! others lack, a round takes two steps. In the first, each sends every other a [`RedoBatch`], with the writes
+//! to that member's partitions. In the second, each broadcasts the difference between the [digests](Digest)
+//! of what it sent and of what it received. Those cancel out only if every write has reached its owner
+//! unchanged. Otherwise the round is repeated without the redo logs.
 //!
-//! Left out: replies, which gateways ask for again.
+//! Left out: sending replies, which gateways ask for again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::Wrapping;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Partition, PartitionId, WorkerIndex};
+use epochwright_engine::{Epoch, Partition, PartitionId, WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
 
-use crate::worker::checkpoint::redo_log::{Author, Digest, RedoEntry, backup};
-use crate::worker::checkpoint::spill::{self, SpillReader};
+use super::output_reader::OutputReader;
+use crate::control::output;
+use crate::tuning::TUNING;
+use crate::worker::checkpoint::redo_log::{Digest, backup};
 use crate::worker::epoch::membership::Membership;
-use crate::worker::{Context, Effect};
-use crate::{View, Wait, shard_reader};
+use crate::worker::{Context, Halt};
+use crate::{Cut, Output, View, Wait};
+
+/// One epoch's writes to this member's partitions.
+type Parts = Vec<(PartitionId, Bytes)>;
 
 #[derive(Default)]
 pub(crate) struct Redo {
-    stage: Stage,
-    /// For each partition that has yet to be redone, its writes in order.
-    pending: BTreeMap<PartitionId, Vec<Bytes>>,
-    records_read: u64,
+    /// For each epoch up to this one, the members know whether they redo it or replay it.
+    agreed: Epoch,
+    round: Option<Round>,
+    /// The epochs to redo, of those in the last round.
+    ready: BTreeMap<Epoch, Parts>,
+    /// The consecutive epochs that are being redone, and their writes to each partition that still lacks them.
+    applying: Option<(RangeInclusive<Epoch>, BTreeMap<PartitionId, Vec<Bytes>>)>,
     pub(crate) epochs: u64,
-    /// About how long a replay of the redone epochs would have taken.
+    /// About how long a replay would have taken of the epochs that came from redo logs.
     pub(crate) avoided_replay: Duration,
-    /// The writes failed their check.
+    /// Some writes failed their check, so the redo logs are not trusted.
     pub(crate) is_refused: bool,
 }
 
-#[derive(Default)]
-enum Stage {
-    /// Reading these shards, to find the spilled redo logs of these authors.
-    Reading {
-        shards: BTreeSet<u16>,
-        authors: Vec<Author>,
-        reader: SpillReader,
-    },
-    /// Sending redo batches. It holds the digests of the entries that this member sent.
-    Sending(Vec<(Epoch, u64)>),
-    Checking,
-    #[default]
-    Agreed,
+struct Round {
+    epochs: RangeInclusive<Epoch>,
+    /// Those of them that the redo logs may have.
+    kept: Vec<Epoch>,
+    stage: Stage,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+enum Stage {
+    Reading(OutputReader),
+    /// It holds the digests of the writes that this member has sent.
+    Sending(Vec<(Epoch, u64)>),
+    Checking,
+}
+
+#[derive(Serialize, Deserialize)]
 struct RedoBatch<'a> {
-    reach: Epoch,
+    /// The first epoch that one of the sender's redo logs lacks.
+    gap: Epoch,
     took: Duration,
     #[serde(borrow)]
     writes: Vec<(Epoch, PartitionId, &'a serde_bytes::Bytes)>,
 }
 
 impl Redo {
-    pub(crate) fn begin(cx: &mut Context, membership: &mut Membership) -> Self {
-        // Writes of another version would bypass the schema check, so they are not redone.
-        let checkpoint = cx.history.checkpoint().filter(|it| !it.is_restored() && !cx.inherits());
-        let Some(old) = checkpoint.map(|checkpoint| checkpoint.view.clone()) else {
-            membership.start_after(cx, cx.history.base());
-            return Self::default();
-        };
-        let (view, me) = (&membership.view, membership.me);
-        let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
-        let (mut shards, mut authors) = (BTreeSet::new(), Vec::new());
-        for author in 0..old.placement.workers {
-            let holder = place(author).or_else(|| place(backup(&old, author)?));
-            let shard = spill::shard_of(cx, author);
-            let reader = shard_reader(shard, cx.identity.shards.into(), view.members.len());
-            if holder.unwrap_or(reader) == me {
-                authors.push((old.number, author));
-                shards.extend(holder.is_none().then_some(shard));
-            }
-        }
-        let from = cx.ends_after(cx.history.base()).expect("cuts are kept from the checkpoint on");
-        cx.effects.extend(shards.iter().map(|&shard| Effect::ReadSpilled {
-            view: view.number,
-            shard,
-            from: from[usize::from(shard)],
-        }));
-        // Encoding the batches can take seconds. It is left to the next turn, so that the heartbeats
-        // show the new view meanwhile. A member that stays in an old one is evicted.
-        let stage = Stage::Reading { shards, authors, reader: SpillReader::default() };
-        Self { stage, ..Self::default() }
+    pub(crate) fn new(cx: &Context) -> Self {
+        Self { agreed: cx.history.base(), ..Self::default() }
     }
 
-    /// Takes the next record of a shard that is being read, or `None` at its end.
-    pub(crate) fn read(&mut self, cx: &mut Context, shard: u16, record: Option<Bytes>) {
-        let Stage::Reading { shards, authors, reader } = &mut self.stage else { return };
-        cx.progress.advance();
-        self.records_read += 1;
-        let Some(record) = record else {
-            shards.remove(&shard);
-            return;
-        };
-        if let Some((author, entries)) = reader.read(&record, authors) {
-            let needed = entries.into_iter().filter(|entry| entry.epoch > cx.history.base());
-            needed.for_each(|entry| cx.redo_logs.extend(author, entry));
+    /// Takes a record that may be a piece of an output.
+    pub(crate) fn read(&mut self, cx: &Context, place: output::Place, record: Bytes) {
+        if let Some(Round { stage: Stage::Reading(reader), .. }) = &mut self.round {
+            cx.progress.advance();
+            reader.read(place, record);
         }
     }
 
-    /// A shard that is still being read. The offset only shows whether records are arriving.
     pub(crate) fn wait(&self) -> Option<Wait> {
-        let Stage::Reading { shards, .. } = &self.stage else { return None };
-        Some(Wait::Input { shard: *shards.first()?, offset: self.records_read })
+        let Stage::Reading(reader) = &self.round.as_ref()?.stage else { return None };
+        reader.wait()
     }
 
-    /// Begins the first step, once the shards have been read.
-    fn send_batches(&mut self, cx: &mut Context, membership: &mut Membership) {
-        if let Stage::Reading { shards, authors, .. } = &self.stage
-            && shards.is_empty()
-        {
-            let redo_logs =
-                Vec::from_iter(authors.iter().map(|it| cx.redo_logs.usable(*it, &cx.history)));
-            let sent =
-                redo_logs.iter().flatten().map(|entry| (entry.epoch, entry.digest)).collect();
-            let redo_batches = redo_batches(cx, &membership.view, &redo_logs);
-            membership.begin_recovery_step(cx, 1, redo_batches);
-            self.stage = Stage::Sending(sent);
-        }
+    /// Leaves all later epochs to the replay. Their writes came from a state that it has not reproduced.
+    pub(crate) fn abandon(&mut self) {
+        (self.agreed, self.ready) = (Epoch::MAX, BTreeMap::new());
     }
 
-    /// Completes each step that has arrived, and returns whether the start of the replay is known.
-    pub(crate) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
-        self.send_batches(cx, membership);
-        if matches!(self.stage, Stage::Reading { .. }) {
-            return false;
+    /// Finds out which epochs can be redone next, moves `membership` past them, and returns whether
+    /// it has got that far. Call it between epochs, and then [`apply`](Self::apply).
+    pub(crate) fn agree(
+        &mut self,
+        cx: &mut Context,
+        membership: &mut Membership,
+    ) -> Result<bool, Halt> {
+        if self.applying.is_some() {
+            return Ok(true);
         }
-        while !matches!(self.stage, Stage::Agreed) {
-            let Some(message_batches) = membership.finish_recovery_step(cx) else { return false };
-            match std::mem::take(&mut self.stage) {
-                Stage::Sending(sent) => {
-                    if let Some(difference) = self.accept(cx, membership, &sent, &message_batches) {
-                        let message_batch = Bytes::copy_from_slice(&difference.to_le_bytes());
-                        membership.begin_recovery_step(
-                            cx,
-                            2,
-                            vec![message_batch; message_batches.len()],
-                        );
-                        self.stage = Stage::Checking;
-                        continue;
-                    }
-                }
-                _ => self.check(&message_batches),
+        let first = membership.epoch() + 1;
+        while self.agreed < first && cx.history.accepted(first).is_some() {
+            if !self.advance_round(cx, membership)? {
+                return Ok(false);
             }
-            membership.start_after(cx, cx.history.base() + self.epochs);
+        }
+        let (mut last, mut by_partition) = (first - 1, BTreeMap::<_, Vec<_>>::new());
+        while let Some(parts) = self.ready.remove(&(last + 1)) {
+            parts.into_iter().for_each(|(id, part)| by_partition.entry(id).or_default().push(part));
+            (last, self.epochs) = (last + 1, self.epochs + 1);
+        }
+        self.applying = (last >= first).then_some((first..=last, by_partition));
+        membership.start_after(cx, last);
+        Ok(true)
+    }
+
+    /// Redoes the partitions that are installed in the engine, which must have rolled back. Returns
+    /// whether any epoch was being redone.
+    pub(crate) fn apply(&mut self, cx: &mut Context, has_all_partitions: bool) -> bool {
+        let Some((epochs, pending)) = &mut self.applying else { return false };
+        let installed = BTreeSet::from_iter(cx.engine.partitions().map(Partition::id));
+        for (id, parts) in pending.extract_if(.., |id, _| installed.contains(id)) {
+            cx.engine.redo(id, &Vec::from_iter(parts.iter().map(|part| &part[..])));
+            cx.progress.advance();
+        }
+        if has_all_partitions {
+            assert!(pending.is_empty(), "writes came for another member's partition");
+            for cut in cx.history.cuts(epochs.clone()) {
+                cx.engine.remove_published(cut.epoch, &cut.events.unpublished);
+            }
+            self.applying = None;
         }
         true
     }
 
-    /// Takes the redo batches, and returns this member's digest difference. `None` if there is
-    /// nothing to redo.
+    /// Takes the round to its next stage, and returns whether it could.
+    fn advance_round(
+        &mut self,
+        cx: &mut Context,
+        membership: &mut Membership,
+    ) -> Result<bool, Halt> {
+        let Some(round) = &mut self.round else {
+            self.begin_round(cx, membership);
+            return Ok(true);
+        };
+        if let Stage::Reading(reader) = &round.stage {
+            let Some(outputs) = reader.finish()? else { return Ok(false) };
+            round.stage = Stage::Sending(round.send(cx, membership, &outputs));
+            return Ok(true);
+        }
+        let Some(received) = membership.finish_recovery_step(cx) else { return Ok(false) };
+        let mut round = self.round.take().expect("it was just seen");
+        if let Stage::Sending(sent) = &round.stage {
+            let difference = self.accept(cx, membership, &round, sent, &received);
+            let difference = Bytes::copy_from_slice(&difference.to_le_bytes());
+            membership.begin_recovery_step(cx, vec![difference; received.len()]);
+            round.stage = Stage::Checking;
+            self.round = Some(round);
+        } else if cancel_out(&received) {
+            self.agreed = *round.epochs.end();
+        } else {
+            tracing::error!(
+                "the writes that workers handed to each other do not match their digests, so the \
+                 recovery uses only the log; check the machines' memory and the network"
+            );
+            self.is_refused = true;
+        }
+        Ok(true)
+    }
+
+    fn begin_round(&mut self, cx: &mut Context, membership: &Membership) {
+        let (view, me, epochs) = (&membership.view, membership.me, next_round(cx, self.agreed));
+        // Another version's writes would bypass the schema check.
+        let is_own = |cut: &&Cut| cut.application == cx.application || !cut.binds_version();
+        let cuts = Vec::from_iter(cx.history.cuts(epochs.clone()).filter(is_own));
+        let recorded = cuts.iter().filter_map(|cut| Some((cut.epoch, cut.outputs.as_ref()?)));
+        self.ready = recorded.map(|(epoch, all)| (epoch, inline_parts(all, view, me))).collect();
+
+        let old = cx.history.checkpoint().map(|checkpoint| &checkpoint.view).filter(|old| {
+            let mut authors = 0..old.members.len() as WorkerIndex;
+            !self.is_refused && authors.all(|author| holder(old, author, view).is_some())
+        });
+        let is_kept =
+            |cut: &Cut| cut.outputs.is_none() && old.is_some_and(|it| it.number == cut.view);
+        let kept = Vec::from_iter(cuts.iter().filter(|cut| is_kept(cut)).map(|cut| cut.epoch));
+        if kept.is_empty() && cuts.iter().all(|cut| cut.logged_outputs().next().is_none()) {
+            self.agreed = *epochs.end();
+            return;
+        }
+        let reader = OutputReader::open(&cuts, view, me, &mut cx.effects);
+        self.round = Some(Round { epochs, kept, stage: Stage::Reading(reader) });
+    }
+
+    /// Takes the redo batches, and returns this member's digest difference.
     fn accept(
         &mut self,
         cx: &Context,
         membership: &Membership,
+        round: &Round,
         sent: &[(Epoch, u64)],
-        message_batches: &[Bytes],
-    ) -> Option<u64> {
-        let decode =
-            |message_batch| postcard::from_bytes(message_batch).expect("bytes from another worker");
-        let redo_batches: Vec<RedoBatch> =
-            message_batches.iter().map(|message_batch| decode(message_batch)).collect();
-        let reach = redo_batches.iter().map(|batch| batch.reach).min().expect("a view has members");
-        let checkpoint = cx.history.checkpoint().filter(|checkpoint| checkpoint.epoch < reach)?;
-        self.epochs = reach - checkpoint.epoch;
-        let digests = BTreeMap::from_iter((checkpoint.epoch + 1..=reach).map(|epoch| {
-            let cut = cx
-                .history
-                .accepted(epoch)
-                .expect("a redo log is used only as far as it was accepted")
-                .cut();
-            (epoch, Digest::new(cut.view, epoch, cut.digest))
-        }));
+        received: &[Bytes],
+    ) -> u64 {
+        let decode = |batch| postcard::from_bytes(batch).expect("bytes from another worker");
+        let batches: Vec<RedoBatch> = received.iter().map(|batch| decode(batch)).collect();
+        let gap = batches.iter().map(|batch| batch.gap).min().expect("a view has members");
+        let kept = &round.kept[..round.kept.partition_point(|epoch| *epoch < gap)];
+        self.ready.extend(kept.iter().map(|epoch| (*epoch, Parts::new())));
+        self.avoided_replay += batches.iter().map(|batch| batch.took).max().unwrap_or_default();
 
+        let cuts = cx.history.cuts(round.epochs.clone());
+        let redone = cuts.filter(|cut| self.ready.contains_key(&cut.epoch));
+        let digests = BTreeMap::from_iter(redone.map(|cut| (cut.epoch, Digest::of_cut(cut))));
         let sent = sent.iter().filter(|(epoch, _)| digests.contains_key(epoch));
         let mut difference: Wrapping<u64> = sent.map(|(_, digest)| Wrapping(*digest)).sum();
         // Each author's term in the digests is subtracted once, by one of the members.
-        for author in
-            (membership.me..checkpoint.view.placement.workers).step_by(message_batches.len())
-        {
-            digests.values().for_each(|digest| difference -= digest.of_author(author));
+        let authors = cx.history.checkpoint().map_or(0, |it| it.view.placement.workers);
+        for author in (membership.me..authors).step_by(received.len()) {
+            kept.iter().for_each(|epoch| difference -= digests[epoch].of_author(author));
         }
-        self.pending
-            .extend(membership.view.placement.owned_by(membership.me).map(|id| (id, vec![])));
-        for (batch, message_batch) in redo_batches.into_iter().zip(message_batches) {
-            self.avoided_replay = self.avoided_replay.max(batch.took);
+        for (batch, encoded) in batches.into_iter().zip(received) {
             for (epoch, id, part) in batch.writes {
-                if let Some((digest, parts)) = digests.get(&epoch).zip(self.pending.get_mut(&id)) {
+                if let Some((digest, parts)) = digests.get(&epoch).zip(self.ready.get_mut(&epoch)) {
                     difference -= digest.of_part(id, part);
-                    parts.push(message_batch.slice_ref(part));
+                    parts.push((id, encoded.slice_ref(part)));
                 }
             }
         }
-        Some(difference.0)
-    }
-
-    fn check(&mut self, differences: &[Bytes]) {
-        let decode = |message_batch: &Bytes| {
-            message_batch[..].try_into().expect("bytes from another worker")
-        };
-        let each = differences.iter().map(decode).map(u64::from_le_bytes);
-        let difference = each.fold(0, u64::wrapping_add);
-        if difference != 0 {
-            tracing::error!(
-                "the writes that workers kept in memory do not match their digests, so the epochs \
-                 are replayed instead; check the machines' memory and the network"
-            );
-            *self = Self { is_refused: true, ..Self::default() };
-        }
-    }
-
-    /// Redoes the partitions that are installed in the engine, which must have rolled back. Returns
-    /// whether any partition was pending.
-    pub(crate) fn apply(&mut self, cx: &mut Context) -> bool {
-        if self.pending.is_empty() || !matches!(self.stage, Stage::Agreed) {
-            return false;
-        }
-        let installed = BTreeSet::from_iter(cx.engine.partitions().map(Partition::id));
-        for (id, parts) in self.pending.extract_if(.., |id, _| installed.contains(id)) {
-            cx.engine.redo(id, &Vec::from_iter(parts.iter().map(|part| &part[..])));
-            cx.progress.advance();
-        }
-        true
+        difference.0
     }
 }
 
-/// One encoded redo batch for each member.
-fn redo_batches(cx: &Context, view: &View, redo_logs: &[Vec<&RedoEntry>]) -> Vec<Bytes> {
-    let base = cx.history.base();
-    let blank = RedoBatch { reach: Epoch::MAX, took: Duration::ZERO, writes: Vec::new() };
-    let common = redo_logs.iter().fold(blank, |batch, entries| RedoBatch {
-        reach: batch.reach.min(base + entries.len() as u64),
-        took: batch.took.max(entries.iter().map(|entry| entry.took).sum()),
-        ..batch
-    });
-    let mut redo_batches = vec![common; view.members.len()];
-    for entry in redo_logs.iter().flatten() {
-        for (id, part) in entry.writes.by_partition() {
-            // A part whose ID was damaged is skipped, and the digest check then fails.
-            let Some(owner) = view.placement.owners.get(id as usize) else { continue };
-            let batch = &mut redo_batches[usize::from(*owner)];
-            batch.writes.push((entry.epoch, id, serde_bytes::Bytes::new(part)));
+impl Round {
+    /// Begins the first step, and returns the digests of what it sends.
+    fn send(
+        &self,
+        cx: &mut Context,
+        membership: &mut Membership,
+        outputs: &[(Epoch, Writes)],
+    ) -> Vec<(Epoch, u64)> {
+        let view = &membership.view;
+        let mut all = Vec::from_iter(outputs.iter().map(|(epoch, writes)| {
+            let cut = cx.history.accepted(*epoch).expect("it named the output").cut();
+            (*epoch, writes, Digest::of_cut(cut).of_writes(writes))
+        }));
+        let (mut gap, mut took) = (Epoch::MAX, Duration::ZERO);
+        if let Some(checkpoint) = cx.history.checkpoint().filter(|_| !self.kept.is_empty()) {
+            let old = &checkpoint.view;
+            let is_mine = |author: &WorkerIndex| holder(old, *author, view) == Some(membership.me);
+            for author in (0..old.placement.workers).filter(is_mine) {
+                let entry = |epoch: &Epoch| cx.redo_logs.get((old.number, author), *epoch);
+                let entries = Vec::from_iter(self.kept.iter().map_while(entry));
+                gap = gap.min(*self.kept.get(entries.len()).unwrap_or(&Epoch::MAX));
+                took = took.max(entries.iter().map(|entry| entry.took).sum());
+                all.extend(entries.iter().map(|entry| (entry.epoch, &entry.writes, entry.digest)));
+            }
         }
+        let mut by_owner = vec![Vec::new(); view.members.len()];
+        for (epoch, writes, _) in &all {
+            for (id, part) in writes.by_partition() {
+                // A part whose ID was damaged is skipped, and the digest check then fails.
+                let Some(owner) = view.placement.owners.get(id as usize) else { continue };
+                by_owner[usize::from(*owner)].push((*epoch, id, serde_bytes::Bytes::new(part)));
+            }
+        }
+        let encode = |writes| postcard::to_stdvec(&RedoBatch { gap, took, writes });
+        let encoded = by_owner.into_iter().map(|it| encode(it).expect("a vector takes any write"));
+        let batches = encoded.map(Bytes::from).collect();
+        let sent = all.iter().map(|(epoch, _, digest)| (*epoch, *digest)).collect();
+        membership.begin_recovery_step(cx, batches);
+        sent
     }
-    let encode = |batch| postcard::to_stdvec(batch).expect("a vector takes any write").into();
-    redo_batches.iter().map(encode).collect()
+}
+
+/// The epochs of the round that follows `agreed`. They are the same on every member.
+fn next_round(cx: &Context, agreed: Epoch) -> RangeInclusive<Epoch> {
+    let room = cx.settings.shard_record_bytes.saturating_mul(TUNING.outputs.records_in_a_round);
+    let (mut last, mut bytes) = (agreed, 0);
+    while let Some(accepted) = cx.history.accepted(last + 1).filter(|_| bytes < room) {
+        bytes += accepted.cut().logged_outputs().map(|(_, seal)| seal.bytes).sum::<usize>();
+        last += 1;
+    }
+    agreed + 1..=last
+}
+
+/// The member of `view` that has the redo log of `author`, who was a member of `old`.
+fn holder(old: &View, author: WorkerIndex, view: &View) -> Option<WorkerIndex> {
+    let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
+    place(author).or_else(|| place(backup(old, author)?))
+}
+
+/// What those of `outputs` that are in their cut wrote to the partitions of `me`.
+fn inline_parts(outputs: &[Output], view: &View, me: WorkerIndex) -> Parts {
+    let mut parts = Parts::new();
+    for output in outputs {
+        let Output::Inline(encoded) = output else { continue };
+        let writes = output::decode(encoded);
+        let own = writes.by_partition().filter(|(id, _)| view.placement.owners[*id as usize] == me);
+        parts.extend(own.map(|(id, part)| (id, Bytes::copy_from_slice(part))));
+    }
+    parts
+}
+
+fn cancel_out(differences: &[Bytes]) -> bool {
+    let decode = |it: &Bytes| u64::from_le_bytes(it[..].try_into().expect("a worker's 8 bytes"));
+    differences.iter().map(decode).fold(0, u64::wrapping_add) == 0
 }

@@ -11,6 +11,7 @@ impl World {
     pub(super) fn carry_out(&mut self, name: &str, effect: Effect) {
         let kind = match effect {
             Effect::Append { .. } => "appends",
+            Effect::AppendPiece { append, .. } => ["shard-0", "shard-1"][usize::from(append.shard)],
             Effect::Save(_) => "saves",
             Effect::Load { .. } => "loads",
             Effect::ClaimStore(_) => "claims",
@@ -34,16 +35,18 @@ impl World {
                 self.node(name).readers.insert(shard, (view, from));
             }
             Effect::Publish { .. } => unreachable!("the counter emits nothing"),
-            Effect::Spill { view, shard, record } => {
-                self.say(name, format!("spills to shard {shard}"));
-                self.shards[usize::from(shard)].records.push(record);
-                self.tell(name, Event::Spilled { view });
+            Effect::AppendPiece { append, record } => {
+                self.say(name, format!("appends output to shard {}", append.shard));
+                let records = &mut self.shards[usize::from(append.shard)].records;
+                let offset = Some(records.len() as u64);
+                records.push(record);
+                self.tell(name, Event::PieceAppended { append, offset });
             }
-            Effect::ReadSpilled { view, shard, from } => {
-                let records = &self.shards[usize::from(shard)].records;
-                let records = records[from as usize..].to_vec();
-                for record in records.into_iter().map(Some).chain([None]) {
-                    self.tell(name, Event::SpillRead { view, shard, record });
+            Effect::ReadPieces { view, shard, offsets } => {
+                assert!(offsets.start >= self.shards[usize::from(shard)].first, "it was trimmed");
+                for offset in offsets {
+                    let bytes = self.shards[usize::from(shard)].records[offset as usize].clone();
+                    self.tell(name, Event::PieceRead { view, shard, offset, bytes });
                 }
             }
             Effect::LeaveView => self.node(name).readers.clear(),

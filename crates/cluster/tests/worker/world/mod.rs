@@ -5,8 +5,6 @@ mod effects;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +14,8 @@ use epochwright_cluster::{
     version_hash,
 };
 use epochwright_engine::{
-    Action, Application, Backlog, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Monitor,
-    Partition, PartitionId, Request, Running, Secret, WorkerIndex,
+    Action, Application, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
+    PartitionId, Request, Secret, WorkerIndex,
 };
 
 /// It decides who answers which call, so another would change the transcripts.
@@ -36,8 +34,6 @@ pub(crate) struct World {
     pub(crate) is_store_taken: bool,
     /// Whether workers count all the time that passes as work.
     pub(crate) is_busy: bool,
-    /// How long a run of a function seems to take.
-    pub(crate) run_millis: Arc<AtomicU64>,
     millis: u64,
     nodes: BTreeMap<String, Node>,
     members: BTreeMap<String, Member>,
@@ -57,22 +53,6 @@ pub(crate) struct World {
 struct Stream {
     first: u64,
     records: Vec<Bytes>,
-}
-
-/// An engine's clock, which only functions advance.
-struct RunClock {
-    run_millis: Arc<AtomicU64>,
-    millis: AtomicU64,
-}
-
-impl Monitor for RunClock {
-    fn elapsed(&self) -> Duration {
-        Duration::from_millis(self.millis.load(Relaxed))
-    }
-
-    fn enter(&self, _: Running) {
-        self.millis.fetch_add(self.run_millis.load(Relaxed), Relaxed);
-    }
 }
 
 struct Node {
@@ -100,8 +80,7 @@ impl World {
         self.members.insert(name.into(), member.clone());
         let application_version = code.version().into();
         let identity = Identity { member, application_version, shards: SHARDS as u16, seed: 0 };
-        let clock = RunClock { run_millis: self.run_millis.clone(), millis: AtomicU64::new(0) };
-        let engine = Engine::new(code, Box::new(clock));
+        let engine = Engine::new(code, Box::new(epochwright_engine::Unmonitored));
         let worker = Worker::new(identity, settings.clone(), engine, Default::default());
         let (frozen, events, control, readers, peers, saving) = Default::default();
         let node = Node { worker, frozen, events, control, readers, peers, saving };
@@ -144,14 +123,13 @@ impl World {
         self.tell(name, Event::ShutdownRequested);
     }
 
-    pub(crate) fn call(&mut self, shard: usize, ids: &[&str], age: Duration) {
-        let record = self.record(ids, age);
+    pub(crate) fn call(&mut self, shard: usize, ids: &[&str]) {
+        let record = self.record(ids);
         self.shards[shard].records.push(record);
     }
 
     pub(crate) fn preview(&mut self, ids: &[&str]) {
-        let (record, earliest) =
-            (self.record(ids, Duration::ZERO), self.shards[0].records.len() as u64);
+        let (record, earliest) = (self.record(ids), self.shards[0].records.len() as u64);
         let preview = Preview { shard: 0, earliest, record };
         self.previewed.push(preview);
         self.send_preview_again();
@@ -169,27 +147,26 @@ impl World {
     }
 
     pub(crate) fn read_time(&mut self, name: &str) {
-        let batch = Batch::verify(self.calls_to("time", &["time"], Duration::ZERO)).unwrap();
+        let batch = Batch::verify(self.calls_to("time", &["time"])).unwrap();
         self.tell(name, Event::Reads(ReadBatch { view: self.decided.view_number(), batch }));
     }
 
     pub(crate) fn call_other(&mut self, function: &str, shard: usize, id: &str) {
-        let record = self.calls_to(function, &[id], Duration::ZERO);
+        let record = self.calls_to(function, &[id]);
         self.shards[shard].records.push(record);
     }
 
-    fn record(&mut self, ids: &[&str], age: Duration) -> Bytes {
-        self.calls_to("add", ids, age)
+    fn record(&mut self, ids: &[&str]) -> Bytes {
+        self.calls_to("add", ids)
     }
 
-    fn calls_to(&mut self, function: &str, ids: &[&str], age: Duration) -> Bytes {
+    fn calls_to(&mut self, function: &str, ids: &[&str]) -> Bytes {
         let mut batch = BatchWriter::new(GatewayId(0));
         for id in ids {
             let call = Call { entity: "counter", key: "c", function, arguments: b"{}" };
             batch.push(&Request { ticket: self.ids.len() as u64, id, action: Action::Run(call) });
             self.ids.push(id.to_string());
         }
-        batch.set_backlog(Backlog { age, ..Backlog::default() });
         batch.finish().into()
     }
 

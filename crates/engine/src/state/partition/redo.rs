@@ -36,6 +36,12 @@ impl Partition {
         }
     }
 
+    pub(crate) fn forget_recent_changes(&mut self) {
+        self.changes.forget_recent();
+        self.event_outbox.copy_recent(&mut Vec::new());
+        self.has_resumed = false;
+    }
+
     /// Hands the deferred calls to a new epoch.
     pub(crate) fn take_deferred(&mut self) -> Vec<Admitted> {
         self.has_resumed |= !self.deferred.is_empty();

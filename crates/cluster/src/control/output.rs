@@ -1,0 +1,103 @@
+//! An *output* is all that one worker wrote in one epoch: fields, replies, events, timers and
+//! deferred calls. A cut that has its epoch's outputs is *recorded*, and no recovery runs that epoch.
+//!
+//! Outputs are stored data. A later release must read these formats, and that of the engine's [`Writes`].
+
+use bytes::Bytes;
+use epochwright_engine::Writes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Cut;
+
+/// The first byte of a piece, where a record of calls has its format. A checksum of the rest follows.
+const PIECE_TAG: u8 = 0x80;
+const PIECE_HEADER_BYTES: usize = 1 + 8;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// A shard, and an offset in it.
+pub(crate) type Place = (u16, u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    #[serde(rename = "_0")]
+    Inline(Bytes),
+    /// It is compressed, and divided into records of the input log.
+    #[serde(rename = "_1")]
+    Pieces(Vec<Place>, Seal),
+}
+
+/// Shows whether the records at an output's places are the ones that were put there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// Before compression.
+    #[serde(rename = "_0")]
+    pub(crate) bytes: usize,
+    #[serde(rename = "_1")]
+    checksum: u64,
+}
+
+pub(crate) fn encode(writes: &Writes) -> Bytes {
+    let encoded = Vec::with_capacity(writes.bytes());
+    postcard::to_io(writes, encoded).expect("a vector takes any write").into()
+}
+
+/// Takes bytes that have passed a checksum.
+pub(crate) fn decode(encoded: &[u8]) -> Writes {
+    postcard::from_bytes(encoded).expect("a worker encoded it")
+}
+
+/// Makes records of at most `record_bytes` from an encoded output.
+pub(crate) fn divide(encoded: &[u8], record_bytes: usize) -> (Vec<Bytes>, Seal) {
+    let whole = zstd::bulk::compress(encoded, COMPRESSION_LEVEL).expect("any bytes compress");
+    let pieces = whole
+        .chunks(record_bytes - PIECE_HEADER_BYTES)
+        .map(|body| [&[PIECE_TAG], &xxh3_64(body).to_le_bytes()[..], body].concat().into());
+    (pieces.collect(), Seal { bytes: encoded.len(), checksum: xxh3_64(&whole) })
+}
+
+/// The reverse of [`divide`]. `None` if these are not its records.
+pub(crate) fn join<'a>(records: impl Iterator<Item = &'a Bytes>, seal: Seal) -> Option<Vec<u8>> {
+    let whole = records.map(|it| piece_body(it)).collect::<Option<Vec<_>>>()?.concat();
+    let is_sound = xxh3_64(&whole) == seal.checksum;
+    is_sound.then(|| zstd::bulk::decompress(&whole, seal.bytes).expect("a worker compressed it"))
+}
+
+/// `None` for a record of calls, and for a damaged record of either kind.
+pub(crate) fn piece_body(record: &[u8]) -> Option<&[u8]> {
+    let ([PIECE_TAG, checksum @ ..], body) = record.split_first_chunk::<PIECE_HEADER_BYTES>()?
+    else {
+        return None;
+    };
+    (*checksum == xxh3_64(body).to_le_bytes()).then_some(body)
+}
+
+impl Cut {
+    /// Whether only the version that made this epoch can recover it. Another version may run its calls
+    /// differently, and would take its outputs without checking that it can read them.
+    pub fn binds_version(&self) -> bool {
+        match &self.outputs {
+            Some(outputs) => !outputs.is_empty(),
+            None => self.inputs.iter().any(|(_, records)| !records.is_empty()),
+        }
+    }
+
+    /// Its outputs that are in the input log.
+    pub(crate) fn logged_outputs(&self) -> impl Iterator<Item = (&[Place], Seal)> {
+        self.outputs.iter().flatten().filter_map(|output| match output {
+            Output::Inline(_) => None,
+            Output::Pieces(places, seal) => Some((&places[..], *seal)),
+        })
+    }
+}
+
+#[test]
+fn only_an_outputs_own_pieces_in_their_order_are_joined() {
+    let encoded = Vec::from_iter((0..40u64).flat_map(|n| xxh3_64(&n.to_le_bytes()).to_le_bytes()));
+    let (pieces, seal) = divide(&encoded, 100);
+    assert!(pieces.len() > 2 && pieces.iter().all(|piece| piece.len() <= 100));
+    assert_eq!(join(pieces.iter(), seal), Some(encoded.clone()));
+    assert_eq!(join(pieces.iter().rev(), seal), None);
+    assert_eq!(join(pieces.iter().skip(1), seal), None);
+    assert_eq!(join(divide(&encoded[1..], 100).0.iter(), seal), None);
+}

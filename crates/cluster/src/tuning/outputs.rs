@@ -1,0 +1,37 @@
+//! The limits on recording what epochs write.
+
+use std::time::Duration;
+
+pub(crate) struct Outputs {
+    /// Outputs whose shard has stalled may take this fraction of the largest cut. The rest is for its plan
+    /// and its late input.
+    pub(crate) late_inline_divisor: usize,
+    /// The size of an output's records in a shard. Calls share the shard, and wait behind each.
+    pub(crate) piece_bytes: usize,
+    /// The most records that one worker appends at a time.
+    pub(crate) pieces_in_flight: usize,
+    /// The longest that a worker waits for a shard that takes no record, however slow the log has been.
+    pub(crate) max_patience: Duration,
+    /// For how many epochs a worker repeats its reports. They may contain outputs, so repeating all would
+    /// flood worker 0 whenever the log is slow.
+    pub(crate) repeated_reports: u64,
+    /// A recovery holds about this many of the log's largest records of outputs at a time.
+    pub(crate) records_in_a_round: usize,
+    /// The time over which the load is averaged. A burst must be long to count as heavy load, so many of
+    /// its calls have been sampled for a second run by then.
+    pub(crate) load_window: Duration,
+    /// Every epoch is recorded once those since the checkpoint have taken this fraction of
+    /// [`Settings::unsaved_time`](super::Settings::unsaved_time). That bounds a replay.
+    pub(crate) replay_divisor: u32,
+}
+
+pub(super) const OUTPUTS: Outputs = Outputs {
+    late_inline_divisor: 8,
+    piece_bytes: 512 << 10,
+    pieces_in_flight: 16,
+    max_patience: Duration::from_secs(2),
+    repeated_reports: 8,
+    records_in_a_round: 16,
+    load_window: Duration::from_secs(1),
+    replay_divisor: 10,
+};

@@ -1,0 +1,211 @@
+//! Makes this worker's [outputs](crate::control::output) durable, and tells worker 0 where they are.
+//!
+//! A recorded epoch has no cut until every member has reported its output. So an output never gives way
+//! to calls. If the log is slow, unconfirmed epochs pile up, and the workers stop starting new ones.
+//!
+//! - A small output goes into the cut, which adds no append to a call's latency.
+//! - A larger one is appended to a shard first. Readers of input skip its pieces.
+//! - If that shard stalls, outputs go into their cuts as far as those have room, and the rest go to the
+//!   next shard. The cut names one copy of each piece, so the others do no harm.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Epoch, WorkerIndex, Writes};
+use serde::{Deserialize, Serialize};
+
+use crate::control::output::{self, Place, Seal};
+use crate::tuning::TUNING;
+use crate::worker::{Context, Effect, Wake};
+use crate::{Output, View, ViewNumber, Wait};
+
+/// One worker's report for one epoch's cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Recorded {
+    pub(crate) epoch: Epoch,
+    pub(crate) worker: WorkerIndex,
+    /// `None` if it wrote nothing.
+    pub(crate) output: Option<Output>,
+}
+
+/// One attempt to append one piece of an output.
+#[derive(Clone, Copy, Debug)]
+pub struct PieceAppend {
+    pub shard: u16,
+    pub(crate) view: ViewNumber,
+    epoch: Epoch,
+    index: usize,
+    began: Duration,
+}
+
+pub(crate) struct Recorder {
+    view: ViewNumber,
+    me: WorkerIndex,
+    workers: usize,
+    /// Where pieces go, and since when.
+    shard: u16,
+    moved_at: Duration,
+    /// Oldest first.
+    appending: VecDeque<Appending>,
+    /// How long the shard may take no piece.
+    patience: Duration,
+    /// When to give up on the shard, while pieces are in flight.
+    stalls_at: Option<Duration>,
+    /// The reports for epochs whose cuts have not been accepted, and whether each has been sent.
+    reports: Vec<(Recorded, bool)>,
+    /// When to send them again, since a message may be lost.
+    report_at: Duration,
+}
+
+struct Appending {
+    epoch: Epoch,
+    /// The encoded output, if a cut has room for it.
+    fallback: Option<Bytes>,
+    pieces: Vec<Piece>,
+    seal: Seal,
+}
+
+enum Piece {
+    Unsent(Bytes),
+    Sent(Bytes),
+    At(Place),
+}
+
+impl Recorder {
+    pub(crate) fn new(cx: &Context, view: &View, me: WorkerIndex) -> Self {
+        Self {
+            view: view.number,
+            me,
+            workers: view.members.len(),
+            shard: me % cx.identity.shards,
+            moved_at: cx.now.elapsed,
+            appending: VecDeque::new(),
+            patience: cx.settings.preview_timeout,
+            stalls_at: None,
+            reports: Vec::new(),
+            report_at: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn record(&mut self, cx: &Context, epoch: Epoch, writes: &Writes) {
+        if writes.bytes() == 0 {
+            return self.add_report(cx, epoch, None);
+        }
+        let encoded = output::encode(writes);
+        let room = cx.settings.record_bytes / TUNING.outputs.late_inline_divisor / self.workers;
+        if encoded.len() <= room.min(cx.settings.inline_output_bytes / self.workers) {
+            return self.add_report(cx, epoch, Some(Output::Inline(encoded)));
+        }
+        let piece_bytes = TUNING.outputs.piece_bytes.min(cx.settings.shard_record_bytes);
+        let (pieces, seal) = output::divide(&encoded, piece_bytes);
+        let pieces = pieces.into_iter().map(Piece::Unsent).collect();
+        let fallback = (encoded.len() <= room).then_some(encoded);
+        self.appending.push_back(Appending { epoch, fallback, pieces, seal });
+    }
+
+    /// Takes the result of an append, which has no offset if it failed.
+    pub(crate) fn appended(&mut self, cx: &Context, append: PieceAppend, offset: Option<u64>) {
+        let (now, is_current) = (cx.now.elapsed, append.began >= self.moved_at);
+        let Some(offset) = offset else {
+            if is_current {
+                self.stalls_at = self.stalls_at.min(Some(now + cx.settings.retry_pause));
+            }
+            return;
+        };
+        if is_current {
+            self.set_patience(cx, 2 * (now - append.began));
+            self.stalls_at = None;
+        }
+        let Some(at) = self.appending.iter().position(|it| it.epoch == append.epoch) else {
+            return;
+        };
+        let Appending { pieces, seal, .. } = &mut self.appending[at];
+        pieces[append.index] = Piece::At((append.shard, offset));
+        if let Some(places) = pieces.iter().map(Piece::place).collect() {
+            let output = Output::Pieces(places, *seal);
+            self.appending.remove(at);
+            self.add_report(cx, append.epoch, Some(output));
+        }
+    }
+
+    /// Starts the appends that are due, and returns the reports to send to worker 0 now.
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> Vec<Recorded> {
+        let (now, accepted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
+        if self.stalls_at.take_if(|at| *at <= now).is_some() {
+            self.leave_shard(cx);
+        }
+        self.append(cx);
+        self.reports.retain(|(report, _)| report.epoch > accepted);
+        let repeats = self.report_at <= now;
+        if repeats {
+            self.report_at = now + cx.settings.retry_pause;
+        }
+        // Cuts are complete in order, so only the oldest reports can be holding one up.
+        let is_repeated = |epoch| repeats && epoch <= accepted + TUNING.outputs.repeated_reports;
+        let due = self.reports.iter_mut().filter_map(|(report, is_sent)| {
+            (!std::mem::replace(is_sent, true) || is_repeated(report.epoch)).then(|| report.clone())
+        });
+        due.collect()
+    }
+
+    pub(crate) fn wake(&self) -> Wake {
+        self.stalls_at.into_iter().chain((!self.reports.is_empty()).then_some(self.report_at)).min()
+    }
+
+    pub(crate) fn wait(&self) -> Option<Wait> {
+        let Appending { epoch, pieces, .. } = self.appending.front()?;
+        Some(Wait::Output { epoch: *epoch, appended: pieces.iter().flat_map(Piece::place).count() })
+    }
+
+    fn append(&mut self, cx: &mut Context) {
+        let (view, shard, began, mut in_flight) = (self.view, self.shard, cx.now.elapsed, 0);
+        for Appending { epoch, pieces, .. } in &mut self.appending {
+            for (index, piece) in pieces.iter_mut().enumerate() {
+                if let Piece::Unsent(record) = piece
+                    && in_flight < TUNING.outputs.pieces_in_flight
+                {
+                    let append = PieceAppend { shard, view, epoch: *epoch, index, began };
+                    cx.effects.push_back(Effect::AppendPiece { append, record: record.clone() });
+                    *piece = Piece::Sent(record.clone());
+                }
+                in_flight += usize::from(matches!(piece, Piece::Sent(_)));
+            }
+        }
+        self.stalls_at = (in_flight > 0).then(|| self.stalls_at.unwrap_or(began + self.patience));
+    }
+
+    fn leave_shard(&mut self, cx: &Context) {
+        (self.shard, self.moved_at) = ((self.shard + 1) % cx.identity.shards, cx.now.elapsed);
+        self.set_patience(cx, 2 * self.patience);
+        for mut late in std::mem::take(&mut self.appending) {
+            if let Some(encoded) = late.fallback {
+                self.add_report(cx, late.epoch, Some(Output::Inline(encoded)));
+                continue;
+            }
+            for piece in &mut late.pieces {
+                if let Piece::Sent(record) = piece {
+                    *piece = Piece::Unsent(record.clone());
+                }
+            }
+            self.appending.push_back(late);
+        }
+    }
+
+    fn set_patience(&mut self, cx: &Context, wanted: Duration) {
+        self.patience = wanted.min(TUNING.outputs.max_patience).max(cx.settings.preview_timeout);
+    }
+
+    fn add_report(&mut self, cx: &Context, epoch: Epoch, output: Option<Output>) {
+        if self.reports.is_empty() {
+            self.report_at = cx.now.elapsed + cx.settings.retry_pause;
+        }
+        self.reports.push((Recorded { epoch, worker: self.me, output }, false));
+    }
+}
+
+impl Piece {
+    fn place(&self) -> Option<Place> {
+        if let Self::At(place) = self { Some(*place) } else { None }
+    }
+}
