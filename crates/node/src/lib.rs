@@ -14,6 +14,7 @@ mod extension;
 mod function_table;
 mod health;
 mod heap;
+pub mod impurity;
 mod logging;
 mod paced_store;
 mod purge;

@@ -3,6 +3,7 @@
 #![allow(unsafe_code, unreachable_pub)]
 
 mod chatty;
+mod fickle;
 mod helper;
 mod machine;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use chatty::Chatty;
 use epochwright::{Result, application, entity, functions, value};
+use fickle::Fickle;
 use helper::Helper;
 use nix::sys::signal::{Signal, kill, raise};
 use nix::time::ClockId;
@@ -177,12 +179,13 @@ fn main() -> std::process::ExitCode {
     // SAFETY: there is no other thread yet.
     unsafe { std::env::set_var("EPOCHWRIGHT_CALL_MEMORY", "128") };
     LazyLock::force(&POOL);
+    LazyLock::force(&fickle::PROCESS);
     let is_next_version = std::env::var_os("ROGUE_NEXT_VERSION").is_some();
     epochwright::main!(
         application = if is_next_version {
-            application!(Rogue, Chain, Chatty, Novelty)
+            application!(Rogue, Chain, Chatty, Fickle, Novelty)
         } else {
-            application!(Rogue, Chain, Chatty)
+            application!(Rogue, Chain, Chatty, Fickle)
         }
     )
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use epochwright_engine::{Function, Monitor, Running};
 
 use super::{CallGuard, Metrics, crash_handlers, exit_trap, threads};
+use crate::impurity::excused;
 use crate::tuning::TUNING;
 
 thread_local! {
@@ -30,17 +31,19 @@ impl CallMonitor {
     pub(super) fn install(guard: Arc<CallGuard>, metrics: Metrics) -> Self {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            if !IN_APPLICATION.get() {
-                usual(panic);
-            } else if LAST_REPORT
-                .get()
-                .is_none_or(|last| last.elapsed() > TUNING.guard.panic_log_interval)
-            {
-                LAST_REPORT.set(Some(Instant::now()));
-                tracing::warn!(
-                    "a function {panic}\n(its call aborts, unless this run was speculative)"
-                );
-            }
+            excused(|| {
+                if !IN_APPLICATION.get() {
+                    usual(panic);
+                } else if LAST_REPORT
+                    .get()
+                    .is_none_or(|last| last.elapsed() > TUNING.guard.panic_log_interval)
+                {
+                    LAST_REPORT.set(Some(Instant::now()));
+                    tracing::warn!(
+                        "a function {panic}\n(its call aborts, unless this run was speculative)"
+                    );
+                }
+            })
         }));
         let (runs, has_left_crash_marker, has_set_trap) = Default::default();
         Self { guard, metrics, started: Instant::now(), runs, has_left_crash_marker, has_set_trap }
@@ -49,11 +52,11 @@ impl CallMonitor {
 
 impl Monitor for CallMonitor {
     fn elapsed(&self) -> Duration {
-        self.started.elapsed()
+        excused(|| self.started.elapsed())
     }
 
     fn unix_micros(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+        excused(|| SystemTime::UNIX_EPOCH.elapsed()).unwrap_or_default().as_micros() as u64
     }
 
     fn slow_time(&self) -> Duration {
@@ -104,11 +107,11 @@ impl Monitor for CallMonitor {
     fn diverged(&self, function: &Function) {
         let function = function.to_string();
         if self.metrics.diverged(&function).is_power_of_two() {
-            tracing::error!(
+            tracing::warn!(
                 "{function}, or a function that it calls, is not deterministic: two runs on the same \
-                 state differed. Fix it soon, because a recovery that replays such a call stops the \
-                 cluster. Look for the system's clock or randomness, a hash map's order, IO or \
-                 global state"
+                 state differed. So this version records the outputs of every epoch, which is slower \
+                 under heavy load. Look for the system's clock or randomness, a hash map's order, IO \
+                 or global state"
             );
         }
     }

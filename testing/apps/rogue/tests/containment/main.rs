@@ -5,6 +5,7 @@ mod bad_calls;
 mod damage;
 mod diagnosis;
 mod leaks;
+mod outputs;
 mod poison;
 mod reads;
 mod replays;

@@ -3,11 +3,16 @@
 use std::fs;
 use std::process::Command;
 
-use crate::rig::{Rig, Started, eventually, get};
+use serde_json::{Value, json};
 
-/// Leaves a dead cluster that has answered `function`, and has to replay it.
-fn die_after(function: &str) -> Rig {
+use crate::outputs::fickle;
+use crate::rig::{Rig, Started, eventually, get, line};
+
+/// Leaves a dead cluster that has answered `call` after its last checkpoint.
+fn die_after(call: Value, options: &[&str]) -> Rig {
     let rig = Rig::start(1);
+    rig.cluster.kill("worker-0").unwrap();
+    let worker = Started::by(rig.command("worker-0").args(options));
     assert_eq!(rig.client.call("saved", "saved", "add")["result"], 1);
     rig.await_checkpoint();
     // With a file in the folder's place, no checkpoint can be stored.
@@ -16,8 +21,8 @@ fn die_after(function: &str) -> Rig {
         fs::remove_dir_all(rig.path("store")).ok();
         fs::write(rig.path("store"), "").ok()
     });
-    assert_eq!(rig.client.call("replayed", "", function)["outcome"], "committed");
-    rig.cluster.kill("worker-0").unwrap();
+    assert_eq!(rig.client.insist(&[call])[0]["outcome"], "committed");
+    drop(worker);
     fs::remove_file(rig.path("store")).unwrap();
     fs::rename(rig.path("away"), rig.path("store")).unwrap();
     rig
@@ -49,7 +54,9 @@ fn take_the_way_out<T>(
 
 #[test]
 fn a_replay_that_differs_stops_until_the_operator_accepts_it() {
-    let rig = die_after("gamble");
+    // The epoch is not recorded, and neither the guard nor a second run sees what the function uses.
+    let call = fickle("replayed", "a", "note", json!({"source": "process"}));
+    let rig = die_after(call, &["--heavy-load", "0"]);
     take_the_way_out(
         &rig,
         || rig.command("worker-0"),
@@ -60,7 +67,7 @@ fn a_replay_that_differs_stops_until_the_operator_accepts_it() {
 
 #[test]
 fn a_replay_by_another_version_stops_until_the_operator_accepts_it() {
-    let rig = die_after("add");
+    let rig = die_after(line("replayed", "", "add", json!({})), &[]);
     let next_version = || {
         let mut worker = rig.command("worker-0");
         worker.env("ROGUE_NEXT_VERSION", "1");
