@@ -50,7 +50,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a cut does not wait for its input to be in the log",
-        edits: &[("cluster/src/worker/epoch/cut_writer.rs", ".all(|shard| self.reports", ".take(1).all(|shard| self.reports")],
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "shards.iter().find(", "shards.iter().take(1).find(")],
     },
     Mutant {
         bug: "any record from the log is taken for the one that was previewed",

@@ -32,7 +32,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a redo entry is used though another view's attempt at its epoch was accepted",
-        edits: &[("cluster/src/worker/checkpoint/redo_log.rs", "it.cut().view == author.0", "true")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "old.is_some_and(|it| it.number == cut.view)", "old.is_some()")],
     },
     Mutant {
         bug: "a redo forgets the deferred calls",
@@ -40,18 +40,18 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a redo goes past the shortest redo log",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "digests.get(&epoch)", "digests.get(&epoch.min(reach))")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "*epoch < gap", "*epoch <= gap")],
     },
     Mutant {
-        bug: "a spilled redo log is taken for input",
-        edits: &[("cluster/src/worker/epoch/shard.rs", "spill::body(&bytes).is_some()", "false")],
+        bug: "a piece of an output is taken for input",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "output::piece_body(&bytes).is_some()", "false")],
     },
     Mutant {
-        bug: "spilled writes are redone as another worker's",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "cx.redo_logs.extend(author, entry)", "cx.redo_logs.extend((author.0, authors[0].1), entry)")],
+        bug: "a redo skips the outputs that are in the cut",
+        edits: &[("cluster/src/worker/recovery/redo.rs", "inline_parts(all, view, me)", "inline_parts(&all[..0], view, me)")],
     },
     Mutant {
         bug: "damaged writes are redone",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "if difference != 0", "if false")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "if cancel_out(&received)", "if cancel_out(&[])")],
     },
 ];
