@@ -8,6 +8,7 @@ use crate::{Load, StepId, View, ViewNumber};
 
 /// For metrics, logs and heartbeats.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "it travels in an effect, which is larger")]
 pub enum Observation {
     /// A previewed record goes into its cut, because its append is late.
     LateRecord,

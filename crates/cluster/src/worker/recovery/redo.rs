@@ -32,6 +32,8 @@ use crate::{Cut, Output, View, Wait};
 
 /// One epoch's writes to this member's partitions.
 type Parts = Vec<(PartitionId, Bytes)>;
+/// The same for several epochs, oldest first.
+type PartsByPartition = BTreeMap<PartitionId, Vec<Bytes>>;
 
 #[derive(Default)]
 pub(crate) struct Redo {
@@ -41,7 +43,7 @@ pub(crate) struct Redo {
     /// The epochs to redo, of those in the last round.
     ready: BTreeMap<Epoch, Parts>,
     /// The consecutive epochs that are being redone, and their writes to each partition that still lacks them.
-    applying: Option<(RangeInclusive<Epoch>, BTreeMap<PartitionId, Vec<Bytes>>)>,
+    applying: Option<(RangeInclusive<Epoch>, PartsByPartition)>,
     pub(crate) epochs: u64,
     /// About how long a replay would have taken of the epochs that came from redo logs.
     pub(crate) avoided_replay: Duration,
