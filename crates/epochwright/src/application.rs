@@ -3,6 +3,8 @@
 use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
+use std::process::ExitCode;
+use std::sync::Arc;
 
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, ONLY_FOR_CLIENTS, Scope,
@@ -17,6 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::error::unwind;
 use crate::export::FieldWriter;
 use crate::frame::Frame;
+use crate::overflow::{self, Arithmetic};
 use crate::scratch::Scratch;
 use crate::{Entity, Error, Functions, Result, arguments, executable, hash_order, stack, stored};
 
@@ -45,6 +48,7 @@ pub struct Application {
     version: String,
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
+    arithmetic: Vec<Arithmetic>,
     schema: Vec<TypeSchema>,
     shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
     same_types_as: Vec<String>,
@@ -64,6 +68,7 @@ impl Application {
             hash: 0,
             version: String::new(),
             types: Vec::new(),
+            arithmetic: Vec::new(),
             schema: Vec::new(),
             shapes: BTreeMap::new(),
             same_types_as: Vec::new(),
@@ -83,6 +88,7 @@ impl Application {
     #[must_use]
     pub fn with<E: Functions>(mut self) -> Self {
         self.add_functions(E::NAME, TypeId::of::<E>(), E::DECLARATIONS);
+        self.arithmetic.push(E::ARITHMETIC);
         self.declare(E::schema());
         self.shapes.insert(E::NAME, E::shapes().into_iter().collect());
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
@@ -162,6 +168,15 @@ impl Application {
             None => unlisted(type_name::<E>()),
         }
     }
+}
+
+/// What [`main!`](crate::main!) runs.
+pub fn main<S: crate::Subcommands>(application: Application) -> ExitCode {
+    if let Err(advice) = overflow::ensure_checked(&application.arithmetic) {
+        eprintln!("error: {advice}");
+        return ExitCode::FAILURE;
+    }
+    epochwright_node::main::<S>(Arc::new(application))
 }
 
 #[cold]

@@ -130,6 +130,9 @@ pub trait Functions: Entity {
     type Ref<R>;
 
     #[doc(hidden)]
+    const ARITHMETIC: crate::overflow::Arithmetic;
+
+    #[doc(hidden)]
     const DECLARATIONS: &'static [Declaration];
 
     #[doc(hidden)]

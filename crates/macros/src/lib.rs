@@ -12,6 +12,7 @@ mod notes;
 mod options;
 mod ordering;
 mod outline;
+mod own_crates;
 mod signature;
 mod unenforced;
 mod value;
