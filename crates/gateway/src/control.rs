@@ -9,6 +9,7 @@ use epochwright_log::{Log, LogError, Stream};
 use futures::TryStreamExt;
 use serde::Serialize;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::tuning::TUNING;
 
@@ -76,9 +77,17 @@ pub(crate) async fn await_version(
     version: u64,
     seen: Arc<AtomicBool>,
 ) {
-    if control.wait_for(|control| control.version() == Some(version)).await.is_ok() {
-        seen.store(true, Ordering::Relaxed);
+    let has_come = |control: &ControlLog| control.version() == Some(version);
+    while timeout(TUNING.http.other_version_reminder, control.wait_for(has_come)).await.is_err() {
+        if let Some(theirs) = control.borrow().version() {
+            tracing::warn!(
+                "this gateway is not ready, because its version of the application (build \
+                 {version:016x}) is not the cluster's (build {theirs:016x}). Run this version's \
+                 `upgrade`, or give every node a copy of one build"
+            );
+        }
     }
+    seen.store(true, Ordering::Relaxed);
     std::future::pending().await
 }
 

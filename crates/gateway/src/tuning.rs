@@ -107,6 +107,8 @@ pub(crate) struct HttpTuning {
     pub(crate) ready_after_reply: Duration,
     /// How long `/readyz` waits for its probe. Load balancers expect a prompt answer.
     pub(crate) ready_probe_timeout: Duration,
+    /// How often a gateway logs that its version keeps it from being ready. Most starts are quicker.
+    pub(crate) other_version_reminder: Duration,
     /// The console shows a worker that takes longer as not answering.
     pub(crate) console_timeout: Duration,
     /// Workers are queried no more often than this, however many consoles are open.
@@ -294,6 +296,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         usual_calls: 16,
         chunk_bytes: 128 << 10,
         ready_after_reply: Duration::from_millis(250),
+        other_version_reminder: Duration::from_secs(10),
         ready_probe_timeout: Duration::from_secs(1),
         console_timeout: Duration::from_millis(400),
         console_cache: Duration::from_millis(200),

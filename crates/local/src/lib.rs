@@ -18,6 +18,7 @@
 //! know that a supervisor exists.
 
 mod autoscaler;
+mod builds;
 pub mod folder;
 mod gateway_args;
 mod interrupt;

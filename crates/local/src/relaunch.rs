@@ -17,12 +17,13 @@ use crate::requests::{Caller, Request};
 use crate::supervisor::Supervisor;
 use crate::topology::WorkerFactory;
 use crate::tuning::TUNING;
-use crate::{Interrupt, Process, Program, Role, folder};
+use crate::{Interrupt, Process, Program, Role, builds, folder};
 
 /// Asks the `up` in `dir` to switch to this process's program, whose version has this hash, and
 /// waits until it has.
 pub fn request(dir: &Path, version: u64) -> anyhow::Result<()> {
-    Request::Upgrade(Program::own_in(dir)?, version).make(dir)
+    let (program, _lock) = builds::keep_own(dir, version)?;
+    Request::Upgrade(program, version).make(dir)
 }
 
 pub(crate) struct Relaunch<'a, 'b> {
@@ -41,8 +42,8 @@ impl Relaunch<'_, '_> {
         caller: &Caller,
     ) -> anyhow::Result<()> {
         info!("changing to {}", next.words().join(" "));
-        let version = Some(format!("{version:016x}"));
-        let has_taken_over = |this: &Self| this.status().is_some_and(|it| it.version == version);
+        let name = Some(format!("{version:016x}"));
+        let has_taken_over = |this: &Self| this.status().is_some_and(|it| it.version == name);
         let outcome = self.start_successors(&next).and_then(|()| {
             while !has_taken_over(self) {
                 if let Some(failed) = self.supervisor.failed_successor() {
@@ -58,8 +59,11 @@ impl Relaunch<'_, '_> {
         });
         if let Err(error) = outcome {
             // The successors may take over before they stop. Then only they can replay their epochs.
-            self.stop_successors();
+            let survivor = self.stop_successors().filter(|it| *it != version);
             if !has_taken_over(self) {
+                survivor
+                    .into_iter()
+                    .for_each(|it| builds::keep_only(self.worker_factory.dir(), it));
                 self.supervisor.forget_successors();
                 bail!("the cluster has gone back to the previous program, because {error:#}");
             }
@@ -78,6 +82,7 @@ impl Relaunch<'_, '_> {
                 self.tick(true)?;
             }
         }
+        builds::keep_only(self.worker_factory.dir(), version);
         Ok(())
     }
 
@@ -90,12 +95,14 @@ impl Relaunch<'_, '_> {
         Ok(())
     }
 
-    /// Returns once the gateways show which version made the last cut that a successor could make.
-    fn stop_successors(&mut self) {
+    /// Returns the version that goes on making cuts without the successors, once a gateway shows that.
+    fn stop_successors(&mut self) -> Option<u64> {
         self.supervisor.kill_successors();
         let epoch = || self.status().map(|status| status.epoch);
         let before = epoch();
-        wait_until(TUNING.supervisor.abandon_timeout, || epoch() > before);
+        let goes_on = wait_until(TUNING.supervisor.abandon_timeout, || epoch() > before);
+        let status = self.status().filter(|_| goes_on && before.is_some())?;
+        u64::from_str_radix(&status.version?, 16).ok()
     }
 
     fn status(&self) -> Option<Status> {

@@ -4,13 +4,12 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use clap::builder::RangedI64ValueParser;
 use clap::value_parser;
 use epochwright_link::{SecurityArgs, TokenArgs};
 use tracing::{info, warn};
 
-use crate::Program;
 use crate::autoscaler::{Autoscaler, WorkerRange};
 use crate::folder::{self, Folder};
 use crate::interrupt::Interrupt;
@@ -23,6 +22,7 @@ use crate::supervisor::{ReplayRefused, Supervisor};
 use crate::topology::{Host, Topology};
 use crate::tuning::TUNING;
 use crate::worker_manager::WorkerManager;
+use crate::{Program, builds};
 
 pub const DEFAULT_PARTITIONS: u32 = 1024;
 
@@ -84,55 +84,64 @@ pub struct UpArgs {
     pub(crate) hosts: Vec<Host>,
 }
 
-/// Runs a cluster until SIGTERM or SIGINT. It then calls `drain` with a live worker, so that the
-/// cluster can stop at a checkpoint.
+/// Tries for a short time to bring this live worker's cluster to a checkpoint after which nothing has
+/// run. Returns whether it has.
+pub type Drain = fn(worker: &Process) -> bool;
+
+/// Runs a cluster of this program, whose version has the hash `version`, until SIGTERM or SIGINT. It
+/// then calls `drain`, so that any version can start the cluster again.
 ///
-/// Only the version that crashed can recover. If the folder has a copy of that one's code, it is
-/// run first, up to such a checkpoint.
+/// If the cluster crashed under another version, the copy of that one runs first, until it is drained.
 pub fn run(
     args: &UpArgs,
     build: Build,
     finish_restore: FinishRestore,
-    drain: fn(&Process),
+    drain: Drain,
+    version: u64,
 ) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
-    let (own, interrupt) = (Program::own_in(folder.path())?, Interrupt::catch()?);
-    let run = |program: &Program| {
-        let launch = Launch { program: program.clone(), is_only_to_recover: *program != own };
+    let (own, interrupt) = (builds::keep_own(folder.path(), version)?.0, Interrupt::catch()?);
+    let run = |program: &Program, purpose| {
+        let launch = Launch { program: program.clone(), purpose };
         run_once(args, build, finish_restore, drain, &folder, &interrupt, launch)
     };
-    own.note_start_in(folder.path());
-    let error = match run(&own) {
-        Err(error) if error.is::<ReplayRefused>() => error,
-        other => return other,
+    let Err(error) = run(&own, Purpose::Serve { version }) else { return Ok(()) };
+    let Some(needed) = error.downcast_ref().and_then(ReplayRefused::needed_version) else {
+        return Err(error);
     };
-    for last in Program::last_in(folder.path()).iter().filter(|it| **it != own) {
-        info!(
-            "the cluster crashed under another version; recovering with a copy of its code first"
-        );
-        match run(last) {
-            Ok(()) if interrupt.comes_within(Duration::ZERO) => return Ok(()),
-            Ok(()) => return run(&own),
-            Err(other) => warn!("that copy could not recover it: {other:#}"),
-        }
+    let Some(previous) = builds::find(folder.path(), needed)? else { return Err(error) };
+    let command = previous.words().join(" ");
+    info!("the cluster crashed under another version; recovering first with `{command}`");
+    run(&previous, Purpose::Recover)
+        .with_context(|| format!("the previous version, `{command}`, has failed"))?;
+    if interrupt.comes_within(Duration::ZERO) {
+        return Ok(());
     }
-    Err(error)
+    run(&own, Purpose::Serve { version })
 }
 
 struct Launch {
     program: Program,
-    /// Whether to stop as soon as calls can commit.
-    is_only_to_recover: bool,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Serve {
+        version: u64,
+    },
+    /// Stop as soon as another version can start.
+    Recover,
 }
 
 fn run_once(
     args: &UpArgs,
     build: Build,
     finish_restore: FinishRestore,
-    drain: fn(&Process),
+    drain: Drain,
     folder: &Folder,
     interrupt: &Interrupt,
-    Launch { program, is_only_to_recover }: Launch,
+    Launch { program, purpose }: Launch,
 ) -> anyhow::Result<()> {
     let dir = folder.path();
     Manifest::withdraw(dir)?;
@@ -163,8 +172,8 @@ fn run_once(
             interrupt,
         )?
     {
-        if !is_only_to_recover {
-            program.note_in(dir);
+        if let Purpose::Serve { version } = purpose {
+            builds::keep_only(dir, version);
             let manifest = Manifest {
                 gateways: topology.gateways,
                 ca: topology.ca,
@@ -189,13 +198,27 @@ fn run_once(
             );
             keep_running(&mut supervisor, worker_manager, manifest, dir, restart, interrupt);
         }
-        let live = supervisor.workers(false);
-        if let Some(worker) = supervisor.processes().iter().find(|node| live.contains(&node.name)) {
-            drain(worker);
+        // A recovery is of no use until it has reached a checkpoint, however long that takes.
+        while !live_worker(&supervisor).is_some_and(|worker| drain(&worker)) {
+            if purpose != Purpose::Recover || interrupt.comes_within(TUNING.supervisor.tick) {
+                warn!(
+                    "stopping without a last checkpoint; the next start will recover as from a crash"
+                );
+                break;
+            }
+            supervisor.poll(true);
+            if let Some(report) = supervisor.failing() {
+                bail!(report);
+            }
         }
     }
     info!("stopping");
     Ok(Manifest::withdraw(dir)?)
+}
+
+fn live_worker(supervisor: &Supervisor) -> Option<Process> {
+    let live = supervisor.workers(false);
+    supervisor.processes().into_iter().find(|node| live.contains(&node.name))
 }
 
 /// Waits until all `checks` pass or `timeout` has passed. Returns false if interrupted first.

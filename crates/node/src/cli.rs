@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use clap::{Parser, Subcommand};
-use epochwright_engine::Application;
+use epochwright_engine::{Application, version_hash};
 use epochwright_local::launcher::{self, Build};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
@@ -138,6 +138,7 @@ fn run<S: Subcommands>(
                 build,
                 finish_restore,
                 crate::upgrade::drain_for_shutdown,
+                version_hash(application.version()),
             )
         }
         Command::Export(args) => crate::export::run(args, application),

@@ -66,21 +66,18 @@ pub(crate) fn drain(args: ClusterArgs) -> anyhow::Result<()> {
 }
 
 /// Drains the cluster of this worker to a checkpoint, so that any version can start it again.
-pub(crate) fn drain_for_shutdown(worker: &Process) {
+pub(crate) fn drain_for_shutdown(worker: &Process) -> bool {
     let draining = async {
         let cluster = Cluster::connect(&Addresses::of(worker)?).await?;
         cluster.while_draining(cluster.next_cut(|cut| cut.quiesced)).await;
         anyhow::Ok(())
     };
-    let drained = Runtime::new().is_ok_and(|runtime| {
+    Runtime::new().is_ok_and(|runtime| {
         let outcome =
             runtime.block_on(async { timeout(TUNING.upgrade.stop_timeout, draining).await });
         runtime.shutdown_background();
         matches!(outcome, Ok(Ok(())))
-    });
-    if !drained {
-        tracing::warn!("stopping without a last checkpoint; start this same version next time");
-    }
+    })
 }
 
 /// The check of `application` against a checkpoint with this schema.

@@ -250,11 +250,11 @@ impl Worker {
         views.flat_map(View::first_and_successors).any(|it| *it == identity.member)
     }
 
-    /// Whether this worker is a spare because the cluster runs another version.
-    pub fn awaits_upgrade(&self) -> bool {
+    /// The cluster's version, if this worker is a spare because that is not its own.
+    pub fn awaits_upgrade_from(&self) -> Option<u64> {
         let cx = &self.context;
-        matches!(self.phase, Phase::Spare)
-            && cx.history.log().version().is_some_and(|it| it != cx.application)
+        let version = cx.history.log().version().or(cx.history.view().map(View::version));
+        version.filter(|it| matches!(self.phase, Phase::Spare) && *it != cx.application)
     }
 
     /// The cluster's time since 1970. Until this view has a cut, the last one may be days old, and

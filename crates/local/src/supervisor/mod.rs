@@ -12,13 +12,23 @@ use crate::manifest::{Process, Role};
 use crate::tuning::TUNING;
 use crate::{Program, folder, processes};
 
-/// Part of the last words of a worker that cannot recover what another version ran.
-const REPLAY_REFUSAL: &str = "has to be replayed, but it ran with another version";
+/// Parts of the last words of a worker that cannot recover what another version ran. The first is
+/// followed by that version's hash.
+const REPLAY_REFUSALS: [&str; 2] =
+    ["it ran with another version of the application (build ", "crashed under an earlier release"];
 
 #[derive(Debug, thiserror::Error)]
-#[error("a worker cannot recover the cluster; {log}")]
+#[error("a worker cannot recover the cluster: {reason}")]
 pub(crate) struct ReplayRefused {
-    log: String,
+    reason: String,
+}
+
+impl ReplayRefused {
+    /// The hash of the version that can recover the cluster.
+    pub(crate) fn needed_version(&self) -> Option<u64> {
+        let (_, rest) = self.reason.split_once(REPLAY_REFUSALS[0])?;
+        u64::from_str_radix(rest.split_once(')')?.0, 16).ok()
+    }
 }
 
 /// Runs nodes, and stops them all when dropped.
@@ -70,8 +80,9 @@ impl Supervisor {
         let stopped =
             |node: &&Node| node.is_serving_worker() && node.is_dead() && node.has_failed();
         let logs = self.nodes.iter().filter(stopped).map(|it| folder::tail(&it.process.log_file));
-        logs.map(|log| ReplayRefused { log })
-            .find(|it| it.log.lines().last().is_some_and(|line| line.contains(REPLAY_REFUSAL)))
+        logs.filter_map(|log| Some(log.lines().last()?.trim().strip_prefix("error: ")?.to_owned()))
+            .find(|reason| REPLAY_REFUSALS.iter().any(|words| reason.contains(words)))
+            .map(|reason| ReplayRefused { reason })
     }
 
     pub(crate) fn processes(&self) -> Vec<Process> {

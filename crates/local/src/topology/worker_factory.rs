@@ -1,6 +1,7 @@
 //! The workers that a running cluster gains, by scaling or in an upgrade.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use super::{Storage, TopologyBuilder};
 use crate::manifest::Process;
@@ -21,8 +22,11 @@ pub(crate) struct WorkerFactory<'a> {
 impl WorkerFactory<'_> {
     /// Returns the program until now.
     pub(crate) fn change_program(&mut self, next: Program) -> Program {
-        next.note_in(self.builder.dir);
         std::mem::replace(&mut self.builder.program, next)
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        self.builder.dir
     }
 
     pub(crate) fn status_client(&self) -> &StatusClient {
@@ -42,7 +46,6 @@ impl WorkerFactory<'_> {
         next: &Program,
     ) -> anyhow::Result<Process> {
         const OPTIONS: [&str; 3] = ["--listen", "--metrics-listen", "--data-dir"];
-        next.note_start_in(self.builder.dir);
         let name = &worker.name;
         let own = OPTIONS.map(|option| worker.option(option).unwrap_or_default().to_owned());
         if !self.places.contains_key(name) {

@@ -137,6 +137,8 @@ fn main() -> std::process::ExitCode {
             Some("flawed") => application!(flawed::Counter),
             Some("forgetful") => application!(forgetful::Counter),
             Some("reverted") => application!(reverted::Counter),
+            Some("dying") if std::env::args().any(|word| word == "worker") => std::process::exit(1),
+            Some("dying") => application!(second::Counter),
             _ => application!(first::Counter),
         }
     )

@@ -1,5 +1,6 @@
 //! Changes of version on real processes, under load.
 
+mod after_a_crash;
 mod rig;
 mod side_by_side;
 
@@ -30,7 +31,7 @@ fn the_new_version_takes_over_and_every_call_counts_once() {
 
     // Workers that start later are of the new version too.
     assert!(rig.cluster.scale(3).unwrap().wait().unwrap().success());
-    let second = rig.program("second");
+    let second = rig.only_copy("second");
     assert!(rig.cluster.reread().unwrap().processes.iter().all(|node| second == node.command[0]));
 
     assert!(rig.upgrade("second").unwrap().contains("already"));
@@ -43,6 +44,7 @@ fn the_new_version_takes_over_and_every_call_counts_once() {
     // A version that ran before finds its data as it left it.
     rig.upgrade("second").unwrap();
     assert_eq!(rig.client.call("again", "busy", "recent", &json!({}))["result"], recent);
+    assert_eq!(rig.only_copy("second"), second);
 }
 
 #[test]
@@ -104,17 +106,7 @@ fn workers_that_cannot_read_the_state_write_nothing() {
 fn up_goes_back_if_the_new_workers_do_not_start() {
     let rig = Rig::start();
     let load = rig.client.load();
-    let mut upgrade = std::process::Command::new(rig.program("second"));
-    rig.cluster.freeze("log-0").unwrap();
-    upgrade.args(["upgrade", "--dir"]).arg(rig.cluster.dir()).stderr(std::process::Stdio::piped());
-    let upgrade = upgrade.spawn().unwrap();
-    let has_started = || fs::read_dir(format!("/proc/{}/task", upgrade.id())).unwrap().nth(1);
-    eventually("its threads", has_started).unwrap();
-    // The command is running, but nothing else can be started from its program.
-    fs::remove_file(rig.program("second")).unwrap();
-    rig.cluster.thaw("log-0").unwrap();
-
-    let error = String::from_utf8(upgrade.wait_with_output().unwrap().stderr).unwrap();
+    let error = rig.upgrade("dying").unwrap_err();
     assert!(error.contains("gone back to the previous program"), "{error}");
     assert!(matches!(load.finish()[..], [(1, _)]));
 }

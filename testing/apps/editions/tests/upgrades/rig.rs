@@ -53,18 +53,32 @@ impl Running {
 
 impl Rig {
     pub(crate) fn start() -> Self {
+        Self::start_with(&[])
+    }
+
+    pub(crate) fn start_with(environment: &[(&str, &str)]) -> Self {
         // A program identifies itself by its real path, and `target` may be a link.
         let parent = fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let dir = tempfile::tempdir_in(parent).unwrap();
-        for edition in ["first", "second", "flawed", "forgetful", "reverted"] {
+        for edition in ["first", "second", "flawed", "forgetful", "reverted", "dying"] {
             fs::hard_link(env!("CARGO_BIN_EXE_editions"), dir.path().join(edition)).unwrap();
         }
-        let cluster = Cluster::start(&dir.path().join("first"), dir.path(), OPTIONS).unwrap();
+        let cluster =
+            Cluster::start_with(&dir.path().join("first"), dir.path(), OPTIONS, environment)
+                .unwrap();
         Self { client: Client(cluster.manifest().gateways[0].clone()), cluster, dir }
     }
 
     pub(crate) fn program(&self, edition: &str) -> PathBuf {
         self.dir.path().join(edition)
+    }
+
+    /// The copy of this edition, which must be the only one that `up` has kept.
+    pub(crate) fn only_copy(&self, edition: &str) -> PathBuf {
+        let builds = fs::read_dir(self.dir.path().join("builds")).unwrap();
+        let copies = Vec::from_iter(builds.map(|build| build.unwrap().path().join(edition)));
+        assert!(copies.len() == 1 && copies[0].exists(), "{copies:?}");
+        copies[0].clone()
     }
 
     pub(crate) fn process(&self, name: &str) -> &Process {
