@@ -370,6 +370,10 @@ def test_a_variable_that_it_reads_while_loading_is_in_the_version_and_in_the_cop
         assert client.entity("till", "a").f() == "1"
 
 
+def copies(builds: Path) -> list[Path]:
+    return [file for file in builds.glob("*/*") if file.name != "build.json"]
+
+
 @pytest.mark.parametrize("is_copy_lost", [False, True])
 def test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_copy_lost: bool
@@ -389,8 +393,8 @@ def test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file(
     write(code, {"bank/fee.txt": "2"})
     options = []
     if is_copy_lost:
-        (copy,) = (data / "sources").iterdir()
-        options = [f"--sources={copy.rename(tmp_path / 'elsewhere')}"]
+        (copy,) = copies((data / "builds").rename(tmp_path / "elsewhere"))
+        options = [f"--sources={copy}"]
         refused = run("up", code / "app.py", "--dir", data, "--workers", 1, "--port", free_port())
         assert refused.returncode != 0 and "Start the previous version" in refused.stderr
     with (
@@ -400,17 +404,14 @@ def test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file(
         assert client.entity("till", "a").charge() == (21 if is_copy_lost else 22)
 
 
-def test_a_copy_is_recorded_before_it_can_commit_a_call(tmp_path: Path) -> None:
-    """A crash may come after an upgrade's workers took over, but before `up` has seen that."""
+def test_a_failed_upgrade_keeps_the_copy_of_the_running_version(tmp_path: Path) -> None:
     (app := tmp_path / "app.py").write_text(ENTITY.format("return 1"))
     with up(app, data := tmp_path / "data"):
-        (first,) = (data / "sources").iterdir()
+        (first,) = copies(data / "builds")
         dies = "\nimport sys\nassert 'worker' not in sys.argv"
         app.write_text(ENTITY.format("return 2") + dies)
         assert run("upgrade", app, "--dir", data).returncode != 0
-        (second,) = {*(data / "sources").iterdir()} - {first}
-        recorded = (data / "last-programs.json").read_text()
-        assert first.name in recorded and second.name in recorded
+        assert first in copies(data / "builds")
 
 
 @pytest.mark.parametrize("place", [".hidden/lib.zip", "site-packages", "site-packages/released"])
