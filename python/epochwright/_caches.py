@@ -7,7 +7,7 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-from ._native import Cache, is_running, run_memory
+from ._native import Cache, is_running, keep_for_this_run
 from ._stored import is_identical
 
 _functools: Any = functools
@@ -42,20 +42,10 @@ def _are_alike(one: object, other: object) -> bool:
     return is_identical(one, other) and repr(one) == repr(other)
 
 
-class _ForgetsProperty:
-    """Takes the value of a `cached_property` from its object when the run drops this."""
-
-    def __init__(self, attributes: dict[str, Any], name: str) -> None:
-        self._attributes, self._name = attributes, name
-
-    def __del__(self) -> None:
-        self._attributes.pop(self._name, None)
-
-
 def _get_for_this_run(self: Any, instance: Any, owner: type | None = None) -> Any:
     value = _get_cached_property(self, instance, owner)
     if instance is not None and is_running():
-        run_memory().setdefault(self, []).append(_ForgetsProperty(vars(instance), self.attrname))
+        keep_for_this_run(vars(instance), self.attrname)
     return value
 
 

@@ -126,6 +126,12 @@ def enforcer(where: str, note: Any) -> Literal["msgspec", "table", "pydantic"]:
     )
 
 
+def is_limiting(meta: msgspec.Meta) -> bool:
+    """Whether it does more than describe a type."""
+    limits = "gt ge lt le multiple_of pattern min_length max_length tz"
+    return any(getattr(meta, name) is not None for name in limits.split())
+
+
 def table_check(note: Any) -> Check:
     """As in Pydantic, a bound on an optional value does not apply to `None`."""
     attribute, holds, wording, _ = _TESTS[type(note).__name__]

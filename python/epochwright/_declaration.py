@@ -70,7 +70,7 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     entity._shapes = {}
     names_by_id: dict[int, str] = {}
     for name, hint in hints.items():
-        if ClassVar not in (hint, typing.get_origin(hint)):
+        if _hints.qualifier(hint) is not ClassVar:
             own = options.get(name, _schema.FieldOptions())
             schema = _schema.named(name, own.stored_as, dropped, [f.__name__ for f in own.convert])
             entity._field_schemas.append(schema)
@@ -138,7 +138,7 @@ def _field(
         raise TypeError(f"{where} needs a default: every key exists from the start")
     _constraints.refuse_as_default(where, getattr(entity, name))
     declared, check_stored = Declared(where, hint), _schema.upgrade_check(where, hint)
-    hint, is_final = declared.hint, typing.get_origin(hint) is Final
+    hint, is_final = declared.hint, _hints.qualifier(hint) is Final
     try:
         codec = _stored.Codec(hint, declared.check)
         default, read = codec.store(getattr(entity, name))

@@ -13,7 +13,7 @@ import typing
 from collections.abc import Callable, Iterable, Sequence
 from decimal import Decimal
 from types import FunctionType, NoneType
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple, Never, NoReturn, TypeVar
 
 import msgspec
 from msgspec import inspect as kinds
@@ -21,7 +21,6 @@ from msgspec import inspect as kinds
 from . import _constraints, _hints, _pydantic, _stored
 from ._constraints import Check, Invalid, check_part
 from ._json import to_json
-from ._passed import find_loss
 
 
 class _Part(NamedTuple):
@@ -63,15 +62,11 @@ class Declared:
         for record, checks in zip(self._records, self._member_checks, strict=True):
             _check_defaults(where, record.hint, checks)
 
-    def validated(self, value: Any) -> Any:
-        """What a function would get if this value were sent to it."""
-        read = self.decode(to_json(value))
-        return check_part(self.check, read) if self.check else read
-
     def enforce(self, value: Any) -> Any:
         """For a value that is not sent. It is returned itself unless a validator changes it."""
-        checked = self.validated(value)
-        return checked if find_loss(value, checked) else value
+        read = self.decode(json := to_json(value))
+        checked = check_part(self.check, self.decode(json)) if self.check else read
+        return value if checked is read or _stored.is_identical(checked, read) else checked
 
     def _walk(self, where: str, hint: Any) -> _Part:
         inner, notes = _hints.unwrap(hint)
@@ -93,6 +88,10 @@ class Declared:
         cls, arguments = typing.get_origin(hint) or hint, typing.get_args(hint)
         if cls in (Any, object):
             return _Part(Any, (object,))
+        if cls in (Never, NoReturn):
+            return _Part(NoneType, (NoneType,))
+        if isinstance(cls, TypeVar):
+            raise TypeError(f"{where}: decoding would ignore the default of `{cls}`; give its type")
         if cls is Literal:
             # msgspec checks it, unless a union has a wider type. That may have a constraint.
             return _Part(hint, tuple(map(type, arguments)), functools.partial(_one_of, arguments))
@@ -102,7 +101,7 @@ class Declared:
         if cls in (*_hints.SCALARS, msgspec.UnsetType) or isinstance(cls, enum.EnumType):
             return _Part(hint, (cls,))
         if cls in _hints.UNIONS:
-            return _union([self._walk(where, it) for it in arguments])
+            return _union(where, [self._walk(where, it) for it in arguments])
         if _hints.is_record(cls):
             known = next((it for it in self._records if it.hint == hint), None)
             return known or self._record(where, hint, cls)
@@ -134,6 +133,11 @@ class Declared:
             for name in ("func", "pattern", "__get_pydantic_core_schema__")
         )
         if "pydantic" in enforcers:
+            if "msgspec" in enforcers[enforcers.index("pydantic") :]:
+                raise TypeError(
+                    f"{where}: `Meta` is checked before any validator runs; put it first, or use "
+                    "`Field(...)` to check what the validator returns"
+                )
             # It has its own order, such as stripping a string before it takes its length.
             zones = [note for note in others if type(note).__name__ == "Timezone"]
             checks = [_pydantic.constraint_check(where, part.classes, others)]
@@ -153,8 +157,10 @@ class Declared:
             self.runs_own_code = self._has_checks = True
         checks: dict[str, Check] = {}
         place = len(self._records)
+        # A `TypedDict` has no instances of its own.
+        classes = (dict if issubclass(cls, dict) else cls,)
         # A record that contains itself gets this, before all of its checks are known.
-        self._records.append(_Part(hint, (cls,), members_check(checks)))
+        self._records.append(_Part(hint, classes, members_check(checks)))
         self._member_checks.append(checks)
         was_in_record, self._in_record = self._in_record, True
         for name, member in _hints.member_hints(hint).items():
@@ -163,7 +169,7 @@ class Declared:
                 checks[name] = check
         self._in_record = was_in_record
         if not checks:
-            self._records[place] = _Part(hint, (cls,))
+            self._records[place] = _Part(hint, classes)
         return self._records[place]
 
 
@@ -266,8 +272,15 @@ def _in_turn(candidates: Iterable[Check | None]) -> Check | None:
     return check_all
 
 
-def _union(parts: list[_Part]) -> _Part:
+def _union(where: str, parts: list[_Part]) -> _Part:
     """A value must pass for one of the alternatives that it may have been decoded as."""
+    classes = tuple(cls for part in parts for cls in part.classes)
+    for part in (it for it in parts if classes.count(it.classes[0]) > 1):
+        if any(map(_constraints.is_limiting, _hints.unwrap(part.hint)[1])):
+            raise TypeError(
+                f"{where}: `Meta` would apply to every `{part.classes[0].__name__}` of this union; "
+                "use `annotated_types` or Pydantic's `Field(...)` instead"
+            )
 
     def check(value: Any) -> Any:
         fitting = [it for it in parts if type(value) in it.classes or object in it.classes]
@@ -277,7 +290,6 @@ def _union(parts: list[_Part]) -> _Part:
                 return check_part(other, value)
         return last(value)
 
-    classes = tuple(cls for part in parts for cls in part.classes)
     is_needed = any(part.check for part in parts)
     return _Part(_hints.union(it.hint for it in parts), classes, check if is_needed else None)
 

@@ -64,8 +64,8 @@ def internal(function: F) -> F:
 def read_only(function: F) -> F:
     """Says that neither this function nor any that it calls changes a field.
 
-    Clients and the test kit then send it as a read, which is quicker and stores nothing. However
-    it is called, a change of its own fails with `not_read_only`.
+    Clients and the test kit then send it as a read, which is quicker and stores nothing. If another
+    entity calls it, a change of its own aborts with `not_read_only`.
     """
     function.__dict__["_read_only"] = True
     return function

@@ -133,11 +133,11 @@ def declare_function(
 
 def _result_encoder(function: str, declared: Declared) -> Callable[[Any], bytes]:
     result, decode, check = declared.hint, declared.decode, declared.check
-    is_plain = not check and result in (int, str, bool, NoneType)
+    is_plain = not check and result in (Any, int, str, bool, NoneType)
 
     def encode(value: Any) -> bytes:
         json = to_json(value).rstrip()
-        if result is Any or (is_plain and type(value) is result):
+        if is_plain and (result is Any or type(value) is result):
             return json
         try:
             loss = find_loss(value, read := check_part(decode, json))

@@ -36,15 +36,29 @@ def unwrap(hint: Any) -> tuple[Any, list[Any]]:
         origin, arguments = typing.get_origin(hint), typing.get_args(hint)
         if origin in (Annotated, Final, Required, NotRequired):
             hint, notes = arguments[0], [*arguments[1:], *notes]
+        elif hint is Final:
+            hint = Any
         elif isinstance(hint, NewType):
             hint = hint.__supertype__
-        elif isinstance(hint, TypeVar):
+        elif isinstance(hint, TypeVar) and not getattr(hint, "has_default", bool)():
             hint = hint.__bound__ or union(hint.__constraints__ or [Any])
         elif type(alias := origin or hint).__name__ == "TypeAliasType":
             given = dict(zip(alias.__type_params__, arguments, strict=False))
             hint = substitute(alias.__value__, given)
         else:
             return types.NoneType if hint is None else hint, notes
+
+
+def qualifier(hint: Any) -> Any:
+    """What a field's hint starts with, such as `Final` or `ClassVar`."""
+    hint = typing.get_args(hint)[0] if typing.get_origin(hint) is Annotated else hint
+    return typing.get_origin(hint) or hint
+
+
+def is_annotated(hint: Any) -> bool:
+    """Whether it has an annotation outside the members of its records."""
+    inner, notes = unwrap(hint)
+    return bool(notes) or any(map(is_annotated, typing.get_args(inner)))
 
 
 def union(alternatives: abc.Iterable[Any]) -> Any:

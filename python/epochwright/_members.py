@@ -1,5 +1,6 @@
 """What an entity type's methods declare, under any inheritance, alias and decorator."""
 
+import contextlib
 import dis
 import functools
 import gc
@@ -7,7 +8,7 @@ import inspect
 import itertools
 import typing
 from collections.abc import Callable, Iterator
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, SimpleNamespace
 from typing import Any
 
 from . import _hints, _native
@@ -18,8 +19,9 @@ from ._reference import looks_up_method
 
 #: What the application wrote, by the `id` of what has taken its place in a class, which it keeps.
 _replaced: dict[int, tuple[Any, Any]] = {}
-#: For a function that has constraints: by entity type, the place and type of each, by name.
-_constrained: dict[Any, dict[type, dict[str, tuple[int, Declared]]]] = {}
+#: For a function that has constraints: by entity type, the type of each, by name.
+_constrained: dict[Any, dict[type, dict[str, Declared]]] = {}
+_Types = Iterator[tuple[str, Declared]]
 
 
 def written_members(entity: type) -> list[tuple[type, str, Any]]:
@@ -91,17 +93,30 @@ def function_hints(entity: type, owner: type, name: str, function: Any) -> dict[
 def check_direct_calls(entity: type) -> None:
     """Makes constraints hold in `self.name(...)` and `super().name(...)`, which send nothing."""
     for owner, name, function in written_members(entity):
-        if inspect.isfunction(function) and not name.startswith("_"):
-            hints = function_hints(entity, owner, name, function)
-            names = [*inspect.signature(function).parameters][1:]
-            types = {
-                it: (at, Declared(place(f"{owner.__name__}.{name}", it), hints[it]))
-                for at, it in enumerate([*names, "return"])
-                if it in hints
-            }
-            if types := {it: found for it, found in types.items() if found[1].is_constrained}:
+        if inspect.isfunction(function):
+            find = _helper_types if name.startswith("_") else _function_types
+            found = find(entity, owner, name, function)
+            if types := {it: declared for it, declared in found if declared.is_constrained}:
                 _constrained.setdefault(function, {})[entity] = types
-                _replace(owner, name, function, _checking(name, function))
+                if vars(owner)[name] is function:
+                    _replace(owner, name, function, _checking(name, function))
+
+
+def _function_types(entity: type, owner: type, name: str, function: Any) -> _Types:
+    for parameter, hint in function_hints(entity, owner, name, function).items():
+        yield parameter, Declared(place(f"{owner.__name__}.{name}", parameter), hint)
+
+
+def _helper_types(entity: type, owner: type, name: str, function: Any) -> _Types:
+    """A private method may name what cannot be sent, or what only a type checker imports."""
+    scope = getattr(inspect.unwrap(function), "__globals__", {})
+    for parameter, written in function.__annotations__.items():
+        with contextlib.suppress(Exception):
+            one = SimpleNamespace(__annotations__={parameter: written})
+            hint = typing.get_type_hints(one, scope, include_extras=True)[parameter]
+            hint = _hints.substitute(hint, _hints.type_arguments(entity)[owner])
+            if _hints.is_annotated(hint):
+                yield parameter, Declared(name, hint)
 
 
 def place(function: str, parameter: str) -> str:
@@ -109,22 +124,29 @@ def place(function: str, parameter: str) -> str:
 
 
 def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
+    by_entity, signature = _constrained.setdefault(function, {}), inspect.signature(function)
+
     @functools.wraps(function)
     def check_and_call(self: Entity, /, *given: Any, **named: Any) -> Any:
         def enforce(parameter: str, value: Any) -> Any:
             try:
-                return check_part(types[parameter][1].enforce, value)
+                return check_part(types[parameter].enforce, value)
             except Invalid as error:
                 code = "unreadable_result" if parameter == "return" else "unreadable_arguments"
                 raise abort(code, f"{place(f'{self._name}.{name}', parameter)}: {error}") from None
 
-        types, arguments = _constrained[function].get(type(self), {}), [*given]
-        for parameter, (at, _) in types.items():
-            if parameter in named:
-                named[parameter] = enforce(parameter, named[parameter])
-            elif at < len(arguments) and parameter != "return":
-                arguments[at] = enforce(parameter, arguments[at])
-        result = function(self, *arguments, **named)
+        types, call = by_entity.get(type(self), {}), signature.bind_partial(self, *given, **named)
+        for parameter, value in call.arguments.items():
+            if parameter in types:
+                match signature.parameters[parameter].kind:
+                    case inspect.Parameter.VAR_POSITIONAL:
+                        value = [enforce(parameter, it) for it in value]
+                    case inspect.Parameter.VAR_KEYWORD:
+                        value = {key: enforce(parameter, it) for key, it in value.items()}
+                    case _:
+                        value = enforce(parameter, value)
+                call.arguments[parameter] = value
+        result = function(*call.args, **call.kwargs)
         return enforce("return", result) if "return" in types else result
 
     return check_and_call
@@ -157,7 +179,8 @@ def guard_hidden_names(entity: type, fields: set[str]) -> None:
                 raise TypeError(f"{function.__qualname__}: {problem}")
         if name not in fields and _is_method_like(own := members[name]):
             if not isinstance(own, property):
-                _replace(entity, name, own, _Unclear(entity, own, problem))
+                checked = _checking(name, own) if inspect.isfunction(own) else own
+                _replace(entity, name, own, _Unclear(entity, checked, problem))
 
 
 def _called_on_self(code: CodeType) -> Iterator[str]:

@@ -177,6 +177,8 @@ class _Outline:
         bases = [it.__name__ for it in getattr(cls, "__mro__", ()) if package_of(it) == "pydantic"]
         if "_SecretBase" in bases:
             raise TypeError(f"{where}: a secret would be sent and stored as asterisks; use `str`")
+        if {"FutureDate", "FutureDatetime", "PastDate", "PastDatetime"} & {*bases}:
+            raise TypeError(f"{where}: `{bases[0]}` reads the clock; compare with `self.now()`")
         if cls in (abc.Iterable, abc.Generator):
             raise TypeError(f"{where}: Pydantic checks `{hint}` only as it is used; use a `list`")
         if cls is bytes and not in_model:

@@ -210,7 +210,7 @@ class Storage:
             msgspec.json.encode(schema),
             instance,
             self._decode_key,
-            self._check_value,
+            self._check_entry,
             self._decode_entry,
         )
 
@@ -229,11 +229,9 @@ class Storage:
     def encode_new_key(self, key: Any) -> bytes:
         """A time is read back in UTC, where it may be outside the years that a `datetime` has."""
         encoded = self.encode_key(key)
-        if (is_constrained := self._key_type.is_constrained) or datetime in self._parts:
+        if self._key_type.is_constrained or datetime in self._parts:
             try:
-                read = self._decode_key(encoded)
-                if is_constrained and self._key_type.validated(read) != read:
-                    raise ValueError("a validator would change the key")
+                self._check_key(encoded)
             except _CODEC_ERRORS as error:
                 self._refuse(error)
         return encoded
@@ -292,8 +290,14 @@ class Storage:
             return stored[1:]
         return self._converters[stored[0]](stored[1:], check_parts)
 
-    def _check_value(self, stored: bytes) -> None:
-        converted = self._convert(stored, True)
+    def _check_key(self, stored: bytes) -> None:
+        key = self._decode_key(stored)
+        if self._key_type.is_constrained and self._key_type.enforce(key) != key:
+            raise ValueError("a validator would change the key")
+
+    def _check_entry(self, key: bytes, value: bytes) -> None:
+        self._check_key(key)
+        converted = self._convert(value, True)
         self._check_stored(converted, self._decode(converted))
 
     def _refuse(self, problem: object) -> NoReturn:

@@ -28,27 +28,60 @@ thread_local! {
     /// How many cached calls the running function is inside.
     static DEPTH: Cell<u32> = const { Cell::new(0) };
     static RUN_MEMORY: RefCell<Option<Py<PyDict>>> = const { RefCell::new(None) };
+    /// Where the running function's cached properties have put their values.
+    static PROPERTIES: RefCell<Vec<Property>> = const { RefCell::new(Vec::new()) };
 }
 
-/// While this lives, its thread has a [`run_memory`] of its own, which starts empty.
-pub(crate) struct OwnMemory(Option<Py<PyDict>>, u32);
+/// An entry of an object's `__dict__`. It stays there, because that is where programs reset it.
+struct Property {
+    attributes: Py<PyDict>,
+    name: Py<PyString>,
+}
 
-impl OwnMemory {
-    pub(crate) fn begin() -> Self {
-        Self(RUN_MEMORY.take(), DEPTH.take())
+impl Property {
+    fn take<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyAny>> {
+        let attributes = self.attributes.bind(py);
+        let value = attributes.get_item(&self.name).ok()??;
+        attributes.del_item(&self.name).ok().map(|()| value)
     }
 }
 
-impl Drop for OwnMemory {
+/// Lets only the present run see this attribute.
+#[pyfunction]
+pub(crate) fn keep_for_this_run(attributes: Py<PyDict>, name: Py<PyString>) {
+    PROPERTIES.with_borrow_mut(|all| all.push(Property { attributes, name }));
+}
+
+/// While this lives, its thread's caches start empty. It holds those of the calling function.
+pub(crate) struct OwnMemory<'py> {
+    py: Python<'py>,
+    tables: Option<Py<PyDict>>,
+    depth: u32,
+    properties: Vec<(Bound<'py, PyAny>, Property)>,
+}
+
+impl<'py> OwnMemory<'py> {
+    pub(crate) fn begin(py: Python<'py>) -> Self {
+        let taken = PROPERTIES.take().into_iter().filter_map(|it| Some((it.take(py)?, it)));
+        Self { py, tables: RUN_MEMORY.take(), depth: DEPTH.take(), properties: taken.collect() }
+    }
+}
+
+impl Drop for OwnMemory<'_> {
     fn drop(&mut self) {
-        DEPTH.set(self.1);
-        drop(RUN_MEMORY.replace(self.0.take()));
+        PROPERTIES.take().iter().for_each(|property| drop(property.take(self.py)));
+        for (value, Property { attributes, name }) in self.properties.drain(..) {
+            // If this fails, the property is computed again.
+            let _ = attributes.bind(self.py).set_item(&name, value);
+            keep_for_this_run(attributes, name);
+        }
+        DEPTH.set(self.depth);
+        drop(RUN_MEMORY.replace(self.tables.take()));
     }
 }
 
 /// A dict that only the present run sees, and that is dropped when the run ends.
-#[pyfunction]
-pub(crate) fn run_memory(py: Python<'_>) -> Bound<'_, PyDict> {
+fn run_memory(py: Python<'_>) -> Bound<'_, PyDict> {
     assert!(is_running(), "nothing would drop it");
     let memory = RUN_MEMORY.take().map_or_else(|| PyDict::new(py), |it| it.into_bound(py));
     RUN_MEMORY.set(Some(memory.clone().unbind()));

@@ -64,7 +64,7 @@ impl Drop for Restore {
 /// not see the exception that its caller is handling.
 pub(crate) fn isolated<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     let _outer = Restore(RUNNING.replace(Running::Frameless));
-    let _memory = OwnMemory::begin();
+    let _memory = OwnMemory::begin(py);
     with_full_limit(py, || in_new_context(py, || without_exception(py, run)))
 }
 

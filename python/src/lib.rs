@@ -100,7 +100,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         application::{Application, check_kept},
-        cache::{Cache, run_memory},
+        cache::{Cache, keep_for_this_run},
         client::Connection,
         collisions::{collides, json_entries},
         compare::Comparer,

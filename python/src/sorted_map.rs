@@ -23,9 +23,9 @@ pub(crate) struct MapField {
     pub(crate) ids: Vec<u32>,
     /// The object that its entity type's functions have as `self`.
     entity: Py<PyAny>,
-    /// These two raise if a stored key or value does not fit its type.
+    /// These two raise if a stored key or entry does not fit its type.
     check_key: Py<PyAny>,
-    check_value: Py<PyAny>,
+    check_entry: Py<PyAny>,
     /// From a stored key and value to the pair that a function would read.
     pub(crate) decode_entry: Py<PyAny>,
 }
@@ -37,12 +37,12 @@ impl MapField {
         schema: &[u8],
         entity: Py<PyAny>,
         check_key: Py<PyAny>,
-        check_value: Py<PyAny>,
+        check_entry: Py<PyAny>,
         decode_entry: Py<PyAny>,
     ) -> PyResult<Self> {
         let schema: FieldSchema = serde_json::from_slice(schema).map_err(bad_json)?;
         let ids = schema.ids().map(|id| id.0).collect();
-        Ok(Self { name: schema.name, ids, entity, check_key, check_value, decode_entry })
+        Ok(Self { name: schema.name, ids, entity, check_key, check_entry, decode_entry })
     }
 
     fn read<'py>(
@@ -77,7 +77,7 @@ impl MapField {
 impl MapField {
     pub(crate) fn check(&self, py: Python<'_>, key: &[u8], value: &[u8]) -> Result<(), String> {
         self.check_key.call1(py, (key,)).map_err(|_| changed_key(&self.name))?;
-        let checked = self.check_value.call1(py, (value,));
+        let checked = self.check_entry.call1(py, (key, value));
         checked.map(drop).map_err(|error| crate::field::misfit(&self.name, &error, py))
     }
 

@@ -93,6 +93,12 @@ def test_a_callee_does_not_see_its_callers_cache():
     assert Kit(Wallet, workers=1).entity(Wallet, "ada").run(code) == [[], [1]]
 
 
+def test_nor_its_callers_cached_property():
+    code = "[SETTINGS.balance, setattr(self, 'balance', 5), Wallet('bo').run('SETTINGS.balance'), "
+    code += "SETTINGS.balance, delattr(SETTINGS, 'balance'), SETTINGS.balance]"
+    assert Kit(Wallet, workers=1).entity(Wallet, "ada").run(code) == [0, None, 5, 0, None, 5]
+
+
 def test_what_was_loaded_serves_only_arguments_that_are_alike_and_cannot_be_cleared():
     ada = Kit(Wallet).entity(Wallet, "ada")
     unlike = "[shown(True), shown(PureWindowsPath('A')), shown(Caseless('A')), shown.cache_clear()]"

@@ -5,6 +5,7 @@ import collections
 import dataclasses
 import subprocess
 import sys
+import typing
 from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -15,6 +16,7 @@ import attrs
 import msgspec
 import pydantic
 import pytest
+import typing_extensions
 from msgspec import Meta
 from pydantic import AfterValidator, BaseModel, Field, PositiveInt, StringConstraints
 from typing_extensions import TypeAliasType, TypedDict
@@ -141,6 +143,8 @@ ALL = [
     (pydantic.conlist(Model, min_length=1), [Model(size=1)], []),
     (Pair, Pair(1), Pair(0)),
     (Entry, {}, {"size": 0}),
+    (Entry | None, {}, {"size": 0}),
+    (Annotated[typing.Any, at.Gt(0)], 1, 0),
     *((cls, cls(2), spoiled(cls)) for cls in (Checked, Attrs, Converted, Payment)),
 ]
 
@@ -218,6 +222,8 @@ class _Account(Entity, Generic[T]):
 class Account(_Account[PositiveInt]):
     name: Lower = ""
     LIMIT: Final[int] = 5
+    FEE: Final = 1
+    RATE: Annotated[Final[int], "percent"] = 2
     log: SortedMap[int, int]
 
     def credit(self, amount: int) -> None:
@@ -228,6 +234,20 @@ class Account(_Account[PositiveInt]):
 
     def tidy(self, names: Box[list[Lower]]) -> Annotated[str, StringConstraints(to_upper=True)]:
         return names.item[0] + str(names.item[0].islower())
+
+    def count(self, names: set[Lower]) -> int:
+        return len(names)
+
+    def cancel(self, order: PositiveInt) -> None: ...
+
+    def _split(
+        self,
+        into: list[PositiveInt],
+        *parts: PositiveInt,
+        how: "Callable[[PositiveInt], OnlyForTypeCheckers]" = None,  # noqa: F821
+        **fees: "PositiveInt",
+    ):
+        into.extend(parts)
 
     def run(self, code: str) -> int | None:
         return eval(code)
@@ -248,6 +268,12 @@ class Loose(_Account[int]):
         ("Account('b').credit(-1)", r"unreadable_arguments: account.credit\(amount\): .* > 0"),
         ("self.credit(amount=0)", "unreadable_arguments"),
         ("self.double(-1)", "unreadable_result"),
+        ("Account.cancel(self, 0)", "unreadable_arguments"),
+        ("self._split([0])", r"_split\(into\)"),
+        ("self._split([], 1, 0)", r"_split\(parts\)"),
+        ("self._split([], 1, 2, how=len, bank=0)", r"_split\(fees\)"),
+        ("setattr(self, 'FEE', self.FEE + 1)", "bad_field: .*Final"),
+        ("setattr(self, 'RATE', 6)", "bad_field: .*Final"),
         ("exec('Account(\"b\").double(-1)')", "unreadable_result"),
         ("setattr(self, 'last', 0)", "bad_field"),
         ("setattr(self, 'name', 'Ada')", "bad_field"),
@@ -269,6 +295,12 @@ def test_a_validator_that_changes_a_value_runs_once_on_its_way():
     assert account.double(1) == account.run("self.double(1)") == 2
     assert account.run("Account('b').double(1)") == 2
     assert account.tidy(Box(["ADA"])) == "ADATRUE"
+    assert account.run("self.count({'Ada', 'ADA'})") == 1
+
+
+def test_a_call_through_self_gets_the_callers_own_object():
+    account = kit_of(Account).entity(Account, "a")
+    assert account.run("self._split(mine := [1], 2, 3) or sum(mine)") == 6
 
 
 def test_an_error_says_where_the_value_is_wrong():
@@ -319,6 +351,10 @@ class BadDefault(Value):
         (Annotated[int, at.Gt], "nothing would enforce"),
         (Annotated[int, Field(alias="n")], "alias"),
         (Annotated[Decimal, Meta(gt=0)], "Can only set `gt`"),
+        (Annotated[str, AfterValidator(str.strip), Meta(min_length=1)], "put it first"),
+        (Annotated[int, Meta(gt=0)] | Literal[-1], "every `int` of this union"),
+        (typing_extensions.TypeVar("D", default=int), "give its type"),
+        (pydantic.create_model("M", day=pydantic.FutureDate), "reads the clock"),
         (Iterable[int], "nothing can check"),
         (Callable[[], int], "nothing can check"),
         (collections.deque[int], "nothing can check"),

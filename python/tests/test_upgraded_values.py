@@ -310,6 +310,18 @@ def test_a_key_of_a_sorted_map_does_not_turn_into_a_time(tmp_path: Path) -> None
         assert "a key's `int` would be read as `datetime`" in refusal
 
 
+def test_stored_keys_must_pass_a_new_constraint(tmp_path: Path) -> None:
+    files, first = Files(tmp_path), source("from typing import Annotated", "7", "int", True)
+
+    def version(bound: str) -> str:
+        return first.replace("Map[int", f"Map[Annotated[int, msgspec.Meta({bound})]")
+
+    with up(files.make(first), files.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("thing", "a").write()
+        assert "Expected `int` >= 1" in files.upgrade(version("gt=0"), "--check")
+        assert not files.upgrade(version("ge=0"), "--check")
+
+
 @pytest.mark.parametrize("dropped", ["type", "field"])
 def test_another_version_does_not_show_dropped_entities(tmp_path: Path, dropped: str) -> None:
     files, text = Files(tmp_path), source("", "7", "int", False)
