@@ -21,7 +21,9 @@ pub(crate) fn refuse_idle_constraints(item: &DeriveInput) -> syn::Result<()> {
 
     impl VisitMut for Finder {
         fn visit_attribute_mut(&mut self, attribute: &mut Attribute) {
-            if ["validate", "garde"].iter().any(|name| attribute.path().is_ident(name))
+            let has =
+                |name| attribute.path().is_ident(name) || has_option(attribute, "cfg_attr", name);
+            if ["validate", "garde"].into_iter().any(has)
                 || CONSTRAINTS.iter().any(|option| has_option(attribute, "schemars", option))
             {
                 self.0.get_or_insert_with(|| attribute.clone());
@@ -83,6 +85,7 @@ mod tests {
         for constraint in [
             quote!(#[validate(range(min = 1))]),
             quote!(#[garde(range(min = 1))]),
+            quote!(#[cfg_attr(unix, validate(range(min = 1)))]),
             quote!(#[schemars(title = "Cents", range(min = 1))]),
         ] {
             let item = quote!(enum Payment { Card { #constraint cents: i64 } });
