@@ -33,6 +33,7 @@ A listing of the environment does not show which names are wanted. It sees only 
 
 - **Every module in the folder.** That needs no look at the code, and was built first. Two tests of upgrades keep several versions side by side, and adding the second file changed the version of the first. A scratch script would do the same to a worker.
   The bundle now follows `import` instructions in the compiled code, and takes whole packages. Soundness does not rest on that search, since a module that it misses cannot be imported on any node.
+- **Taking the runtime for the application.** Installed in place, its own modules lay outside `site-packages` and entered the bundle. They compute imports, which brought back every module in the folder.
 - **Refusing by each worker's own environment.** A call whose library read an undeclared variable aborted, and then committed in the replay of a worker that had no environment. The copy now has the names of the undeclared variables.
 - **Refusing every subprocess and every listing of the environment.** Of 19 ordinary setups, three were refused: `sentry_sdk.init()` runs `git`, `httpx.Client()` looks for proxies, and `shutil.copy` looks at its target in a new temporary folder. All 19 now load without a declaration, and keep their version at a second start.
 
@@ -45,4 +46,5 @@ An installed package is only known to be the application's once its entity types
 
 The guard used to raise at any read, which left `pytz` with an empty table for good ([W41](bugs/W41.md)). Now a library's files may be read by anyone. If a library reads anything else, the call is marked as aborted and the read goes ahead.
 The other choice, to raise, stops a library from keeping what it read, but can break it. A kept value is at least a true one. Writing, sockets, threads and processes still raise, since a charge must not be sent by a call that aborts.
+Seventeen first uses of libraries all committed on a new cluster, among them `phonenumbers`, `pycountry`, `holidays`, `jsonschema`, `numpy` and `pendulum`.
 The guard on `os.getpid()` and its kin is gone, because allowing them in log lines took a parse of the source. The test kit's other processes notice a process ID in a result.

@@ -158,7 +158,9 @@ def is_exempt() -> bool:
     frames = itertools.takewhile(lambda it: not is_call_between_entities(it), _owners.callers())
     for frame in frames:
         name = _owners.module_of(frame)
-        if name in _EXEMPT or name.partition(".")[0] in _EXEMPT_PACKAGES:
+        # A decorator's wrapper, such as that of `@logger.catch`, must not exempt what it wraps.
+        is_wrapper = "<locals>" in frame.f_code.co_qualname
+        if not is_wrapper and (name in _EXEMPT or name.partition(".")[0] in _EXEMPT_PACKAGES):
             return True
     return False
 

@@ -76,7 +76,10 @@ class Bundle(msgspec.Struct):
     def where_it_first_loaded(self) -> Iterator[None]:
         """A node may be started from any folder, and without its cluster's `PYTHONPATH`."""
         sys.path[:0] = [it for it in self.python_path if it not in sys.path]
-        sys.path[:0] = dict.fromkeys([self.root, os.path.dirname(self.main)])
+        sys.path.insert(0, self.root)
+        if (beside := os.path.dirname(self.main)) != self.root:
+            # It comes last, so that a package's `calendar.py` does not hide Python's.
+            sys.path.append(beside)
         own = os.open(".", os.O_PATH)
         with contextlib.suppress(OSError):
             os.chdir(self.folder)

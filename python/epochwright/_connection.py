@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import os
-import selectors
+import socket
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -91,14 +91,16 @@ class Connection:
 
 def _batches(native: _native.Connection) -> Iterator[list[tuple[int, bool, str]]]:
     process = os.getpid()
-    with selectors.DefaultSelector() as selector:
-        selector.register(native, selectors.EVENT_READ)
+    with socket.socket(fileno=os.dup(native.fileno())) as wakeup:
+        # Without a timeout, Python would make the native side's descriptor block too.
+        wakeup.settimeout(3600)
         # Unlike a thread, a greenlet goes on after a fork, and would take its parent's wakeups.
         while os.getpid() == process and (answers := native.answers()) is not None:
             if answers:
                 yield answers
             else:
-                selector.select()
+                with contextlib.suppress(TimeoutError):
+                    wakeup.recv(1, socket.MSG_PEEK)
 
 
 def _deliver(native: _native.Connection, questions: _Open) -> None:

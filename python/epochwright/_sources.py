@@ -8,6 +8,7 @@ was missed is missing on every node alike.
 
 import contextlib
 import dis
+import importlib.abc
 import importlib.util
 import inspect
 import linecache
@@ -71,6 +72,8 @@ class Sources:
                 return spec
             self._modules[name] = Source(spec.origin, on_the_machine(_read, spec.origin))
         source = self._modules[name]
+        if source.path == self._bundle.main and name != self._bundle.module:
+            return ModuleSpec(name, _Alias(self._bundle.module))
         loader = _Loader(name, source)
         return importlib.util.spec_from_file_location(name, source.path, loader=loader)
 
@@ -114,6 +117,9 @@ class Sources:
             if not stem.isidentifier() or any(fnmatchcase(stem, it) for it in _NOT_FOR_FUNCTIONS):
                 continue
             if _is_library(package + stem, str(path)) or is_foreign_folder(str(path)):
+                continue
+            first = None if package else PathFinder.find_spec(stem)
+            if first and first.origin and _is_library(stem, first.origin):
                 continue
             file = path if path.suffix else path / "__init__.py"
             if os.path.isfile(file) and os.access(file, os.R_OK):
@@ -169,6 +175,16 @@ class _Loader(SourceFileLoader):
         # An entry without a time is never read again, so tracebacks show the code that ran.
         linecache.cache[self.path] = (len(self._code), None, lines, self.path)
         return code
+
+
+class _Alias(importlib.abc.Loader):
+    """Gives `shop.app` for `import app`, which would otherwise define its entity types again."""
+
+    def __init__(self, target: str) -> None:
+        self._target = target
+
+    def exec_module(self, module: ModuleType) -> None:
+        sys.modules[module.__name__] = importlib.import_module(self._target)
 
 
 def _read(path: str) -> bytes:

@@ -142,6 +142,15 @@ def test_an_application_in_a_package_imports_relatively(tmp_path: Path) -> None:
     assert "till.f" in run("openapi", tmp_path / "shop/api/app.py").stdout
 
 
+def test_a_package_hides_no_library_and_its_application_loads_once(tmp_path: Path) -> None:
+    files = {"__init__.py": "", "colorsys.py": "", "shelve.py": "", "beside.py": "import app"}
+    write(tmp_path / "shop", files)
+    body = "return [__import__('colorsys').ONE_THIRD > 0, beside.app.Till is Till]"
+    app = make(tmp_path / "shop", "import beside\nfrom shelve import Shelf", body=body)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        assert client.entity("till", "a").f() == [True, True]
+
+
 SHOP = """
 import dotenv, importlib, pydantic_settings, rates
 logging.basicConfig(filename="own-logs/app.log")

@@ -101,7 +101,9 @@ assert not stuck.ready()
 """
 
 
-@pytest.mark.parametrize("start", [PATCH, f"import epochwright\n{PATCH}"])
+@pytest.mark.parametrize(
+    "start", [PATCH, PATCH.replace("()", "(select=False)"), f"import epochwright\n{PATCH}"]
+)
 def test_under_gevent_a_call_holds_up_only_its_own_greenlet(
     gateway: str, start: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

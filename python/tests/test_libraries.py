@@ -16,6 +16,8 @@ zoneinfo.reset_tzpath([])
 LATE = {}
 @lambda it: LATE.update(late=it)
 def late(): import dotenv; return dotenv.__name__
+@loguru.logger.catch
+def today(): return str(datetime.date.today())
 DAY = datetime.datetime(2020, 1, 1)
 """
 #: As in `pytz`, an exception would leave its table empty for good.
@@ -49,6 +51,8 @@ def test_libraries_work_in_a_fresh_worker(tmp_path: Path, monkeypatch: pytest.Mo
         assert {it: client.entity("till", it).f() for it in USES} == USES
         for line in ("from loguru", "from structlog"):
             wait_until(lambda: re.search(f"function: .*{line}.* request=", cluster.logs()))  # noqa: B023
+        with pytest.raises(Aborted, match="not_deterministic"):
+            client.entity("till", "today()").f()
 
         sizes = []
         for _ in range(8):

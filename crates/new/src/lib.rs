@@ -20,10 +20,11 @@ const RUST: [(&str, &str); 7] = [
     (".dockerignore", IGNORED),
 ];
 
-const PYTHON: [(&str, &str); 6] = [
+const PYTHON: [(&str, &str); 7] = [
     ("app.py", include_str!("../templates/python/app.py")),
     ("test_app.py", include_str!("../templates/python/test_app.py")),
     ("README.md", include_str!("../templates/python/README.md")),
+    ("pyproject.toml", include_str!("../templates/python/settings.toml")),
     ("requirements.txt", "epochwright~=@VERSION@\npytest\n"),
     (".gitignore", IGNORED),
     (".dockerignore", IGNORED),
