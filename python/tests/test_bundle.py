@@ -111,6 +111,39 @@ def test_an_error_says_what_to_declare(
     assert version(app) == before
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "logging.root.setLevel(os.environ['LEVEL'])",
+        "import rates\nlogging.debug('%s', rates.ALL.level)",
+        "ALL = [it for it in os.environ.items() if it[0].isupper()]",
+        "class Config:\n LEVEL = os.getenv('LEVEL')\n def __init__(self): self.fee = 1",
+        "def start(): config = os.environ['LEVEL']\nstart()",
+    ],
+)
+def test_only_its_declaration_decides_whether_a_variable_is_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str
+) -> None:
+    lazy = "import os\nclass Lazy:\n level = property(lambda _: os.environ['LEVEL'])\nALL = Lazy()"
+    write(tmp_path, {"site-packages/rates.py": lazy})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    for declared, count in ("settings = ['LEVEL']", 2), ("settings = []\nper-node = ['LEVEL']", 1):
+        versions = set()
+        for level in ("INFO", "DEBUG"):
+            monkeypatch.setenv("LEVEL", level)
+            versions.add(version(make(tmp_path, source, declared)))
+        assert len(versions) == count
+
+
+def test_what_the_helm_chart_sets_for_each_pod_is_not_in_the_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    before = version(app := make(tmp_path, "POD = os.getenv('POD_NAME'), os.getenv('POD_IP')"))
+    monkeypatch.setenv("POD_NAME", "worker-1")
+    monkeypatch.setenv("POD_IP", "10.0.0.1")
+    assert version(app) == before
+
+
 def test_a_declared_file_is_in_the_version_whatever_its_name(tmp_path: Path) -> None:
     source = "open(HERE / '.config/fee'), open(HERE / 'rates.log')"
     write(tmp_path, files := {".config/fee": "", "rates.log": ""})
