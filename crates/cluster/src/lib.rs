@@ -30,6 +30,7 @@ pub use control::output::{Output, Seal};
 pub use control::placement::next_view;
 pub use control::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, InputRecord};
 pub use control::restore::RestorePoint;
+pub use control::topics::{Loss, TopicChange, TopicLedger, TopicRecord, falls_short};
 pub use control::upgrade::{Upgrade, UpgradeRefusal};
 pub use control::view::{Member, View, ViewNumber};
 pub use epochwright_engine::version_hash;

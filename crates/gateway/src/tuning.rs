@@ -231,8 +231,6 @@ pub(crate) struct EventsTuning {
     pub(crate) max_readers: usize,
     /// Reading a cursor's marks takes one too, for a moment. Further requests wait their turn.
     pub(crate) max_mark_readers: usize,
-    /// For how many partitions at once a request asks which record was dropped last.
-    pub(crate) dropped_marks_at_once: usize,
     /// How often a quiet stream gets a space. Only a write shows that its client has gone, and the
     /// connection must be written to within the idle timeout.
     pub(crate) slow_heartbeat: Duration,
@@ -262,7 +260,6 @@ pub(crate) const TUNING: Tuning = Tuning {
     events: EventsTuning {
         max_readers: 512,
         max_mark_readers: 32,
-        dropped_marks_at_once: 4,
         slow_heartbeat: Duration::from_secs(20),
         fast_heartbeat: Duration::from_millis(500),
         check_interval: Duration::from_secs(1),

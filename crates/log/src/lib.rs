@@ -24,7 +24,8 @@ use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
 pub use topics::{
-    DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, TopicRecords, Topics, digest,
+    DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, TopicRecords, Topics, digest, is_filler,
+    records_at,
 };
 
 /// The position of a record in its stream. Offsets start at 0 and have no gaps.
@@ -76,9 +77,9 @@ pub enum LogError {
     Trimmed { wanted: Offset, first: Offset },
     #[error("the log is damaged: {0}")]
     Corrupt(String),
-    /// Only from [`Log::roll`].
+    /// Records cannot be erased, and trying again would not help.
     #[error("{0}")]
-    Misconfigured(String),
+    Refused(String),
 }
 
 impl LogError {

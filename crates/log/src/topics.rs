@@ -1,15 +1,19 @@
 //! Topics of events, which a log keeps beside its own streams.
 //!
 //! A stream is made with the log and trimmed by the workers. A topic is made by its first event, and
-//! loses its events by age, whether or not anybody has read them. Recovery never reads one.
+//! recovery never reads one. A log deletes none of a topic's records by itself. The cluster decides
+//! what to drop, records that, and then has the log [trim](Topics::trim) it.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::BoxStream;
+use tokio::time::timeout;
 
+use crate::tuning::TUNING;
 use crate::{LogError, Offset, Record};
 
 /// How long a topic keeps an event, unless the operator says otherwise.
@@ -36,6 +40,19 @@ pub type Digest = u32;
 
 pub fn digest(record: &[u8]) -> Digest {
     xxhash_rust::xxh3::xxh3_64(record) as Digest
+}
+
+const FILLER: &str = r#"{"filler":"#;
+
+/// Whether a log has added this record itself, to get the trimmed ones before it off its disks.
+pub fn is_filler(record: &[u8]) -> bool {
+    record.starts_with(FILLER.as_bytes())
+}
+
+/// Each is different, since a cursor may have its digest.
+#[cfg(feature = "kafka")]
+pub(crate) fn filler() -> Bytes {
+    format!("{FILLER}{}}}", rand::random::<u32>()).into()
 }
 
 /// A topic has one or more partitions. Each is an ordered sequence with one record for each message.
@@ -82,37 +99,47 @@ pub trait Topics: Send + Sync {
         self.read(topic, from)
     }
 
-    /// The digest of the record just before a partition's `first`, if the log has kept it.
-    async fn last_dropped(
-        &self,
-        topic: &str,
-        partition: usize,
-        first: Offset,
-    ) -> Result<Option<Digest>, LogError>;
-
-    /// The topic's `bounds` without any records that were trimmed. A Kafka broker that restarts may
-    /// show those again, until the next [`Self::expire`].
-    async fn without_dropped(
-        &self,
-        _topic: &str,
-        bounds: Vec<Range<Offset>>,
-    ) -> Result<Vec<Range<Offset>>, LogError> {
-        Ok(bounds)
-    }
-
-    /// Tells the cluster's time since 1970, from which later messages take their age.
+    /// Tells the cluster's time since 1970, which Kafka's own consumers see on later messages.
     fn set_time(&self, _now: Duration) {}
 
-    /// Drops the events that have passed their retention at this time since 1970. The embedded log
-    /// needs neither call, since it measures ages itself.
-    async fn expire(&self, _now: Duration) -> Result<(), LogError> {
-        Ok(())
-    }
+    /// How long the operator wants the topic's events kept, unless for ever.
+    async fn retention(&self, topic: &str) -> Result<Option<Duration>, LogError>;
 
     /// Every topic that exists.
     async fn names(&self) -> Result<Vec<String>, LogError>;
 
-    /// Forgets each partition's records before its offset, ahead of their time. The embedded log also
-    /// removes them from its disk at once. Kafka does so when it deletes their segments.
+    /// Deletes each partition's records before its offset. Kafka may show them again after a restart.
     async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError>;
+
+    /// Returns once no running replica has the bytes of what the last successful trim deleted. If they
+    /// have to stay, it fails with [`LogError::Refused`].
+    async fn await_erasure(&self, topic: &str) -> Result<(), LogError>;
+}
+
+/// For each partition, the record at its `wanted` offset, unless damage hides it.
+pub async fn records_at(
+    topics: &dyn Topics,
+    topic: &str,
+    bounds: &[Range<Offset>],
+    mut wanted: Vec<Option<Offset>>,
+) -> Result<Vec<Option<Bytes>>, LogError> {
+    let mut found = vec![None; wanted.len()];
+    let from = Vec::from_iter(wanted.iter().zip(bounds).map(|(at, kept)| at.unwrap_or(kept.end)));
+    let read = async {
+        let mut batches = None;
+        while wanted.iter().any(Option::is_some) {
+            let batch = batches.get_or_insert_with(|| topics.peek(topic, &from)).next().await;
+            let records = match batch.ok_or_else(|| LogError::unavailable("a reader has ended"))? {
+                Err(LogError::Corrupt(_)) => break,
+                records => records.map_err(LogError::unavailable)?,
+            };
+            for (partition, record) in records {
+                if wanted[partition].take().is_some() {
+                    found[partition] = Some(record.bytes);
+                }
+            }
+        }
+        Ok(found)
+    };
+    timeout(TUNING.timeout, read).await.map_err(LogError::unavailable)?
 }

@@ -43,8 +43,8 @@ pub(crate) struct EmbeddedTuning {
     pub(crate) max_group: usize,
     /// A trim frees whole segments, and recovery reads each into memory, so they are small.
     pub(crate) segment_bytes: u64,
-    /// How often the log stores the time for which it has run. A restart keeps events this much longer.
-    pub(crate) clock_interval: Duration,
+    /// How often unused topics are closed: every ten minutes, with the default retention.
+    pub(crate) idle_checks_per_retention: u32,
     /// A connection for publishing to a topic is closed after this long without use.
     pub(crate) idle_publisher: Duration,
 }
@@ -96,15 +96,9 @@ pub(crate) struct KafkaTuning {
     pub(crate) doubt_pause: Duration,
     /// A topic's producer has threads and connections, so it is closed after this long without use.
     pub(crate) idle_publisher: Duration,
-    /// A topic that has been empty for this long is left to Kafka's retention. A producer that has
-    /// been idle for this long checks for that.
-    pub(crate) quiet_topic: Duration,
-    /// How often the notes of dropped events are committed again. Kafka keeps them a week by default.
-    pub(crate) note_renewal: Duration,
-    /// How many of a partition's notes are kept in advance. Kafka takes 4 KiB of them by default.
-    pub(crate) max_notes: usize,
-    /// How often an empty partition of a busy topic is checked for bytes that are still on disk.
-    pub(crate) segment_check: Duration,
+    /// How much longer than its settings say a broker may take to delete a segment. By default, one that
+    /// has just started deletes none for 30 s.
+    pub(crate) late_deletion: Duration,
     /// How often a producer whose events are late is told to look for their leaders.
     pub(crate) publisher_search_interval: Duration,
     /// After this long without a record, a topic's reader is given an empty batch.
@@ -134,7 +128,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_starts: 100,
         max_group: 4096,
         segment_bytes: 32 << 20,
-        clock_interval: Duration::from_secs(5),
+        idle_checks_per_retention: 144,
         idle_publisher: Duration::from_secs(300),
     },
     #[cfg(feature = "kafka")]
@@ -158,10 +152,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         unreachable_for: Duration::from_secs(3),
         doubt_pause: Duration::from_millis(500),
         idle_publisher: Duration::from_secs(300),
-        quiet_topic: Duration::from_secs(30),
-        note_renewal: Duration::from_secs(3600),
-        max_notes: 100,
-        segment_check: Duration::from_secs(3600),
+        late_deletion: Duration::from_secs(60),
         publisher_search_interval: Duration::from_millis(100),
         topic_idle_poll: Duration::from_secs(1),
         topic_batch_bytes: 256 << 10,

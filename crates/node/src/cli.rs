@@ -50,6 +50,8 @@ enum Command<S: Subcommands> {
     Drain(crate::remote::ClusterArgs),
     /// Remove deleted and overwritten data from a running cluster's log and store
     Purge(crate::purge::Args),
+    /// Let a topic go on without the events that the log has lost
+    AcceptLoss(crate::topics::accept_loss::Args),
     /// Back up a running cluster, or list or verify backups
     Backup(crate::backup::Args),
     /// Make a new cluster from a backup
@@ -145,6 +147,7 @@ fn run<S: Subcommands>(
         Command::Upgrade(args) => crate::upgrade::run(args, &application),
         Command::Drain(args) => crate::upgrade::drain(args),
         Command::Purge(args) => crate::purge::run(args),
+        Command::AcceptLoss(args) => crate::topics::accept_loss::run(args),
         Command::Backup(args) => crate::backup::run(args),
         Command::Restore(args) => crate::backup::restore::run(args, &*application),
         Command::Scale(args) => epochwright_local::scale::run(&args),

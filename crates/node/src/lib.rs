@@ -19,6 +19,7 @@ mod logging;
 mod paced_store;
 mod purge;
 mod remote;
+mod topics;
 mod tuning;
 mod upgrade;
 mod webhook;

@@ -18,18 +18,19 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, Purpose};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Leftovers, Request};
 use epochwright_gateway::cursor_offsets;
 use epochwright_log::Stream;
 use epochwright_snapshot::{Error, ReplacedObjects, Snapshots, remove_old_versions};
-use futures::future::{try_join, try_join_all};
+use futures::future::{FutureExt, try_join_all, try_join3};
 use tokio::time::sleep;
 
 use crate::remote::{
-    Cluster, ClusterArgs, HeldLease, Pinned, position_line, until_available, with_retries,
+    Cluster, ClusterArgs, HeldLease, Pinned, position_line, through_outage, until_available,
+    with_retries,
 };
 use crate::tuning::TUNING;
 
@@ -45,8 +46,9 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |cluster| {
         let (snapshots, began) = (cluster.snapshots().await?, Instant::now());
+        let mut topics = Vec::new();
         for option in &args.events {
-            drop_events(cluster, option).await?;
+            topics.push(drop_events(cluster, option).await?);
         }
         let (mut checkpoint, mut lease) = cluster.fresh_checkpoint().await?;
         // The rest of the purge may mend a damaged object that has stopped this.
@@ -63,9 +65,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         lease.change(Purpose::Purge(checkpoint.epoch)).await?;
         let (store, log) =
             (purge_store(cluster, &snapshots, checkpoint.epoch), purge_log(cluster, &lease));
-        let purged = cluster.reporting_stalls(try_join(store, log)).await;
+        // Events whose bytes have to stay are no reason to leave the rest undone.
+        let events = try_join_all(topics.iter().map(|topic| erase_events(cluster, topic))).map(Ok);
+        let purged = cluster.reporting_stalls(try_join3(store, log, events)).await;
         lease.release().await;
-        purged?;
+        purged?.2?;
         erased.context("cannot erase the data that upgrades have left; run `purge` again")?;
         eprintln!("The purge took {:.1?}.", began.elapsed());
         println!("{}", position_line(&checkpoint));
@@ -236,26 +240,28 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
 }
 
 /// The cluster does not know its consumers, so the operator says which events have been delivered.
-async fn drop_events(cluster: &Cluster, option: &str) -> anyhow::Result<()> {
+/// Returns the topic.
+async fn drop_events<'a>(cluster: &Cluster, option: &'a str) -> anyhow::Result<&'a str> {
     let wrong = || {
         format!(
             "--events {option} is not a topic of this cluster, `=` and the cursor of one of its events"
         )
     };
     let (topic, cursor) = option.split_once('=').with_context(wrong)?;
-    let topics = cluster.log.topics();
     let firsts = until_available(|| cursor_offsets(cursor, topic, &*cluster.log, &cluster.control));
-    let mut firsts = firsts.await?.with_context(wrong)?;
-    let bounds = until_available(|| topics.bounds(topic)).await?;
-    firsts.resize(bounds.len(), 0);
-    ensure!(
-        !bounds.is_empty() && firsts.iter().zip(&bounds).all(|(first, kept)| *first <= kept.end),
-        wrong()
-    );
-    until_available(|| topics.trim(topic, &firsts)).await?;
-    let dropped = firsts.iter().zip(&bounds).map(|(first, kept)| first.saturating_sub(kept.start));
-    eprintln!("Events: dropped {} from `{topic}`.", dropped.sum::<u64>());
-    Ok(())
+    let firsts = firsts.await?.with_context(wrong)?;
+    let dropping = through_outage(|| cluster.topic(topic).drop_before(&firsts));
+    let dropped = cluster.reporting_stalls(dropping).await;
+    let dropped = dropped.with_context(|| format!("cannot drop the events of `{topic}`"))?;
+    eprintln!("Events: dropped {dropped} from `{topic}`.");
+    Ok(topic)
+}
+
+async fn erase_events(cluster: &Cluster, topic: &str) -> anyhow::Result<()> {
+    let topics = cluster.log.topics();
+    through_outage(|| topics.await_erasure(topic)).await.with_context(|| {
+        format!("the dropped events of `{topic}` are no longer served, but may still be on disk")
+    })
 }
 
 /// A lookup, whose reply goes to no gateway. A shard is trimmed only behind input that an epoch took.

@@ -19,6 +19,23 @@ pub(crate) struct Tuning {
     pub(crate) stats: StatsTuning,
     pub(crate) functions: FunctionsTuning,
     pub(crate) webhook: WebhookTuning,
+    pub(crate) topics: TopicsTuning,
+}
+
+/// Dropping events.
+pub(crate) struct TopicsTuning {
+    /// How often worker 0 copies its control state for the task that watches the topics.
+    pub(crate) copy_interval: Duration,
+    /// How often that task visits each topic. A visit takes a few requests to the log.
+    pub(crate) visit_interval: Duration,
+    /// A topic with a short retention is visited this often within it.
+    pub(crate) visits_per_retention: u32,
+    /// Most of a visit is the wait for a cut, so several run side by side.
+    pub(crate) visits_at_once: usize,
+    /// The pause after a visit that failed.
+    pub(crate) retry_pause: Duration,
+    /// A change that no cut has made after this long is asked for again.
+    pub(crate) change_timeout: Duration,
 }
 
 /// A worker's and a coordinator's connections.
@@ -76,8 +93,6 @@ pub(crate) struct NetworkTuning {
     /// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that
     /// must discard a segment of each at once stalls every append.
     pub(crate) trim_spread: Duration,
-    /// How often worker 0 drops old events from Kafka. Each pass takes a few requests for each topic.
-    pub(crate) expiry_interval: Duration,
     /// The pause between attempts to publish events grows up to this, because each attempt may
     /// cost Kafka a new producer.
     pub(crate) max_publish_pause: Duration,
@@ -399,6 +414,14 @@ pub(crate) struct WebhookTuning {
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
+    topics: TopicsTuning {
+        copy_interval: Duration::from_millis(100),
+        visit_interval: Duration::from_secs(60),
+        visits_per_retention: 72,
+        visits_at_once: 16,
+        retry_pause: Duration::from_secs(5),
+        change_timeout: Duration::from_secs(5),
+    },
     webhook: WebhookTuning {
         window_events: 4096,
         window_bytes: 64 << 20,
@@ -432,7 +455,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         inbox_record_bytes: 8 << 20,
         early_reader_lifetime: Duration::from_secs(2),
         trim_spread: Duration::from_millis(1800),
-        expiry_interval: Duration::from_secs(60),
     },
     heap: HeapTuning {
         probe_bytes: 31 << 20,

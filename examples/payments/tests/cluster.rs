@@ -297,3 +297,26 @@ async fn a_webhook_stops_at_a_gap_although_no_event_was_accepted_yet() -> Result
     assert_eq!(webhook.receiver.lock().accepted, [0; 0]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_topic_that_has_lost_events_goes_on_only_when_an_operator_says_so() -> Result<()> {
+    let (dir, mut cluster, client) = start(&["--workers", "1"])?;
+    check_out(&client, 0..3).await;
+    let cursor = read(&client, "charges", None).await?.remove(0).cursor;
+    block_in_place(|| cluster.kill_everything())?;
+    fs::remove_dir_all(dir.path().join("log-0/topics/charges"))?;
+    block_in_place(|| cluster.start_again(&["--workers", "1"]))?;
+    let client = Client::new(&cluster.manifest().gateways)?;
+    check_out(&client, 3..4).await;
+
+    let refusal = read(&client, "charges", Some(cursor)).await.unwrap_err().to_string();
+    assert!(refusal.contains("accept-loss charges"), "{refusal}");
+    assert!(timeout(Duration::from_secs(1), read(&client, "charges", None)).await.is_err());
+    let mut accept = Command::new(PAYMENTS);
+    assert!(
+        accept.args(["accept-loss", "charges", "--dir"]).arg(dir.path()).status().await?.success()
+    );
+    let events = read(&client, "charges", None).await?;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &*event.key)), ["3"]);
+    Ok(())
+}

@@ -17,9 +17,10 @@ use std::time::Duration;
 use epochwright_cluster::{ControlLog, Cut, EventProgress, ViewNumber};
 use epochwright_engine::testing::ExpectedEvent;
 use epochwright_engine::{Epoch, EventChunk, Topic};
-use futures::future::join;
+use futures::future::{join_all, join3};
 use serde_json::Value;
 
+use crate::drops::drop_events;
 use crate::network::Node;
 use crate::world::World;
 use crate::{Run, scenario};
@@ -70,7 +71,8 @@ pub(crate) fn add_events(world: &mut World, seed: u64) {
 }
 
 pub(crate) async fn play(world: Rc<World>) {
-    join(scenario::play(Rc::clone(&world)), refuse_topics(&world)).await;
+    let drops = join_all(["even", "even", "odd"].map(|topic| drop_events(&world, topic)));
+    join3(scenario::play(Rc::clone(&world)), refuse_topics(&world), drops).await;
 }
 
 pub(crate) async fn refuse_topics(world: &World) {

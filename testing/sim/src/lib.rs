@@ -24,6 +24,7 @@ mod coordinator;
 mod deletions;
 #[cfg(test)]
 mod detection;
+mod drops;
 mod erasures;
 mod events;
 mod fickle;

@@ -24,6 +24,7 @@ pub(crate) struct Log {
     streams: BTreeMap<Stream, Records>,
     /// As seen by a reader that is never behind.
     pub(crate) control: ControlLog,
+    deleted: crate::drops::Deleted,
     /// The stamps of the accepted cuts.
     pub(crate) stamps: BTreeMap<Epoch, Stamp>,
     /// The view of each of those cuts, and when it was appended.
@@ -49,7 +50,7 @@ impl Log {
     /// Becomes a new log, to which a restore has appended its record `copies` times. The stamps and
     /// cuts up to the backup's `epoch` are kept for the checker.
     pub(crate) fn restore(&mut self, epoch: Epoch, record: &ControlRecord, copies: u64) {
-        (self.streams, self.control) = Default::default();
+        (self.streams, self.control, self.deleted) = Default::default();
         self.stamps.split_off(&(epoch + 1));
         self.cuts.split_off(&(epoch + 1));
         for offset in 0..copies {
@@ -191,6 +192,7 @@ impl World {
             ControlRecord::Intent(_)
             | ControlRecord::Drain(_)
             | ControlRecord::Upgrade(_)
+            | ControlRecord::TopicChange(_)
             | ControlRecord::UpgradeRefusal(_) => {}
             ControlRecord::Lease(lease) => self.trace(format_args!("{from:?}: {lease:?}")),
             ControlRecord::Cut(cut) => {
@@ -229,6 +231,7 @@ impl World {
                 log.cuts.insert(epoch, (view, self.scheduler.now()));
                 self.check_time(log, cut);
                 self.check_version(&log.control, cut);
+                self.check_drops(&log.control, &mut log.deleted);
                 self.note_event_progress(&log.control, cut);
             }
         }

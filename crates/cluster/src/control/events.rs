@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use epochwright_engine::{Epoch, Topic, Unpublished};
 use serde::{Deserialize, Serialize};
 
+use super::topics::TopicChange;
 use crate::tuning::TUNING;
 
 /// One cut's report. It is empty while the application emits nothing.
@@ -50,7 +51,14 @@ impl TopicEnds {
         self.0.get(topic).map_or(&[], |(ends, _)| ends)
     }
 
-    pub(crate) fn add(&mut self, progress: &EventProgress, now: u64) {
+    pub(crate) fn names(&self) -> impl Iterator<Item = &Topic> {
+        self.0.keys()
+    }
+
+    pub(crate) fn add(&mut self, progress: &EventProgress, changes: &[TopicChange], now: u64) {
+        for change in changes.iter().filter(|change| change.accepts_loss) {
+            self.0.remove(&change.topic);
+        }
         for (topic, news) in &progress.ends {
             let (ends, moved_at) = self.0.entry(topic.clone()).or_default();
             if raise(ends, news) {
@@ -63,7 +71,7 @@ impl TopicEnds {
         let mut times = Vec::from_iter(self.0.values().map(|(_, moved_at)| *moved_at));
         times.sort_unstable_by(|a, b| b.cmp(a));
         let too_old = times
-            .get(TUNING.worker.max_topic_ends)
+            .get(TUNING.worker.max_topics)
             .copied()
             .max(now.checked_sub(TUNING.worker.topic_ends_micros));
         self.0.retain(|_, (_, moved_at)| Some(*moved_at) > too_old);

@@ -11,7 +11,8 @@
 //! - A screened batch is accepted if it was made in the newest view and is its worker's newest.
 //! - An intent is accepted if its view would be. It decides nothing.
 //! - A request for an upgrade, and a refusal of one, are always accepted, and decide nothing.
-//! - A drain request and a lease are always accepted, and also decide nothing.
+//! - A drain request, a lease and a [change of a topic](topics) are always accepted, and also decide
+//!   nothing.
 //!
 //! An accepted cut that announces a checkpoint is a *checkpoint cut*. It repeats its view and the
 //! quarantine, so a reader can start applying the rules there. To agree with such readers, every
@@ -35,15 +36,19 @@ pub(crate) mod output;
 pub(crate) mod placement;
 pub(crate) mod record;
 pub(crate) mod restore;
+pub(crate) mod topics;
 pub(crate) mod upgrade;
 pub(crate) mod view;
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, SchemaHistory, WorkerIndex};
+use epochwright_engine::{Epoch, SchemaHistory, Topic, WorkerIndex};
 
 use self::events::TopicEnds;
 use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, Voters};
+use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::{Intent, QuarantineDecisions, ScreenedBatch, UpgradeRefusal, View, ViewNumber};
 
@@ -58,6 +63,8 @@ pub struct ControlLog {
     screened_batches: ScreenedBatches,
     intent: Option<Intent>,
     refusal: Option<(u64, UpgradeRefusal)>,
+    /// The changes that were asked for, and can still be made.
+    topic_requests: BTreeMap<Topic, TopicChange>,
     /// The offset of the newest checkpoint cut, or 0.
     checkpoint_cut: u64,
     next_offset: u64,
@@ -149,6 +156,12 @@ impl ControlLog {
                 self.refusal = Some((offset, refusal.clone()));
                 true
             }
+            ControlRecord::TopicChange(change) => {
+                if self.topics().allows(change) {
+                    self.topic_requests.insert(change.topic.clone(), change.clone());
+                }
+                true
+            }
             ControlRecord::Drain(_) | ControlRecord::Upgrade(_) | ControlRecord::Lease(_) => true,
             ControlRecord::ScreenedBatch(screened) => {
                 screened.view == self.view_number()
@@ -192,7 +205,9 @@ impl ControlLog {
             self.metadata.voters.shrank_at.get_or_insert(cut.stamp.time);
         }
         self.metadata.quarantine.strikes.cut(cut.stamp.time);
-        self.metadata.topic_ends.add(&cut.events, cut.stamp.time);
+        self.metadata.topic_ends.add(&cut.events, &cut.topic_changes, cut.stamp.time);
+        self.metadata.topics.take_cut(cut.stamp.time, &cut.topic_changes);
+        self.topic_requests.retain(|_, change| self.metadata.topics.allows(change));
         self.last_cut = Some((cut.clone(), cut.hash()));
     }
 
@@ -258,6 +273,32 @@ impl ControlLog {
     /// reported as published. It is empty if none was for an hour.
     pub fn topic_ends(&self, topic: &str) -> &[u64] {
         self.metadata.topic_ends.of(topic)
+    }
+
+    pub fn topics(&self) -> &TopicLedger {
+        &self.metadata.topics
+    }
+
+    /// The topics that have a record or recent events. Some come twice.
+    pub fn topic_names(&self) -> impl Iterator<Item = &Topic> {
+        self.topics().names().chain(self.metadata.topic_ends.names())
+    }
+
+    /// What a log has lost, if it has shown this of a topic since the last record was read.
+    pub fn topic_loss(
+        &self,
+        topic: &str,
+        incarnation: Option<u64>,
+        bounds: &[Range<u64>],
+    ) -> Option<Loss> {
+        if falls_short(bounds, self.topic_ends(topic)) {
+            return Some(Loss::Replaced);
+        }
+        self.topics().get(topic)?.loss_in(incarnation, bounds)
+    }
+
+    pub(crate) fn topic_requests(&self) -> impl Iterator<Item = &TopicChange> {
+        self.topic_requests.values()
     }
 
     pub(crate) fn all_topic_ends(&self) -> &TopicEnds {

@@ -10,6 +10,7 @@ use super::encoding::is_default;
 use super::events::{EventProgress, TopicEnds};
 use super::lease;
 use super::output::Output;
+use super::topics::{TopicChange, TopicLedger};
 use crate::{
     CrashReport, Drain, Intent, Lease, Quarantine, ScreenedBatch, Upgrade, UpgradeRefusal, View,
     ViewNumber,
@@ -55,6 +56,8 @@ pub struct Cut {
     pub quiesced: bool,
     #[serde(rename = "_13", skip_serializing_if = "is_default")]
     pub events: EventProgress,
+    #[serde(skip_serializing_if = "is_default")]
+    pub topic_changes: Vec<TopicChange>,
     /// An earlier epoch that every partition has now persisted.
     #[serde(rename = "_14", skip_serializing_if = "is_default")]
     pub checkpoint: Option<Checkpoint>,
@@ -106,6 +109,7 @@ pub struct CheckpointMetadata {
     /// The types and fields that the checkpoint may contain.
     pub(super) schema: Box<SchemaHistory>,
     pub(super) topic_ends: TopicEnds,
+    pub(super) topics: TopicLedger,
     pub(super) restored_epoch: Epoch,
     pub(crate) releases: Vec<lease::Release>,
     pub(crate) voters: Voters,
@@ -132,9 +136,9 @@ impl CheckpointMetadata {
         Self { schema: self.schema.with(application).into(), ..self }
     }
 
-    /// Takes the ends that the cuts up to this one have reported, even those that do not count yet.
-    pub(crate) fn with_topic_ends(self, topic_ends: TopicEnds) -> Self {
-        Self { topic_ends, ..self }
+    /// Takes what the cuts up to this one say of topics, even those that do not count yet.
+    pub(crate) fn with_topics(self, topic_ends: TopicEnds, topics: TopicLedger) -> Self {
+        Self { topic_ends, topics, ..self }
     }
 
     pub(crate) fn with_releases(self, releases: Vec<lease::Release>) -> Self {
@@ -162,4 +166,5 @@ pub enum ControlRecord {
     Lease(Lease),
     Upgrade(Upgrade),
     UpgradeRefusal(UpgradeRefusal),
+    TopicChange(TopicChange),
 }

@@ -150,6 +150,7 @@ impl Coordinator {
         match record {
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::TopicChange(_)
             | ControlRecord::UpgradeRefusal(_)
             | ControlRecord::Drain(_)
             | ControlRecord::Lease(_) => {

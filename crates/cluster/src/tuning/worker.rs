@@ -103,17 +103,26 @@ pub(crate) struct Worker {
     /// A worker that is short of memory cuts its redo logs to this fraction of their limit, since a
     /// replay needs no memory.
     pub(crate) low_memory_redo_divisor: usize,
-    /// A topic's ends are forgotten once they have not moved for this long. A topic that an operator
-    /// has deleted then counts from its new start.
+    /// A topic's reported ends are forgotten once they have not moved for this long. Its record has
+    /// them by then.
     pub(crate) topic_ends_micros: u64,
-    /// The most topics whose ends are kept. Every checkpoint repeats them in a cut, which must fit in
-    /// one record.
-    pub(crate) max_topic_ends: usize,
+    /// The most topics whose ends and records are kept. Every checkpoint repeats them in a cut, which
+    /// must fit in one record.
+    pub(crate) max_topics: usize,
+    /// For the same reason, the topics share this many notes of their events' ages.
+    pub(crate) ages: usize,
+    /// The fewest and the most that one topic gets. With 72, a day's retention is 20 minutes late.
+    pub(crate) ages_of_a_topic: [usize; 2],
+    /// The most that events age from one cut to the next. It is over twice the gap between idle epochs.
+    pub(crate) max_aging_micros: u64,
 }
 
 pub(super) const WORKER: Worker = Worker {
     topic_ends_micros: 3_600_000_000,
-    max_topic_ends: 4096,
+    max_topics: 4096,
+    ages: 4096,
+    ages_of_a_topic: [2, 72],
+    max_aging_micros: 1_000_000,
     max_deferred: 500_000,
     hurry_divisor: 200,
     max_gap_factor: 4,

@@ -250,6 +250,12 @@ impl Worker {
         views.flat_map(View::first_and_successors).any(|it| *it == identity.member)
     }
 
+    /// What it has read of the control log, if it is worker 0 of the newest view there.
+    pub fn control_log_if_first(&self) -> Option<&crate::ControlLog> {
+        let Context { history, identity, .. } = &self.context;
+        (*history.view()?.members.first()? == identity.member).then(|| history.log())
+    }
+
     /// The cluster's version, if this worker is a spare because that is not its own.
     pub fn awaits_upgrade_from(&self) -> Option<u64> {
         let cx = &self.context;

@@ -7,6 +7,7 @@ use std::io::Write;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
+use epochwright_cluster::{Loss, falls_short};
 use epochwright_log::{Digest, Offset, digest};
 use hyper::StatusCode;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,8 +31,8 @@ pub(super) struct Cursor {
 pub(super) struct Mark(NonZeroU32);
 
 impl Mark {
-    /// Stands for a record that was dropped before the reader came, and that the log had no note of. A
-    /// log that has a record there again has gone back.
+    /// Stands for a dropped record whose digest the cluster never knew. If it knows a record there
+    /// later, the whole log has gone back.
     pub(super) const UNSEEN: Self = Self(NonZeroU32::MAX);
 
     pub(super) fn of(record: &[u8]) -> Self {
@@ -125,12 +126,6 @@ impl Cursor {
         bounds.iter().enumerate().map(marked).collect()
     }
 
-    /// Whether its marked record is the last that this partition has dropped, and can be compared.
-    pub(super) fn marks_last_dropped(&self, partition: usize, kept: &Range<Offset>) -> bool {
-        self.mark(partition).is_some_and(|it| it != Mark::UNSEEN)
-            && self.at(partition) == kept.start
-    }
-
     /// Fails if the log has another record in the place of the marked one.
     pub(super) fn check_mark(&self, partition: usize, found: Option<Mark>) -> Result<(), Refusal> {
         match self.mark(partition).zip(found) {
@@ -141,7 +136,7 @@ impl Cursor {
         }
     }
 
-    fn at(&self, partition: usize) -> Offset {
+    pub(super) fn at(&self, partition: usize) -> Offset {
         self.next.get(partition).copied().unwrap_or(0)
     }
 
@@ -163,22 +158,12 @@ impl Cursor {
     }
 }
 
-/// Whether some partition ends before its offset.
-pub(super) fn falls_short(bounds: &[Range<Offset>], offsets: &[Offset]) -> bool {
-    let end = |partition| bounds.get(partition).map_or(0, |kept: &Range<_>| kept.end);
-    offsets.iter().enumerate().any(|(partition, offset)| end(partition) < *offset)
-}
-
 pub(super) fn deleted() -> Refusal {
     expired("the topic was deleted since this cursor was made")
 }
 
-pub(super) fn unverifiable() -> Refusal {
-    expired(
-        "this cursor cannot be checked, because the log has dropped its event and has no note of it. \
-         Unless the log was put back from an older copy, no event after it is lost, and you may remove \
-         each `.` and its eight digits from the cursor to go on unchecked",
-    )
+pub(super) fn lost(topic: &str) -> Refusal {
+    Refusal::new(StatusCode::GONE, "cursor_expired", Loss::advice(topic))
 }
 
 fn expired(cause: &str) -> Refusal {

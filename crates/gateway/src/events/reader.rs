@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::ControlLog;
+use epochwright_cluster::{ControlLog, Loss};
 use epochwright_log::{LogError, Offset, Record, TopicRecords, Topics};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cursor::{Cursor, Mark};
+use super::kept::{Kept, Shown};
 use crate::tuning::TUNING;
 
 /// Whole lines of NDJSON, or a space.
@@ -96,6 +97,7 @@ impl Reader {
                     continue;
                 }
             };
+            self.check_record()?;
             let is_marked = |(at, record): &(usize, Record)| record.offset < self.cursor.next[*at];
             let only_repeats = !records.is_empty() && records.iter().all(is_marked);
             let lines = self.write(records)?;
@@ -111,6 +113,17 @@ impl Reader {
         }
         let incarnation = self.topics.incarnation(&self.topic).await.map_err(io::Error::other)?;
         self.bind(incarnation).map(|()| None)
+    }
+
+    /// Fails if the next events were dropped, although the log still gives them, or some were lost.
+    fn check_record(&self) -> io::Result<()> {
+        let control = self.control.borrow();
+        let Some(record) = control.topics().get(&self.topic) else { return Ok(()) };
+        let is_overtaken = (0..record.starts.len()).any(|at| self.cursor.at(at) < record.start(at));
+        if is_overtaken || record.loss == Some(Loss::Replaced) {
+            return Err(io::Error::other("the next events are no longer kept"));
+        }
+        Ok(())
     }
 
     fn write(&mut self, records: TopicRecords) -> io::Result<Bytes> {
@@ -146,11 +159,11 @@ impl Reader {
     }
 
     /// Fails if the topic has been made again, since the cursor's offsets mean nothing in the new one.
-    async fn bounds(&mut self) -> io::Result<Vec<Range<Offset>>> {
-        let bounds = async { self.topics.bounds(&self.topic).await.ok() };
-        let found = super::with_incarnation(&*self.topics, &self.topic, bounds).await;
-        let (bounds, incarnation) = found.ok_or(io::ErrorKind::NotConnected)?;
-        self.bind(incarnation).map(|()| bounds)
+    async fn kept(&mut self) -> io::Result<Kept> {
+        let shown = Shown::ask(&*self.topics, &self.topic, self.topics.bounds(&self.topic)).await;
+        let kept =
+            shown.map_err(io::Error::other)?.without_dropped(&self.control.borrow(), &self.topic);
+        self.bind(kept.incarnation).map(|()| kept)
     }
 
     fn bind(&mut self, incarnation: Option<u64>) -> io::Result<()> {
@@ -193,15 +206,14 @@ impl Reader {
     }
 
     async fn reopen(&mut self, failures: u32) -> io::Result<Source> {
-        let bounds = self.bounds().await?;
-        self.cursor.check(&bounds).map_err(|gone| io::Error::other(gone.message))?;
-        if self.cursor.is_beyond(&bounds) {
+        let kept = self.kept().await?;
+        let checked = self.cursor.check(&kept.bounds).and(kept.check_dropped_marks(&self.cursor));
+        checked.map_err(|gone| io::Error::other(gone.message))?;
+        if self.cursor.is_beyond(&kept.bounds) {
             return Err(io::Error::other("the topic ends before events that it has given"));
         }
-        let checked = super::check_dropped_marks(&*self.topics, &self.topic, &self.cursor, &bounds);
-        checked.await.map_err(|refusal| io::Error::other(refusal.message))?;
-        let marked = self.cursor.marked(&bounds);
-        Ok(self.open(&bounds, &marked, failures))
+        let marked = self.cursor.marked(&kept.bounds);
+        Ok(self.open(&kept.bounds, &marked, failures))
     }
 
     /// The `marked` records are read again, to see that the topic is still the same.

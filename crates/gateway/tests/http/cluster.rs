@@ -9,7 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_cluster::overload::Flows;
 use epochwright_cluster::{
-    Checkpoint, ControlLog, ControlRecord, Cut, EventProgress, Handshake, Member, View,
+    Checkpoint, ControlLog, ControlRecord, Cut, EventProgress, Handshake, Member, TopicChange,
+    TopicRecord, View,
 };
 use epochwright_engine::{
     Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
@@ -18,8 +19,7 @@ use epochwright_engine::{
 use epochwright_gateway::{Access, serve};
 use epochwright_link::Links;
 use epochwright_log::{
-    Digest, Log, LogError, MAX_RECORD_BYTES, Message, Offset, Record, Stream, TopicRecords, Topics,
-    digest,
+    Log, LogError, MAX_RECORD_BYTES, Message, Offset, Record, Stream, TopicRecords, Topics, digest,
 };
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
@@ -85,14 +85,13 @@ pub(crate) struct State {
     pub(crate) fails_a_read: bool,
     /// The offset of a record of it that fails its checksum.
     pub(crate) damaged_event: Option<Offset>,
-    /// Whether, like Kafka, it keeps nothing of a dropped record.
-    pub(crate) forgets_dropped_events: bool,
     /// That of the next view.
     pub(crate) secret: u128,
     /// The end that a deposed broker gives for it.
     pub(crate) stale_end: Option<Offset>,
     /// What each cut says about events.
     pub(crate) progress: EventProgress,
+    topic_changes: Vec<TopicChange>,
     shards: [Vec<Batch>; SHARDS as usize],
     control: Vec<Bytes>,
     control_start: Offset,
@@ -115,7 +114,7 @@ impl State {
             batches.extend_from_slice(&records[*end as usize..]);
             *end = records.len() as Offset;
         }
-        if batches.is_empty() {
+        if batches.is_empty() && self.topic_changes.is_empty() {
             return;
         }
         let mut replies = Vec::new();
@@ -132,6 +131,7 @@ impl State {
             max_epochs: 2,
             busy_permille: 1500,
             events: self.progress.clone(),
+            topic_changes: std::mem::take(&mut self.topic_changes),
             checkpoint: Some(Checkpoint { epoch, view }),
             metadata: self.decided.metadata(epoch + 1),
             ..Cut::default()
@@ -179,6 +179,14 @@ impl State {
         } else {
             reply(Answer::Committed { position, result: format!("{first:#}").as_bytes() });
         }
+    }
+
+    /// Records that `tickets` starts at `first`, and deletes the records before it.
+    pub(crate) fn drop_events(&mut self, first: Offset) {
+        let mut record = TopicRecord::new(self.incarnation + 1, &[]);
+        record.starts = vec![(first, self.events[..first as usize].last().map(|it| digest(it)))];
+        self.topic_changes = vec![self.decided.topics().change("tickets", Some(record))];
+        self.first_event = first;
     }
 
     /// Breaks the worker's connection to the gateway.
@@ -393,15 +401,12 @@ impl Topics for Cluster {
         stream::try_unfold((self.clone(), from[0]), next).boxed()
     }
 
-    async fn last_dropped(
-        &self,
-        _: &str,
-        _: usize,
-        first: Offset,
-    ) -> Result<Option<Digest>, LogError> {
-        let State { events, forgets_dropped_events, .. } = &*self.state();
-        let last = events[..first as usize].last().filter(|_| !forgets_dropped_events);
-        Ok(last.map(|record| digest(record)))
+    async fn retention(&self, _: &str) -> Result<Option<std::time::Duration>, LogError> {
+        unreachable!("a gateway expires nothing")
+    }
+
+    async fn await_erasure(&self, _: &str) -> Result<(), LogError> {
+        unreachable!("a gateway never purges")
     }
 
     async fn names(&self) -> Result<Vec<String>, LogError> {

@@ -23,6 +23,12 @@ async fn values(client: Client, path: &str) -> Vec<u64> {
     client.get(path).await.lines().iter().map(|line| line["value"].as_u64().unwrap()).collect()
 }
 
+/// Returns once the gateway has read the record of it.
+async fn drop_events(cluster: &Cluster, client: Client, first: u64) {
+    cluster.change(|state| state.drop_events(first));
+    assert_eq!(client.get(ALL).await.status, 200);
+}
+
 #[tokio::test]
 async fn a_cursor_goes_on_after_its_event_until_later_ones_are_dropped() {
     let (cluster, gateway) = Cluster::start().await;
@@ -216,24 +222,14 @@ async fn a_cursor_expires_when_its_topic_is_put_back_from_an_older_copy() {
 
 #[tokio::test]
 async fn a_cursor_expires_with_an_older_copy_although_its_last_event_is_dropped() {
-    drop_the_place_of_a_lost_event(false).await;
-}
-
-#[tokio::test]
-async fn a_cursor_expires_with_an_older_copy_although_the_log_forgets_dropped_events() {
-    drop_the_place_of_a_lost_event(true).await;
-}
-
-async fn drop_the_place_of_a_lost_event(is_forgotten: bool) {
     let (cluster, gateway) = Cluster::start().await;
-    cluster.change(|state| state.forgets_dropped_events = is_forgotten);
     let client = Client::new(gateway);
     publish(&cluster, 0..4);
     let cursor = client.get(ALL).await.lines()[3]["cursor"].as_str().unwrap().to_owned();
 
     cluster.change(|state| state.events.truncate(2));
     publish(&cluster, 10..14);
-    cluster.change(|state| state.first_event = 4);
+    drop_events(&cluster, client, 4).await;
     let status = client.get(&format!("{ALL}&after={cursor}")).await.status;
     assert!(matches!(status, 200 | 410), "{status}");
     assert_eq!(status, 410, "a cursor of the lost events was accepted");
@@ -246,9 +242,7 @@ async fn a_cursor_expires_with_an_older_copy_although_its_reader_came_after_all_
     come_after_all_were_dropped(true, 0).await;
 }
 
-/// A known issue: see journal/bugs/W7.md.
 #[tokio::test]
-#[should_panic = "it skips two events"]
 async fn a_cursor_expires_with_an_older_copy_although_nobody_ever_knew_its_last_event() {
     come_after_all_were_dropped(true, 4).await;
 }
@@ -256,26 +250,26 @@ async fn a_cursor_expires_with_an_older_copy_although_nobody_ever_knew_its_last_
 /// The older copy grows again, and is dropped up to `first_event`.
 async fn come_after_all_were_dropped(is_forgotten: bool, first_event: u64) {
     let (cluster, gateway) = Cluster::start().await;
-    cluster.change(|state| state.forgets_dropped_events = is_forgotten);
     let client = Client::new(gateway);
     publish(&cluster, 0..4);
-    cluster.change(|state| state.first_event = 4);
+    match is_forgotten {
+        true => cluster.change(|state| state.first_event = 4),
+        false => drop_events(&cluster, client, 4).await,
+    }
     let topic = client.get("/v1/topics/tickets").await.lines().remove(0);
     let after = format!("{ALL}&after={}", topic["end"].as_str().unwrap());
     assert_eq!(client.get(&after).await.status, 200);
 
     cluster.change(|state| (_, state.first_event) = (state.events.truncate(2), 0));
     publish(&cluster, 10..15);
-    cluster.change(|state| state.first_event = first_event);
+    drop_events(&cluster, client, first_event).await;
     assert_eq!(client.get(&after).await.status, 410, "it skips two events");
 }
 
-/// A known issue: see journal/bugs/W7.md. It looks as if the log had gone back to an older copy.
+/// As when an earlier release has dropped it.
 #[tokio::test]
-#[should_panic = "410 rejected cursor_expired"]
 async fn a_reader_that_has_missed_nothing_goes_on_although_the_log_forgets_its_last_event() {
     let (cluster, gateway) = Cluster::start().await;
-    cluster.change(|state| state.forgets_dropped_events = true);
     let client = Client::new(gateway);
     publish(&cluster, 0..4);
     let cursor = client.get(ALL).await.lines()[3]["cursor"].as_str().unwrap().to_owned();
@@ -315,4 +309,41 @@ async fn a_stream_that_reconnects_to_its_log_goes_on_only_in_the_same_topic() {
     cluster.change(|state| (_, state.fails_a_read) = (state.events.pop(), true));
     publish(&cluster, [10, 11]);
     assert!(next().await.is_err(), "the stream must break off");
+}
+
+#[tokio::test]
+async fn dropped_events_are_not_served_although_the_log_shows_them_again() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    let cursor = client.get(ALL).await.lines()[0]["cursor"].as_str().unwrap().to_owned();
+    drop_events(&cluster, client, 2).await;
+    cluster.change(|state| state.first_event = 0);
+    assert_eq!(values(client, ALL).await, [2, 3]);
+    assert_eq!(client.get(&format!("{ALL}&after={cursor}")).await.status, 410);
+}
+
+#[tokio::test]
+async fn events_that_vanish_without_a_record_are_an_error_for_whoever_would_miss_them() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    let lines = client.get(ALL).await.lines();
+    let after = |at: usize| format!("{ALL}&after={}", lines[at]["cursor"].as_str().unwrap());
+    drop_events(&cluster, client, 1).await;
+    let assert_refused = async || {
+        for path in [ALL, "/v1/events/tickets", "/v1/topics/tickets"] {
+            let response = client.get(path).await;
+            assert_eq!(response.summary(), "503 retry unavailable");
+            assert!(response.json().to_string().contains("accept-loss tickets"));
+        }
+    };
+
+    cluster.change(|state| state.first_event = 2);
+    assert_refused().await;
+    assert_eq!(client.get(&after(0)).await.status, 410);
+    assert_eq!(values(client, &after(1)).await, [2, 3]);
+
+    cluster.change(|state| (state.first_event, state.incarnation) = (0, 1));
+    assert_refused().await;
 }

@@ -80,11 +80,6 @@ impl Folder {
         StreamFiles::recover(self.path.child(&stream.to_string()))
     }
 
-    /// It holds the time for which the log has run.
-    pub(super) fn clock(&self) -> LogPath {
-        self.path.child("clock")
-    }
-
     /// It holds the streams' ends at the last starts of the server.
     pub(super) fn starts(&self) -> LogPath {
         self.path.child("starts")
@@ -112,7 +107,7 @@ fn upgrade_format(root: &LogPath, format: u8) -> io::Result<()> {
     save(&root.child("format"), &HALF_BOUND_FORMAT)?;
     // All copies of one log get the same nonce.
     save(&root.child("nonce"), &nonce)?;
-    for path in streams.into_iter().chain([root.child("clock"), root.child("topics")]) {
+    for path in streams.into_iter().chain([root.child("topics")]) {
         upgrade::bind(&path, nonce)?;
     }
     save(&root.child("format"), &FORMAT)

@@ -82,9 +82,10 @@ impl Server {
         event_retention: Duration,
     ) -> io::Result<Server> {
         let path = dir.to_owned();
-        let (streams, writers, folder) = spawn_blocking(move || Streams::open(&path, shards))
-            .await?
-            .map_err(|error| explain(error, format!("cannot open the log in {}", dir.display())))?;
+        let (streams, writers, folder) =
+            spawn_blocking(move || Streams::open(&path, shards, event_retention)).await?.map_err(
+                |error| explain(error, format!("cannot open the log in {}", dir.display())),
+            )?;
         let listener = when_port_is_free(listen, || TcpListener::bind(listen))
             .await
             .map_err(|error| explain(error, format!("cannot listen on {listen}")))?;
@@ -92,7 +93,7 @@ impl Server {
         let mut acceptor = JoinSet::new();
         let streams = Arc::new(streams);
         acceptor.spawn(accept(listener, links, streams.clone()));
-        acceptor.spawn(async move { match streams.topics.expire(event_retention).await {} });
+        acceptor.spawn(async move { match streams.topics.close_unused().await {} });
         Ok(Server { address, acceptor, writers, folder })
     }
 
@@ -119,12 +120,16 @@ fn explain(error: io::Error, context: String) -> io::Error {
 }
 
 impl Streams {
-    fn open(dir: &Path, shards: u16) -> io::Result<(Streams, Threads, Arc<Folder>)> {
+    fn open(
+        dir: &Path,
+        shards: u16,
+        retention: Duration,
+    ) -> io::Result<(Streams, Threads, Arc<Folder>)> {
         let folder = Arc::new(Folder::open(dir, shards)?);
         let alarm = StaleCopyAlarm::open(dir)?;
         let threads = Threads::default();
         let (identity, topics) =
-            (folder.identity, TopicServer::new(folder.clone(), threads.clone()));
+            (folder.identity, TopicServer::new(folder.clone(), threads.clone(), retention));
         let (mut writers, mut ends) = (BTreeMap::new(), BTreeMap::new());
         let recovered: Vec<_> = Stream::all(folder.identity.shards)
             .map(|stream| Ok((stream, folder.recover(stream)?)))

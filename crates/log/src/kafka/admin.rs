@@ -73,35 +73,11 @@ impl Admin {
     }
 
     /// Queries the end offsets of all `places`, with one request to each leader. This call blocks.
-    pub(super) fn probe(&self, places: &[TopicPartition], wait: Duration) -> Result<(), LogError> {
-        self.search(places, rdkafka::Offset::End, wait).map(drop)
-    }
-
-    /// The first record whose time is not before `time`, if there is one. This call blocks.
-    pub(super) fn first_since(
-        &self,
-        place: &TopicPartition,
-        time: Duration,
-        wait: Duration,
-    ) -> Result<Option<Offset>, LogError> {
-        let time = rdkafka::Offset::Offset(time.as_millis() as i64);
-        match self.search(std::slice::from_ref(place), time, wait)?.elements()[0].offset() {
-            rdkafka::Offset::Offset(offset) => Ok(Some(offset as Offset)),
-            rdkafka::Offset::End => Ok(None),
-            other => Err(LogError::unavailable(format!("a search by time has found {other:?}"))),
-        }
-    }
-
     #[allow(unsafe_code, reason = "the rdkafka crate offers this call only on a consumer")]
-    fn search(
-        &self,
-        places: &[TopicPartition],
-        time: rdkafka::Offset,
-        wait: Duration,
-    ) -> Result<TopicPartitionList, LogError> {
+    pub(super) fn probe(&self, places: &[TopicPartition], wait: Duration) -> Result<(), LogError> {
         let (client, mut ends) = (self.client()?, TopicPartitionList::new());
         for place in places {
-            ends.add_partition_offset(&place.topic, place.partition, time)
+            ends.add_partition_offset(&place.topic, place.partition, rdkafka::Offset::End)
                 .map_err(LogError::unavailable)?;
         }
         let (handle, millis) = (client.inner().native_ptr(), wait.as_millis() as i32);
@@ -110,8 +86,7 @@ impl Admin {
         self.note(match RDKafkaErrorCode::from(code) {
             RDKafkaErrorCode::NoError => ends.elements().iter().try_for_each(|end| end.error()),
             code => Err(KafkaError::MetadataFetch(code)),
-        })?;
-        Ok(ends)
+        })
     }
 
     pub(super) async fn trim(&self, place: &TopicPartition, first: Offset) -> Result<(), LogError> {

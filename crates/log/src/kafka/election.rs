@@ -175,7 +175,7 @@ impl Kafka {
 
     /// Has each of the listed partitions led by an in-sync replica for which `is_bad` does not hold.
     /// All go in one request, since their leader may be about to drop its followers.
-    pub(super) fn elect(
+    fn elect(
         &mut self,
         topics: Vec<MetadataResponseTopic>,
         fault: &str,

@@ -16,12 +16,12 @@ mod admin;
 mod appender;
 mod background_drop;
 mod brokers;
+mod deletion;
 mod election;
 mod events;
 mod leader_search;
 mod reader;
 mod replicas;
-mod roll;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -163,7 +163,7 @@ impl Log for KafkaLog {
     }
 
     async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
-        roll::waits(self.trimmer.client()?, &self.streams[&stream].0.topic).await
+        deletion::waits(self.trimmer.client()?, &self.streams[&stream].0.topic).await
     }
 }
 

@@ -108,14 +108,6 @@ pub(super) fn event_consumer(brokers: &Brokers, partitions: usize) -> ClientConf
     config
 }
 
-/// It only reads and commits the offsets of a group, which it never joins.
-pub(super) fn group_client(brokers: &Brokers, group: &str) -> ClientConfig {
-    let mut config = consumer(brokers);
-    // A commit waits that long for the group's coordinator.
-    config.set("group.id", group).set("session.timeout.ms", millis(TUNING.timeout));
-    config
-}
-
 /// The broker delays each fetch for the whole wait, unless a megabyte has arrived.
 pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
     let mut config = consumer(brokers);

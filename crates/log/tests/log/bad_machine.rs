@@ -139,29 +139,15 @@ async fn what_a_failed_roll_has_left_is_not_taken_for_the_oldest_segment() {
     assert_eq!(machine.restart("1day").await.bounds(Stream::Control).await, Ok(2..3));
 }
 
-/// A server drops old events when it starts.
 #[tokio::test]
-async fn a_wrong_clock_drops_no_event() {
+async fn the_log_drops_no_event_by_itself_whatever_its_clock_says() {
     let mut machine = Machine::new();
-    publish(&*machine.restart("1day").await.topics(), "a", &[message(0, 1)]).await;
-    machine.restart("1day").await;
-    eventually("a note", async || machine.path("log/topics/a/ages").exists()).await;
+    publish(&*machine.restart("1ms").await.topics(), "a", &[message(0, 1)]).await;
     machine.set("clock", true);
-    let log = machine.restart("1day").await;
+    let topics = machine.restart("1ms").await.topics();
     sleep(Duration::from_secs(1)).await;
-    assert_eq!(log.topics().bounds("a").await.unwrap()[0], 0..1);
-}
-
-#[tokio::test]
-async fn events_expire_although_no_start_lasts_for_their_retention() {
-    let mut machine = Machine::new();
-    publish(&*machine.restart("2s").await.topics(), "a", &[message(0, 1)]).await;
-    eventually("the event to expire", async || {
-        let log = machine.restart("2s").await;
-        sleep(Duration::from_millis(700)).await;
-        log.topics().bounds("a").await.unwrap()[0] == (1..1)
-    })
-    .await;
+    assert_eq!(topics.bounds("a").await.unwrap()[0], 0..1);
+    assert_eq!(topics.retention("a").await, Ok(Some(Duration::from_millis(1))));
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use epochwright_log::embedded::Server;
-use epochwright_log::{LogError, Stream, connect, digest};
+use epochwright_log::{LogError, Stream, connect};
 use futures::StreamExt;
 use tempfile::{TempDir, tempdir};
 
@@ -380,21 +380,6 @@ async fn a_topic_that_is_still_empty_keeps_its_incarnation_too() {
         server.stop().await;
     }
     assert_eq!(incarnations[0], incarnations[1]);
-}
-
-#[tokio::test]
-async fn a_topic_remembers_the_last_event_that_it_has_dropped() {
-    let (dir, messages) = (tempdir().unwrap(), [0, 1, 2].map(|n| topics::message(n, 1)));
-    for first in 1..=3 {
-        let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
-        let log = connect(&server.address()).await.unwrap().topics();
-        topics::publish(&*log, "a", &messages).await;
-        let before = |first: u64| Some(digest(&messages[first.checked_sub(1)? as usize].value));
-        assert_eq!(log.last_dropped("a", 0, first - 1).await, Ok(before(first - 1)));
-        log.trim("a", &[first]).await.unwrap();
-        assert_eq!(log.last_dropped("a", 0, first).await, Ok(before(first)));
-        server.stop().await;
-    }
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ mod embedded;
 mod embedded_process;
 mod kafka;
 mod kafka_cluster;
-mod kafka_expiry;
+mod kafka_erasure;
 mod kafka_security;
 mod kafka_topics;
 mod reader_memory;

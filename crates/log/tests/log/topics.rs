@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use epochwright_log::{LogAddress, Message, Offset, Topics, connect};
+use epochwright_log::{LogAddress, Message, Offset, Topics, connect, is_filler};
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
@@ -33,9 +33,12 @@ async fn read_all(topics: &dyn Topics, topic: &str) -> BTreeMap<u32, Vec<u32>> {
         (bounds.into_iter().flatten().count(), BTreeMap::<_, Vec<_>>::new());
     while left > 0 {
         for (_, record) in batches.next().await.unwrap().unwrap() {
+            left -= 1;
+            if is_filler(&record.bytes) {
+                continue;
+            }
             let number: u32 = str::from_utf8(&record.bytes).unwrap().parse().unwrap();
             groups.entry(number % 5).or_default().push(number);
-            left -= 1;
         }
     }
     groups

@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::lease::HeldLease;
+use crate::topics::Topic;
 use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
@@ -154,6 +155,10 @@ impl Cluster {
         Ok(snapshots)
     }
 
+    pub(crate) fn topic<'a>(&'a self, name: &'a str) -> Topic<'a> {
+        Topic { log: &*self.log, control: &self.control, name }
+    }
+
     /// Waits until the newest checkpoint is that of `epoch` or a later one, and returns it.
     pub(crate) async fn checkpoint_from(&self, epoch: Epoch) -> Checkpoint {
         let is_late_enough = |it: &ControlLog| it.checkpoint().is_some_and(|it| it.epoch >= epoch);
@@ -244,6 +249,19 @@ where
             outcome => return outcome,
         }
     }
+}
+
+/// The same, unless that lasts too long. The last error then says why.
+pub(crate) async fn through_outage<T, F>(request: impl Fn() -> F) -> Result<T, LogError>
+where
+    F: Future<Output = Result<T, LogError>>,
+{
+    let began = Instant::now();
+    let attempt = || async {
+        let outcome = request().await;
+        if began.elapsed() < TUNING.remote.outage_timeout { outcome.map(Ok) } else { Ok(outcome) }
+    };
+    until_available(attempt).await?
 }
 
 /// Repeats a request to the store through an outage, unless that lasts too long.

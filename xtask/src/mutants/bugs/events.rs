@@ -27,6 +27,14 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/epoch/cut_writer.rs", "self.topic_ends.clone()", "cx.history.log().all_topic_ends().clone()")],
     },
     Mutant {
+        bug: "a checkpoint forgets the drops that unaccepted cuts have recorded",
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "self.topics.clone()", "cx.history.log().topics().clone()")],
+    },
+    Mutant {
+        bug: "a late request replaces a topic's newer record",
+        edits: &[("cluster/src/control/topics.rs", "change.replaces == self.number(&change.topic) && ", "")],
+    },
+    Mutant {
         bug: "a replay leaves published events in the outboxes",
         edits: &[("cluster/src/worker/recovery/mod.rs", "cx.engine.remove_published(epoch, &", "drop(&")],
     },

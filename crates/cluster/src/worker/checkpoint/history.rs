@@ -74,6 +74,7 @@ impl History {
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
             | ControlRecord::Upgrade(_)
+            | ControlRecord::TopicChange(_)
             | ControlRecord::UpgradeRefusal(_)
             | ControlRecord::Lease(_) => return Entry::Other,
             ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),

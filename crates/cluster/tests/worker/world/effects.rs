@@ -150,7 +150,9 @@ impl World {
         let counts = self.decided.accept(offset as u64, &record);
         let line = match record {
             ControlRecord::Lease(_) => "lease".into(),
-            ControlRecord::Upgrade(_) | ControlRecord::UpgradeRefusal(_) => {
+            ControlRecord::Upgrade(_)
+            | ControlRecord::TopicChange(_)
+            | ControlRecord::UpgradeRefusal(_) => {
                 unreachable!("no worker appends it")
             }
             ControlRecord::Drain(_) => "drain".into(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::wire::{self, Bounds, Incoming, Outgoing, Remote, Request};
 use crate::tuning::TUNING;
-use crate::{Digest, LogError, Message, Offset, TopicRecords, Topics};
+use crate::{LogError, Message, Offset, TopicRecords, Topics};
 
 pub(in crate::embedded) struct TopicClient {
     server: Remote,
@@ -90,14 +90,8 @@ impl Topics for TopicClient {
         stream::once(connect).try_flatten().boxed()
     }
 
-    async fn last_dropped(
-        &self,
-        topic: &str,
-        _: usize,
-        first: Offset,
-    ) -> Result<Option<Digest>, LogError> {
-        let Some(offset) = first.checked_sub(1) else { return Ok(None) };
-        ask(&self.server, &self.request(TopicRequest::LastDropped(topic.into(), offset))).await
+    async fn retention(&self, _: &str) -> Result<Option<Duration>, LogError> {
+        ask(&self.server, &self.request(TopicRequest::Retention)).await.map(Some)
     }
 
     async fn names(&self) -> Result<Vec<String>, LogError> {
@@ -106,6 +100,10 @@ impl Topics for TopicClient {
 
     async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError> {
         ask(&self.server, &self.request(TopicRequest::Trim(topic.into(), firsts[0]))).await
+    }
+
+    async fn await_erasure(&self, _: &str) -> Result<(), LogError> {
+        Ok(())
     }
 }
 

@@ -5,8 +5,6 @@
 //! nobody uses, so that threads and open files do not grow with the number of topics ever used.
 
 mod client;
-mod last_dropped;
-mod retention;
 mod server;
 
 use serde::{Deserialize, Serialize};
@@ -26,10 +24,10 @@ pub(super) enum TopicRequest {
     Read(String, Offset),
     /// Answered with its bounds, if it exists.
     Bounds(String),
-    /// Answered with `()`.
+    /// Answered with `()`, once the records are off the disk.
     Trim(String, Offset),
     /// Answered with a number, if it exists.
     Incarnation(String),
-    /// Answered with the digest of the dropped record at this offset, if that is known.
-    LastDropped(String, Offset),
+    /// Answered with a duration, which is the same for all topics.
+    Retention,
 }

@@ -1,4 +1,4 @@
-//! The server's side of topics: opening them, answering requests, and dropping old events.
+//! The server's side of topics: opening them, answering requests, and closing them.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -8,10 +8,10 @@ use std::{fs, io, thread};
 
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep;
 
-use super::retention::{self, Ages, RunningTime};
-use super::{TopicRequest, last_dropped};
+use super::TopicRequest;
+use crate::LogError;
 use crate::embedded::end_note::EndNote;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::log_path::LogPath;
@@ -21,7 +21,6 @@ use crate::embedded::stream_files::StreamFiles;
 use crate::embedded::wire::{Bounds, Incoming, Outgoing};
 use crate::embedded::writer::Writer;
 use crate::tuning::TUNING;
-use crate::{LogError, Offset};
 
 pub(in crate::embedded) type Threads = Arc<Mutex<Vec<thread::JoinHandle<()>>>>;
 
@@ -30,21 +29,27 @@ pub(in crate::embedded) struct TopicServer {
     slots: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Slot>>>>,
     /// Those of all writers, for the server to join when it stops.
     threads: Threads,
-    /// Held from the note of a last dropped record until its trim.
+    /// The operator's setting, which the cluster asks for and applies.
+    retention: Duration,
+    /// Held during a trim, so that none is answered while another is still deleting its files.
     erasing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Slot {
     writer: Option<Arc<Writer>>,
-    /// The bounds of a topic that has been closed, so that it is opened only to drop events.
+    /// The bounds of a topic that has been closed, so that asking for them does not open it.
     closed_with: Option<Bounds>,
     was_used: bool,
 }
 
 impl TopicServer {
-    pub(in crate::embedded) fn new(folder: Arc<Folder>, threads: Threads) -> Self {
-        Self { folder, slots: Mutex::default(), threads, erasing: Default::default() }
+    pub(in crate::embedded) fn new(
+        folder: Arc<Folder>,
+        threads: Threads,
+        retention: Duration,
+    ) -> Self {
+        Self { folder, slots: Mutex::default(), threads, retention, erasing: Default::default() }
     }
 
     /// Serves one connection. An error is for the client, if it is still there.
@@ -70,23 +75,15 @@ impl TopicServer {
                 let writer = self.existing(&topic).await?.ok_or_else(missing)?;
                 send_records(&writer, from, outgoing).await
             }
-            TopicRequest::Bounds(topic) => {
-                let writer = self.existing(&topic).await?;
-                outgoing.answer(Ok(writer.map(|it| it.confirmed.borrow().bounds()))).await
-            }
+            TopicRequest::Bounds(topic) => outgoing.answer(self.bounds(&topic).await).await,
             TopicRequest::Trim(topic, first) => {
-                self.existing(&topic).await?.ok_or_else(missing)?;
-                outgoing.answer(self.erase(&topic, first).await).await
+                let writer = self.existing(&topic).await?.ok_or_else(missing)?;
+                let _turn = self.erasing.lock().await;
+                outgoing.answer(writer.erase(first).await).await
             }
-            TopicRequest::LastDropped(topic, offset) => {
-                let path = self.path(&topic)?;
-                let found = spawn_blocking(move || last_dropped::find(&path, offset)).await;
-                outgoing
-                    .answer(found.map_err(LogError::unavailable)?.map_err(LogError::unavailable))
-                    .await
-            }
+            TopicRequest::Retention => outgoing.answer(Ok(self.retention)).await,
             TopicRequest::Incarnation(topic) => {
-                let exists = self.existing(&topic).await?.is_some();
+                let exists = self.bounds(&topic).await?.is_some();
                 let file = self.path(&topic)?.child("incarnation");
                 let load = move || exists.then(|| folder::load::<u64>(&file)).transpose();
                 let incarnation = spawn_blocking(load).await.map_err(LogError::unavailable)?;
@@ -95,67 +92,26 @@ impl TopicServer {
         }
     }
 
-    /// Drops each topic's events as they reach this age, and closes the topics that are not in use.
-    pub(in crate::embedded) async fn expire(&self, retention: Duration) -> Infallible {
-        let (interval, mut due) = (retention::interval(retention), Instant::now());
-        let clock = RunningTime::load(self.folder.clock());
+    /// Opening a topic reads all of it, so one with a longer retention stays open for longer.
+    pub(in crate::embedded) async fn close_unused(&self) -> Infallible {
+        let interval = self.retention / TUNING.embedded.idle_checks_per_retention;
         loop {
-            let names = self.names().unwrap_or_default();
-            if !names.is_empty() {
-                // If this fails, a restart only keeps events for longer.
-                let clock = clock.clone();
-                let _ = spawn_blocking(move || clock.save()).await;
+            sleep(interval.max(TUNING.embedded.heartbeat)).await;
+            for topic in self.names().unwrap_or_default() {
+                self.close_if_unused(&topic).await;
             }
-            if Instant::now() >= due {
-                due = Instant::now() + interval;
-                for topic in names {
-                    if let Err(error) = self.expire_topic(&topic, &clock, retention).await {
-                        tracing::warn!(topic, %error, "cannot drop old events for now");
-                    }
-                    self.close_if_unused(&topic).await;
-                }
-            }
-            sleep_until(due.min(Instant::now() + TUNING.embedded.clock_interval)).await;
         }
     }
 
-    async fn expire_topic(
-        &self,
-        topic: &str,
-        clock: &RunningTime,
-        retention: Duration,
-    ) -> Result<(), LogError> {
-        let (file, slot) = (self.path(topic)?.child("ages"), self.slot(topic));
-        let bounds = match &mut *slot.lock().await {
+    /// Those of a topic that exists. The cluster keeps asking, so this does not count as a use.
+    async fn bounds(&self, topic: &str) -> Result<Option<Bounds>, LogError> {
+        if !self.path(topic)?.try_exists().map_err(LogError::unavailable)? {
+            return Ok(None);
+        }
+        Ok(Some(match &mut *self.slot(topic).lock().await {
             Slot { closed_with: Some(bounds), .. } => bounds.clone(),
             slot => self.writer(topic, slot).await?.confirmed.borrow().bounds(),
-        };
-        let now = clock.now();
-        let note = move || {
-            // Without its notes, a topic only keeps its events for longer.
-            let known: Ages = folder::load(&file).unwrap_or_default();
-            let mut ages = known.clone();
-            let first = ages.advance(now, (bounds.start, bounds.end), retention);
-            // A full disk takes no note, and is the one that most needs its trim.
-            (first, if ages == known { Ok(()) } else { folder::save(&file, &ages) })
-        };
-        let (first, saved) = spawn_blocking(note).await.map_err(LogError::unavailable)?;
-        if let Some(first) = first {
-            self.erase(topic, first).await?;
-        }
-        saved.map_err(LogError::unavailable)
-    }
-
-    async fn erase(&self, topic: &str, first: Offset) -> Result<(), LogError> {
-        let _turn = self.erasing.lock().await;
-        let writer = self.writer(topic, &mut *self.slot(topic).lock().await).await?;
-        let (path, source) = (self.path(topic)?, writer.clone());
-        let noted = spawn_blocking(move || last_dropped::note(&path, &source, first)).await;
-        // A full disk takes no note, and is the one that most needs its trim.
-        if let Err(error) = noted.map_err(LogError::unavailable)? {
-            tracing::warn!(topic, %error, "cannot note the last event that is dropped");
-        }
-        writer.erase(first).await
+        }))
     }
 
     /// Ends the topic's thread and closes its files, unless a client has used it since the last call.

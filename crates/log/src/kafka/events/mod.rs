@@ -1,12 +1,11 @@
 //! Topics of events on Kafka. The topic `tickets` is the ordinary Kafka topic
 //! `PREFIX-events-tickets`, with one message for each event.
 //!
-//! The cluster drops old events itself (`expiry`). As with the streams, no client is
-//! trusted to recover from an outage: a producer or a consumer that fails is replaced.
+//! As with the streams, no client is trusted to recover from an outage: a producer or a consumer that
+//! fails is replaced.
 
-pub(super) mod expiry;
-mod last_dropped;
-mod last_segment;
+pub(super) mod config;
+mod erasure;
 mod leaders;
 pub(super) mod partitions;
 mod publisher;
@@ -31,10 +30,7 @@ use super::admin::Admin;
 use super::brokers::Brokers;
 use super::{TopicPartition, ask_until_answered, election};
 use crate::tuning::TUNING;
-use crate::{Digest, LogError, Message, Offset, TopicRecords, Topics};
-
-/// Those of each partition.
-type Bounds = Vec<Range<Offset>>;
+use crate::{LogError, Message, Offset, TopicRecords, Topics};
 
 pub(super) struct KafkaTopics {
     brokers: Brokers,
@@ -47,12 +43,6 @@ pub(super) struct KafkaTopics {
     idle: Mutex<BTreeMap<String, (Publisher, Instant)>>,
     /// The cluster's time, and when it was told.
     time: Mutex<Option<(Duration, Instant)>>,
-    /// By empty topic, its bounds and the cluster's time when they were first seen.
-    empty: Mutex<BTreeMap<String, (Bounds, Duration)>>,
-    group: Mutex<Option<last_dropped::GroupClient>>,
-    renewals: Mutex<BTreeMap<String, last_dropped::Renewal>>,
-    /// By topic and partition, the end and the time of the last attempt to close its newest segment.
-    closed: Mutex<BTreeMap<(String, usize), last_segment::Attempt>>,
 }
 
 impl KafkaTopics {
@@ -64,10 +54,6 @@ impl KafkaTopics {
             prefix: format!("{prefix}-events-"),
             idle: Mutex::default(),
             time: Mutex::default(),
-            empty: Mutex::default(),
-            group: Mutex::default(),
-            renewals: Mutex::default(),
-            closed: Mutex::default(),
         }
     }
 
@@ -93,7 +79,6 @@ impl KafkaTopics {
 
     async fn send(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
         let idle = self.idle.lock().remove(topic);
-        let is_busy = idle.as_ref().is_some_and(|it| it.1.elapsed() < TUNING.kafka.quiet_topic);
         let publisher = match idle {
             Some((publisher, _)) => publisher,
             None => {
@@ -102,9 +87,6 @@ impl KafkaTopics {
                 Publisher::start(&self.brokers, name, partitions.into()).await?
             }
         };
-        if !is_busy {
-            self.take_back(&self.kafka_name(topic)).await?;
-        }
         let time = self.time.lock().map(|(time, told)| time + told.elapsed());
         let ends = publisher.publish(messages, time).await?;
         let mut idle = self.idle.lock();
@@ -166,41 +148,12 @@ impl Topics for KafkaTopics {
         reader::start(&self.brokers, self.kafka_name(topic), from.to_vec(), Purpose::Peek)
     }
 
-    async fn last_dropped(
-        &self,
-        topic: &str,
-        partition: usize,
-        first: Offset,
-    ) -> Result<Option<Digest>, LogError> {
-        self.find_dropped(topic, partition, first).await
-    }
-
-    async fn without_dropped(&self, topic: &str, bounds: Bounds) -> Result<Bounds, LogError> {
-        self.skip_forgotten_trims(topic, bounds).await
-    }
-
     fn set_time(&self, now: Duration) {
         *self.time.lock() = Some((now, Instant::now()));
     }
 
-    async fn expire(&self, now: Duration) -> Result<(), LogError> {
-        let (mut outcome, mut expired) = (Ok(()), Vec::new());
-        for topic in self.names().await? {
-            match self.expire_topic(&topic, now).await {
-                Ok(is_ours) => expired.push((topic, is_ours)),
-                Err(error) => outcome = outcome.and(Err(error)),
-            }
-        }
-        // Dropping events matters more, so this comes last.
-        for (topic, is_ours) in expired {
-            if let Err(error) = self.trim_again(&topic).await {
-                tracing::warn!(topic, %error, "cannot make sure that dropped events stay dropped");
-            }
-            if let Err(error) = self.renew_notes(&topic, is_ours, now).await {
-                tracing::warn!(topic, %error, "cannot renew the notes of dropped events");
-            }
-        }
-        outcome
+    async fn retention(&self, topic: &str) -> Result<Option<Duration>, LogError> {
+        self.lift_limits(&self.kafka_name(topic)).await
     }
 
     async fn names(&self) -> Result<Vec<String>, LogError> {
@@ -210,9 +163,19 @@ impl Topics for KafkaTopics {
     }
 
     async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError> {
-        for (partition, first) in firsts.iter().enumerate() {
-            self.erase(topic, partition, *first).await?;
+        let bounds = self.confirmed_bounds(topic).await?;
+        for (partition, (&first, kept)) in firsts.iter().zip(bounds).enumerate() {
+            if first > kept.start {
+                self.admin.trim(&self.place(topic, partition), first).await?;
+            }
+            if first == kept.end && first > 0 {
+                self.append_filler(topic, partition).await?;
+            }
         }
         Ok(())
+    }
+
+    async fn await_erasure(&self, topic: &str) -> Result<(), LogError> {
+        self.await_deleted_segments(topic).await
     }
 }

@@ -8,7 +8,7 @@
 
 use super::KafkaTopics;
 use crate::LogError;
-use crate::kafka::roll::text;
+use crate::kafka::deletion::text;
 use crate::kafka::topics::prepare_events;
 
 const COUNT: &str = "min.cleanable.dirty.ratio";
@@ -28,6 +28,7 @@ impl KafkaTopics {
     /// lose an event.
     pub(super) async fn partitions_in_use(&self, name: &str) -> Result<u16, LogError> {
         let existing = prepare_events(&self.admin, name).await?;
+        self.lift_limits(name).await?;
         let config = self.config(name).await?;
         match text(&config, COUNT).and_then(parse) {
             Some(count) if count <= existing => Ok(count),

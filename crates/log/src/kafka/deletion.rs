@@ -19,7 +19,7 @@ use crate::{LogError, Roll};
 /// record refused.
 const TIMESTAMP_TYPE: (&str, &str) = ("message.timestamp.type", "LogAppendTime");
 
-/// Kafka's default. It is assumed for a broker that does not show its settings.
+/// Kafka's default. It is assumed for a broker whose settings this client may not see.
 const DEFAULT_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 
 /// What a new topic needs, so that [`waits`] accepts it.
@@ -28,31 +28,40 @@ pub(super) fn topic_settings() -> [(&'static str, String); 2] {
     [("segment.ms", segment_age), (TIMESTAMP_TYPE.0, TIMESTAMP_TYPE.1.into())]
 }
 
+/// Those of a stream's topic.
 pub(super) async fn waits(admin: Arc<Client>, topic: &str) -> Result<Roll, LogError> {
     let config = describe(&admin, ResourceSpecifier::Topic(topic)).await?;
-    let setting = |name| {
-        millis(&config, name)
-            .ok_or_else(|| LogError::unavailable(format!("cannot read {name} of {topic}")))
-    };
-    let (segment_age, delete_delay) = (setting("segment.ms")?, setting("file.delete.delay.ms")?);
+    let segment_age = duration(&config, "segment.ms")?;
     if segment_age > TUNING.kafka.max_segment_age
         || text(&config, TIMESTAMP_TYPE.0) != Some(TIMESTAMP_TYPE.1)
     {
         let wanted = topic_settings().map(|(name, value)| format!("{name}={value}")).join(" and ");
-        return Err(LogError::Misconfigured(format!(
+        return Err(LogError::Refused(format!(
             "Kafka would keep trimmed records of the topic {topic} for too long; set {wanted} on it"
         )));
     }
-    let mut check_interval = Duration::ZERO;
-    for broker in brokers(&admin, topic).await? {
-        let config = describe(&admin, ResourceSpecifier::Broker(broker)).await.ok();
-        let interval = config.and_then(|it| millis(&it, "log.retention.check.interval.ms"));
-        check_interval = check_interval.max(interval.unwrap_or(DEFAULT_CHECK_INTERVAL));
-    }
+    let Delays { check, delete } = delays(&admin, topic).await?;
     Ok(Roll {
         append_after: segment_age + TUNING.deletion_margin,
-        deleted_after: check_interval + delete_delay + TUNING.deletion_margin,
+        deleted_after: check + delete + TUNING.deletion_margin,
     })
+}
+
+/// How long the brokers take to find a trimmed segment, and then to delete its files.
+pub(super) struct Delays {
+    pub(super) check: Duration,
+    pub(super) delete: Duration,
+}
+
+pub(super) async fn delays(admin: &Arc<Client>, topic: &str) -> Result<Delays, LogError> {
+    let mut check = Duration::ZERO;
+    for broker in brokers(admin, topic).await? {
+        let config = describe(admin, ResourceSpecifier::Broker(broker)).await?;
+        let interval = millis(&config, "log.retention.check.interval.ms");
+        check = check.max(interval.unwrap_or(DEFAULT_CHECK_INTERVAL));
+    }
+    let config = describe(admin, ResourceSpecifier::Topic(topic)).await?;
+    Ok(Delays { check, delete: duration(&config, "file.delete.delay.ms")? })
 }
 
 /// The IDs of the brokers that are running.
@@ -80,4 +89,10 @@ pub(super) fn text<'a>(config: &'a ConfigResource, name: &str) -> Option<&'a str
 
 pub(super) fn millis(config: &ConfigResource, name: &str) -> Option<Duration> {
     text(config, name)?.parse().ok().map(Duration::from_millis)
+}
+
+/// For a setting that every topic has.
+pub(super) fn duration(config: &ConfigResource, name: &str) -> Result<Duration, LogError> {
+    millis(config, name)
+        .ok_or_else(|| LogError::unavailable(format!("cannot read a topic's {name}")))
 }
