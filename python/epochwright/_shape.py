@@ -1,6 +1,6 @@
 """Describes what a type's stored bytes mean, so that a later version can be held against it.
 
-The engine's `shape.rs` reads this, and says why it is needed.
+The engine's `model/shape` reads this, and says why it is needed.
 """
 
 import enum

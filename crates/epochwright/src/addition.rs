@@ -21,7 +21,7 @@ pub trait Amount<T> {
 }
 
 /// The types that have [`Amount`]s. It rules out other fields while the amount's type is unknown.
-pub trait Summable: Storable {}
+pub trait Summable: crate::Value + Storable {}
 
 macro_rules! amounts {
     ($($integer:ty)*) => {$(

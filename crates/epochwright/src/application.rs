@@ -31,7 +31,7 @@ pub struct Declaration {
     pub read_only: bool,
     pub parameters: &'static [&'static str],
     pub describe: fn(&mut SchemaGenerator) -> Signature,
-    pub outline: fn(&mut SchemaGenerator) -> serde_json::Value,
+    pub parameter_types: fn() -> Vec<stored::value::Type>,
     pub check: fn(&[u8]) -> Result<(), String>,
     pub run: fn(Invocation<'_>) -> Result<Json>,
 }
@@ -106,7 +106,8 @@ impl Application {
             let Declaration { name, internal, .. } = *declaration;
             self.functions.push(Function { entity: entity.into(), name: name.into(), internal });
             self.declarations.push(declaration);
-            self.argument_shapes.push(stored::arguments_shape(declaration.outline));
+            let types = (declaration.parameter_types)();
+            self.argument_shapes.push(stored::arguments_shape(declaration.parameters, types));
         }
         assert!(u16::try_from(self.functions.len()).is_ok(), "the limit is 65,535 functions");
     }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Functions;
 use crate::application::Declaration;
-use crate::route::Route;
+use crate::route::{Route, Unchecked};
 
 /// Gives a [`Client`] typed references.
 pub trait Entities {
@@ -41,6 +41,8 @@ pub struct Remote {
 
 impl Route for Remote {
     type Reply<T> = Pin<Box<dyn Future<Output = Result<T, Error>> + Send>>;
+    type Arguments = Unchecked;
+    type Result = Unchecked;
 
     fn call<E: Functions, T: DeserializeOwned + 'static>(
         &self,

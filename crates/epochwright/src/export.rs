@@ -60,7 +60,7 @@ impl<'a> FieldWriter<'a> {
     }
 }
 
-impl<T: Storable> Layout<T> {
+impl<T: crate::Value + Storable> Layout<T> {
     /// Writes the field as a function would read it. `current` is the ID of its present type.
     pub fn export(
         &self,

@@ -10,37 +10,36 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use epochwright_engine::{FieldId, Scope, Stop, Stored};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+use crate::Value;
 use crate::error::unwind;
 use crate::frame::Frame;
 use crate::layout::{Layout, Parts, decode};
 use crate::scratch::Scratch;
 
-/// What a field's type must be able to do.
+/// What a field's type must be able to do, besides being a [`Value`].
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be a field of an entity",
-    note = "mark a struct or an enum `#[value]`, and give it a `Default` or wrap it in an `Option`",
+    note = "give it a `Default`, or wrap it in an `Option`",
     note = "write the type of a sorted map as `SortedMap<K, V>`, without an alias or a wrapper"
 )]
-pub trait Storable: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {}
+pub trait Storable: Clone + Default + Send + Sync {}
 
 #[diagnostic::do_not_recommend]
-impl<T: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static> Storable for T {}
+impl<T: Clone + Default + Send + Sync> Storable for T {}
 
-pub struct Field<T: Storable, const ID: u32> {
+pub struct Field<T: Value + Storable, const ID: u32> {
     layout: &'static Layout<T>,
     oldest: Version<T>,
     changed: Cell<bool>,
 }
 
 struct Version<T> {
-    value: OnceCell<Value<T>>,
+    value: OnceCell<Loaded<T>>,
     newer: OnceCell<Box<Version<T>>>,
 }
 
-enum Value<T> {
+enum Loaded<T> {
     Own(T),
     /// A large value, decoded once for all the functions that read it.
     Shared(Arc<T>),
@@ -53,14 +52,14 @@ impl<T> Version<T> {
 }
 
 // These take `this`, as `Arc`'s functions do, so that they hide none of the value's own methods.
-impl<T: Storable, const ID: u32> Field<T, ID> {
+impl<T: Value + Storable, const ID: u32> Field<T, ID> {
     pub const fn unread(layout: &'static Layout<T>) -> Self {
         Self { layout, oldest: Version::unread(), changed: Cell::new(false) }
     }
 
     /// A place to assign to, without the cost of loading what was there.
     pub fn overwrite(this: &mut Self) -> &mut T {
-        this.oldest = Version { value: Value::Own(T::default()).into(), newer: OnceCell::new() };
+        this.oldest = Version { value: Loaded::Own(T::default()).into(), newer: OnceCell::new() };
         this
     }
 
@@ -99,35 +98,39 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
     }
 
     /// `Deref` cannot fail, so this unwinds, and the engine takes the payload as the outcome.
-    fn load(layout: &Layout<T>) -> Value<T> {
+    fn load(layout: &Layout<T>) -> Loaded<T> {
         Frame::with(|frame| Self::read(frame.scope, layout)).unwrap_or_else(|stop| unwind(stop))
     }
 
-    fn read(scope: &mut dyn Scope, layout: &Layout<T>) -> Result<Value<T>, Stop> {
-        if let Some(value) = Self::read_at(scope, FieldId(ID), layout.name, decode)? {
+    fn read(scope: &mut dyn Scope, layout: &Layout<T>) -> Result<Loaded<T>, Stop> {
+        if let Some(value) = Self::read_at(scope, FieldId(ID), layout, decode)? {
             return Ok(value);
         }
         for &(id, convert) in layout.earlier {
-            if let Some(value) = Self::read_at(scope, id, layout.name, convert)? {
+            if let Some(value) = Self::read_at(scope, id, layout, convert)? {
                 return Ok(value);
             }
         }
-        Ok(Value::Own(T::default()))
+        Ok(Loaded::Own(T::default()))
     }
 
     #[inline]
     fn read_at(
         scope: &mut dyn Scope,
         id: FieldId,
-        name: &str,
+        layout: &Layout<T>,
         decode: impl Fn(&[u8], Parts) -> Result<T, String>,
-    ) -> Result<Option<Value<T>>, Stop> {
-        let decode = |bytes| decode(bytes, Parts::Skip).map_err(|e| unreadable(name, &e));
+    ) -> Result<Option<Loaded<T>>, Stop> {
+        let decode = |bytes| decode(bytes, Parts::Skip).map_err(|e| unreadable(layout.name, &e));
         Ok(Some(match scope.read(id)? {
             None => return Ok(None),
-            Some(Stored::Small(bytes)) => Value::Own(decode(bytes)?),
+            Some(Stored::Small(bytes)) => Loaded::Own(decode(bytes)?),
+            // What a reader left in a cell would reach later calls, but only on this worker.
+            Some(Stored::Large { bytes, .. }) if !layout.proof.is_fully_declared => {
+                Loaded::Own(decode(bytes)?)
+            }
             Some(Stored::Large { bytes, decoded }) => {
-                Value::Shared(match decoded.and_then(|any| any.downcast().ok()) {
+                Loaded::Shared(match decoded.and_then(|any| any.downcast().ok()) {
                     Some(shared) => shared,
                     None => {
                         let shared = Arc::new(decode(bytes)?);
@@ -149,19 +152,19 @@ pub(crate) fn unreadable(field: &str, error: &str) -> Stop {
     Stop::abort("unreadable_state", message)
 }
 
-impl<T: Storable, const ID: u32> Deref for Field<T, ID> {
+impl<T: Value + Storable, const ID: u32> Deref for Field<T, ID> {
     type Target = T;
 
     #[inline]
     fn deref(&self) -> &T {
         match Self::newest(self).value.get_or_init(|| Self::load(self.layout)) {
-            Value::Own(value) => value,
-            Value::Shared(value) => value,
+            Loaded::Own(value) => value,
+            Loaded::Shared(value) => value,
         }
     }
 }
 
-impl<T: Storable, const ID: u32> DerefMut for Field<T, ID> {
+impl<T: Value + Storable, const ID: u32> DerefMut for Field<T, ID> {
     #[inline]
     fn deref_mut(&mut self) -> &mut T {
         while let Some(newer) = self.oldest.newer.take() {
@@ -170,8 +173,8 @@ impl<T: Storable, const ID: u32> DerefMut for Field<T, ID> {
         self.oldest.value.get_or_init(|| Self::load(self.layout));
         self.changed.set(true);
         match self.oldest.value.get_mut().expect("it was just loaded") {
-            Value::Own(value) => value,
-            Value::Shared(value) => Arc::make_mut(value),
+            Loaded::Own(value) => value,
+            Loaded::Shared(value) => Arc::make_mut(value),
         }
     }
 }

@@ -1,14 +1,15 @@
 //! Where one field is stored, and how values of its earlier types are read.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::LazyLock;
 
 use epochwright_engine::{Claim, FieldId, FieldSchema, Stop};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::unwind;
 use crate::sorted_map::field::changed_kind;
-use crate::{hash_order, stored};
+use crate::stored::proof::Proof;
+use crate::{Value, hash_order, stored};
 
 /// One field, as `#[entity]` describes it.
 pub struct Layout<T: 'static> {
@@ -18,8 +19,7 @@ pub struct Layout<T: 'static> {
     pub conversions: &'static [&'static str],
     /// The types that it had before, newest first.
     pub earlier: &'static [(FieldId, Decode<T>)],
-    /// False if the type can tell that two values differ.
-    pub is_same: fn(&T, &T) -> bool,
+    pub proof: &'static LazyLock<Proof>,
 }
 
 /// Reads a stored value, and converts it if it is of an earlier type.
@@ -47,10 +47,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Resul
 }
 
 /// Like [`decode`], but [`Parts::Refuse`] also compares the value with what is stored.
-pub(crate) fn decode_whole<T: Serialize + DeserializeOwned>(
-    bytes: &[u8],
-    unknown: Parts,
-) -> Result<T, String> {
+pub fn decode_whole<T: Value>(bytes: &[u8], unknown: Parts) -> Result<T, String> {
     let value = match decode(bytes, unknown) {
         // Serde's ignored parts cannot be tracked under a key such as a tuple. The comparison needs no help.
         Err(problem) if problem == "non-string key" => stored::read(bytes)?,
@@ -62,7 +59,7 @@ pub(crate) fn decode_whole<T: Serialize + DeserializeOwned>(
     Ok(value)
 }
 
-impl<T: Serialize + DeserializeOwned> Layout<T> {
+impl<T: Value> Layout<T> {
     pub fn schema(&self) -> FieldSchema {
         let parts = self.conversions.iter().map(|name| name.to_string()).collect();
         FieldSchema { name: self.name.into(), stored: self.stored.into(), claim: self.claim, parts }
@@ -71,8 +68,17 @@ impl<T: Serialize + DeserializeOwned> Layout<T> {
     /// Appends a value in its stored form, or aborts if that would not be read back as it is.
     #[inline]
     pub(crate) fn encode(&self, value: &T, out: &mut Vec<u8>) {
-        hash_order::refuse_in(value, || format!("the field `{}`", self.name));
-        if let Err(problem) = stored::encode(value, self.is_same, out) {
+        let (start, is_proved) = (out.len(), self.proof.round_trips);
+        if !is_proved {
+            hash_order::refuse_in(value, || format!("the field `{}`", self.name));
+        }
+        let mut written = stored::write(value, out);
+        if is_proved {
+            debug_assert!(written.is_err() || stored::read_back(value, &out[start..]).is_ok());
+        } else {
+            written = written.and_then(|()| stored::read_back(value, &out[start..]));
+        }
+        if let Err(problem) = written {
             let message = format!("the field `{}` cannot hold this: {problem}", self.name);
             unwind(Stop::abort("bad_field", message));
         }

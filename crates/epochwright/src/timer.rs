@@ -8,7 +8,7 @@ use epochwright_engine::{Invocation, Stop};
 use crate::Functions;
 use crate::error::unwind;
 use crate::frame::Frame;
-use crate::route::Route;
+use crate::route::{Kept, Route, Unchecked};
 
 /// A timer that has its time, and waits for its call. Its methods are the functions of `E`, the
 /// entity that sets it, and each schedules that function.
@@ -60,6 +60,8 @@ pub struct Later<'a> {
 
 impl Route for Later<'_> {
     type Reply<T> = ();
+    type Arguments = Kept;
+    type Result = Unchecked;
 
     fn call<E: Functions, T>(&self, index: usize, arguments: &[u8]) {
         let Self { time, name, key } = *self;

@@ -5,21 +5,21 @@ use std::hint::black_box;
 use std::sync::LazyLock;
 
 use epochwright::testing::Kit;
-use epochwright::{Result, application, entity, functions, value};
+use epochwright::{Opaque, Result, application, entity, functions, value};
 
 type Index = HashMap<String, u64>;
 type Tags = HashSet<u64>;
 
 #[value]
 pub enum Nested {
-    Lists { tags: Vec<Option<Tags>> },
+    Lists { tags: Vec<Option<Opaque<Tags>>> },
 }
 
 static TABLE: LazyLock<HashSet<u64>> = LazyLock::new(|| (0..100).collect());
 
 #[entity]
 pub struct Diver {
-    index: Index,
+    index: Opaque<Index>,
     dives: u64,
     order: Vec<u64>,
 }
@@ -43,7 +43,7 @@ impl Diver {
     }
 
     pub fn give(&self) -> Nested {
-        Nested::Lists { tags: vec![None, Some(Tags::new())] }
+        Nested::Lists { tags: vec![None, Some(Opaque(Tags::new()))] }
     }
 
     pub fn take(&self, _tags: Tags) {}

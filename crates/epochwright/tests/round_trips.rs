@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use epochwright::testing::Kit;
-use epochwright::{SortedMap, application, entity, functions, value};
+use epochwright::{Opaque, SortedMap, application, entity, functions, value};
 use serde::{Deserialize, Serialize};
 
 /// Makes a value from a seed, so that the value need not pass through JSON.
@@ -88,9 +88,30 @@ pub struct Cached<T> {
     cache: u8,
 }
 
-/// It has no `PartialEq`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Foreign<T>(T);
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Undeclared<T>(T);
+
+type Foreign<T> = Opaque<Undeclared<T>>;
+
+#[value]
+pub struct Newtype<T>(T);
+
+#[value]
+pub struct Unit;
+
+#[value]
+pub enum Hollow {
+    Tuple(),
+    Named {},
+    Array([u8; 0]),
+}
+
+#[value]
+pub enum Misnamed {
+    First,
+    #[serde(rename(serialize = "First"))]
+    Second,
+}
 
 generated! {
     for (): |seed| [()];
@@ -115,7 +136,12 @@ generated! {
     <T> for Flattened<T>: |seed| [Self { inner: any(seed) }];
     <T> for Sparse<T>: |seed| [Self { parts: any(seed) }];
     <T> for Cached<T>: |seed| [Self { part: any(seed), cache: any(seed) }];
-    <T> for Foreign<T>: |seed| [Self(any(seed))];
+    <T> for Foreign<T>: |seed| [Self(Undeclared(any(seed)))];
+    <T> for Newtype<T>: |seed| [Self(any(seed))];
+    <T> for Box<T>: |seed| [Self::new(any(seed))];
+    for Unit: |seed| [Self];
+    for Hollow: |seed| [Self::Tuple(), Self::Named {}, Self::Array([])];
+    for Misnamed: |seed| [Self::First, Self::Second];
 }
 
 /// Writes generated values of a type, and returns how many were refused.
@@ -193,7 +219,9 @@ fn a_type_that_serde_reads_back_is_never_refused() {
         Adjacent<Option<IpAddr>>,
         Untagged<String>,
         Flattened<Option<f64>>,
-        Foreign<Plain<f64>>,
+        Newtype<Plain<f64>>,
+        Foreign<Plain<i128>>,
+        Option<(Option<Unit>, Hollow)>,
     ] {
         assert_eq!(refusals, 0, "{name}");
     }
@@ -212,6 +240,9 @@ fn a_value_that_would_change_is_refused() {
         Foreign<Untagged<u8>>,
         External<Sparse<u8>>,
         Cached<f64>,
+        Foreign<Cached<u8>>,
+        Option<Box<Newtype<Option<u8>>>>,
+        Misnamed,
     ] {
         assert!((1..80).contains(&refusals), "{name}: {refusals}");
     }

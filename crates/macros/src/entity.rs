@@ -8,8 +8,7 @@ use syn::{Error, Fields, ItemStruct};
 
 use crate::options::{EntityOptions, FieldOptions, storage};
 use crate::ordering::refuse_hash_order;
-use crate::outline::{outline, outline_whole, parameters};
-use crate::signature::{is_same, last_segment};
+use crate::signature::last_segment;
 
 pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
     let ItemStruct { attrs, vis, ident, generics, fields, .. } = syn::parse2(item)?;
@@ -35,7 +34,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let exports = fields.iter().map(|field| &field.export);
     let definitions = fields.iter().map(|field| &field.layout);
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
-    let outlines = fields.iter().flat_map(|field| &field.outlines);
+    let types = fields.iter().flat_map(|field| &field.types);
     let wrapped = fields.iter().map(|Field { declared, wrapper, .. }| {
         let syn::Field { attrs, vis, ident, ty, .. } = declared;
         quote_spanned! {ty.span()=>
@@ -84,7 +83,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
             }
 
             fn shapes() -> ::std::vec::Vec<(::epochwright::glue::FieldId, ::std::string::String)> {
-                ::std::vec![#((#all_ids, ::epochwright::glue::shape(|__generator| #outlines))),*]
+                ::std::vec![#((#all_ids, ::epochwright::glue::shape(#types))),*]
             }
 
             #[allow(unused_variables)]
@@ -132,8 +131,8 @@ struct Field {
     name: String,
     /// The `FieldId` of each type that it has had, oldest first.
     ids: Vec<TokenStream>,
-    /// The outline of each of those types.
-    outlines: Vec<TokenStream>,
+    /// The declaration of each of those types.
+    types: Vec<TokenStream>,
     /// A constant `Layout`, and its definition.
     layout_name: Ident,
     layout: TokenStream,
@@ -159,12 +158,7 @@ impl Field {
         }));
         let earlier = (0..convert.len()).rev().map(|first| {
             let (id, first, later) = (&ids[first], &convert[first], &convert[first + 1..]);
-            quote!((#id, |__bytes, __parts| {
-                #[allow(unused_imports)]
-                use ::epochwright::glue::{WithSerialize as _, WithoutSerialize as _};
-                let __first = #first;
-                (&::epochwright::glue::Probe::of_parameter(&__first)).decode(__bytes, __parts).map(__first)#(.map(#later))*
-            }))
+            quote!((#id, |__bytes, __parts| ::epochwright::glue::decode_whole(__bytes, __parts).map(#first)#(.map(#later))*))
         });
         let (ty, layout_name) = (&declared.ty, format_ident!("__layout_{name}"));
         let is_map = last_segment(ty).is_some_and(|segment| segment.ident == "SortedMap");
@@ -185,29 +179,18 @@ impl Field {
             entry_check = quote!(Self::#layout_name.check_not_entry(id));
             export = quote!(Self::#layout_name.export(const { #id }, stored, out));
         }
-        let earlier_probes = (0..convert.len()).map(|at| {
+        let earlier_types = (0..convert.len()).map(|at| {
             let (first, later) = (&convert[at], &convert[at + 1..]);
             // Only its result may say which type a generic conversion takes.
             quote!({
                 let __first = #first;
                 let _: ::core::option::Option<#value_type> = ::core::option::Option::None.map(__first)#(.map(#later))*;
-                ::epochwright::glue::Probe::of_parameter(&__first)
+                ::epochwright::glue::value::Type::of_parameter(&__first)
             })
         });
-        let current = match parameters(ty)[..] {
-            [_, value] if is_map => outline(value),
-            _ => outline(ty),
-        };
-        let earlier_outlines = earlier_probes.map(|probe| {
-            let outline = outline_whole(&probe, true);
-            quote!({
-                #[allow(unused_imports)]
-                use ::epochwright::glue::{WithSerialize as _, WithoutSerialize as _};
-                (&#probe).unobserved(#outline)
-            })
-        });
-        let outlines = earlier_outlines.chain([current]).collect();
-        let is_same = is_same(&value_type);
+        let current =
+            quote_spanned!(ty.span()=> ::epochwright::glue::value::Type::of::<#value_type>());
+        let types = earlier_types.chain([current.clone()]).collect();
         let layout = quote! {
             const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {
                 name: #name,
@@ -215,14 +198,18 @@ impl Field {
                 claim: #claim,
                 conversions: &[#(#conversions),*],
                 earlier: &[#(#earlier),*],
-                is_same: #is_same,
+                proof: {
+                    static __PROOF: ::std::sync::LazyLock<::epochwright::glue::Proof> =
+                        ::std::sync::LazyLock::new(|| ::epochwright::glue::Proof::of(#current));
+                    &__PROOF
+                },
             };
         };
         Ok(Self {
             declared,
             name,
             ids,
-            outlines,
+            types,
             layout_name,
             layout,
             wrapper,

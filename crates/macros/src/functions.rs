@@ -7,8 +7,7 @@ use syn::spanned::Spanned;
 use syn::{Error, ImplItem, ItemImpl, Type};
 
 use crate::body;
-use crate::outline::outline;
-use crate::signature::{Parameter, Signature, is_same, last_segment};
+use crate::signature::{Parameter, Signature, declared_or_not, is_same, last_segment};
 
 pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     let mut block: ItemImpl = syn::parse2(item)?;
@@ -63,7 +62,7 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
         #[derive(Clone, Copy)]
         pub struct #reference<R>(R);
 
-        #[allow(private_interfaces, clippy::too_many_arguments, clippy::wrong_self_convention)]
+        #[allow(private_bounds, private_interfaces, clippy::too_many_arguments, clippy::wrong_self_convention)]
         impl<R: ::epochwright::glue::Route> #reference<R> {
             #(#callers)*
         }
@@ -76,7 +75,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
         signature;
     let name = ident.unraw().to_string();
     let names = Vec::from_iter(parameters.iter().map(Parameter::name));
-    let outlines = parameters.iter().map(|parameter| outline(&parameter.ty));
+    let types = parameters.iter().map(|parameter| declared_or_not(&parameter.owned()));
     let is_same = is_same(result);
     let describe = describer(signature);
     let fields = parameters.iter().map(Parameter::parsed_field);
@@ -99,7 +98,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
             read_only: #read_only,
             parameters: &[#(#names),*],
             describe: #describe,
-            outline: |__generator| ::epochwright::glue::outline::arguments(&[#((#names, #outlines)),*]),
+            parameter_types: || ::std::vec![#(#types),*],
             check: |json| ::epochwright::glue::parse::<__Arguments<'_>>(json).map(drop),
             run: |invocation| {
                 ::epochwright::glue::run::<#entity, __Arguments<'_>, #result>(
@@ -116,7 +115,8 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
 /// A closure that gives the method's documentation and its schemas.
 fn describer(Signature { docs, parameters, result, .. }: &Signature) -> TokenStream {
     let lines = docs.iter().filter_map(|doc| Some(&doc.meta.require_name_value().ok()?.value));
-    let schema = |ty: &Type| quote!((&::epochwright::glue::Probe::<#ty>::NEW).schema(generator));
+    let schema =
+        |ty: &Type| quote!((&::epochwright::glue::probe::Probe::<#ty>::NEW).schema(generator));
     let parameters = parameters.iter().map(|parameter| {
         let (name, optional) = (parameter.name(), parameter.is_optional());
         let schema = schema(&parameter.ty);
@@ -126,7 +126,7 @@ fn describer(Signature { docs, parameters, result, .. }: &Signature) -> TokenStr
     quote! {
         |generator| {
             #[allow(unused_imports)]
-            use ::epochwright::glue::{Described as _, Undescribed as _};
+            use ::epochwright::glue::probe::{Described as _, Undescribed as _};
             ::epochwright::glue::signature(&[#(#lines),*], &[#(#parameters),*], #result)
         }
     }
@@ -137,9 +137,14 @@ fn caller(entity: &Type, index: usize, signature: &Signature) -> TokenStream {
     let Signature { docs, ident, parameters, result, .. } = signature;
     let idents = parameters.iter().map(|parameter| &parameter.ident);
     let (types, pushes): (Vec<_>, Vec<_>) = parameters.iter().map(Parameter::sent).unzip();
+    let owned = parameters.iter().map(Parameter::owned);
     quote! {
         #(#docs)*
-        pub fn #ident(&self, #(#idents: #types),*) -> R::Reply<#result> {
+        pub fn #ident(&self, #(#idents: #types),*) -> R::Reply<#result>
+        where
+            #(R::Arguments: ::epochwright::glue::Carries<#owned>,)*
+            R::Result: ::epochwright::glue::Carries<#result>,
+        {
             let mut __arguments = ::epochwright::glue::Arguments::default();
             #(#pushes)*
             match __arguments.finish() {

@@ -6,12 +6,11 @@
 #![warn(missing_docs)]
 
 mod body;
+mod declare;
 mod entity;
 mod functions;
-mod notes;
 mod options;
 mod ordering;
-mod outline;
 mod own_crates;
 mod signature;
 mod unenforced;
@@ -39,6 +38,12 @@ pub fn value(options: TokenStream, item: TokenStream) -> TokenStream {
     value::expand(item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
 }
 
+/// A part of `#[value]`. Unlike an attribute, a derived trait sees a type after `cfg` has been applied.
+#[proc_macro_derive(Declare, attributes(serde))]
+pub fn declare(item: TokenStream) -> TokenStream {
+    declare::expand(item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
+}
+
 #[cfg(test)]
 mod tests {
     use proc_macro2::TokenStream;
@@ -60,6 +65,21 @@ mod tests {
             assert!(message.contains(advice), "{code}: {message}");
         }
         assert!(refusal(crate::value::expand, "enum V { A(HashSet<u8>) }").contains("BTreeSet"));
+    }
+
+    #[test]
+    fn an_attribute_that_hides_what_is_stored_is_refused_with_advice() {
+        for (code, name) in [
+            (r#"struct V { #[serde(default, with = "m")] a: u8 }"#, "with"),
+            (r#"struct V(#[serde(deserialize_with = "f")] u8);"#, "deserialize_with"),
+            (r#"enum V { #[serde(serialize_with = "f")] A(u8) }"#, "serialize_with"),
+            (r#"#[serde(remote = "W")] struct V;"#, "remote"),
+            ("#[serde(variant_identifier)] enum V { A }", "variant_identifier"),
+            ("#[serde(newly_invented)] struct V;", "newly_invented"),
+        ] {
+            let message = refusal(crate::declare::expand, code);
+            assert!(message.contains(&format!("serde({name})")) && message.contains("Opaque"));
+        }
     }
 
     #[test]

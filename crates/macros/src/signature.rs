@@ -100,6 +100,16 @@ impl Parameter {
         self.ident.unraw().to_string()
     }
 
+    /// The type that owns such an argument.
+    pub(crate) fn owned(&self) -> TokenStream {
+        let Type::Reference(reference) = &self.ty else { return self.ty.to_token_stream() };
+        match &*reference.elem {
+            text if is_named(text, "str") => quote!(::std::string::String),
+            Type::Slice(syn::TypeSlice { elem, .. }) => quote!(::std::vec::Vec<#elem>),
+            owned => quote!(#owned),
+        }
+    }
+
     /// Whether a client may leave it out.
     pub(crate) fn is_optional(&self) -> bool {
         match &self.ty {
@@ -110,15 +120,13 @@ impl Parameter {
 
     /// The field that holds this argument once it is parsed from JSON that lives for `'json`.
     pub(crate) fn parsed_field(&self) -> TokenStream {
-        let Self { ident, ty } = self;
-        let Type::Reference(reference) = ty else { return quote!(#ident: #ty) };
-        match &*reference.elem {
+        let (ident, owned) = (&self.ident, self.owned());
+        match &self.ty {
             // Only a string with escapes in it needs a copy.
-            text if is_named(text, "str") => {
+            Type::Reference(text) if is_named(&text.elem, "str") => {
                 quote!(#[serde(borrow)] #ident: ::std::borrow::Cow<'json, str>)
             }
-            Type::Slice(syn::TypeSlice { elem, .. }) => quote!(#ident: ::std::vec::Vec<#elem>),
-            owned => quote!(#ident: #owned),
+            _ => quote!(#ident: #owned),
         }
     }
 
@@ -159,12 +167,17 @@ impl Parameter {
 pub(crate) fn is_same(ty: &impl ToTokens) -> TokenStream {
     quote!(|__a, __b| {
         #[allow(unused_imports)]
-        use ::epochwright::glue::{WithDebug as _, WithEq as _, WithoutDebug as _, WithoutEq as _};
-        let __probe = &::epochwright::glue::Probe::<#ty>::NEW;
-        // A value that holds a NaN, or lacks `PartialEq`, is not equal to itself.
-        __probe.is_equal(__a, __b)
-            || !__probe.is_equal(__a, __a)
-                && ::epochwright::glue::is_same_text(&__probe.printed(__a), &__probe.printed(__b))
+        use ::epochwright::glue::probe::{ByDeclaration as _, ByEquality as _, Incomparable as _};
+        (&&&::epochwright::glue::probe::Probe::<#ty>::NEW).is_same(__a, __b)
+    })
+}
+
+/// The `Type` of a type that need not be a `Value`.
+pub(crate) fn declared_or_not(ty: &impl ToTokens) -> TokenStream {
+    quote!({
+        #[allow(unused_imports)]
+        use ::epochwright::glue::probe::{Declared as _, Undeclared as _};
+        (&::epochwright::glue::probe::Probe::<#ty>::NEW).declaration()
     })
 }
 

@@ -270,7 +270,9 @@ impl Meaning {
         Ok(match was.filter(|was| !was.is_empty()) {
             Some(was) => {
                 let (old, new) = (Shape::parse(was)?, Shape::parse(is)?);
-                if was == is && !old.has_opaque_parts() {
+                let is_vouched_for =
+                    old.is_inferred_unlike(&new) && history.has_same_types(application);
+                if was == is && !old.has_opaque_parts() || is_vouched_for {
                     return Ok(Self::Same);
                 }
                 let is_return = history.has_run(application);
@@ -296,8 +298,12 @@ impl Meaning {
                     Some(version) if problem.starts_with(Shape::OPAQUE) => format!(
                         "{what} cannot be compared ({problem}). If that type still reads every \
                          stored value as it did, declare that with \
-                         `.same_types_as(\"{version:016x}\")`. Mark it `#[value]` to spare later \
-                         upgrades that"
+                         `.same_types_as(\"{version:016x}\")`. Store a `#[value]` type in its \
+                         place to spare later upgrades that"
+                    ),
+                    Some(version) if old.is_inferred_unlike(new) && !old.0.is_empty() => format!(
+                        "{what} would be misread ({problem}). {remedy}. Or, if every stored type is as \
+                         it was, declare that with `.same_types_as(\"{version:016x}\")`"
                     ),
                     _ => format!("{what} would be misread ({problem}). {remedy}"),
                 })

@@ -16,28 +16,18 @@ use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
 use epochwright_engine::{Entries, FieldId, Scope, Span, Stop};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 #[doc(inline)]
 pub use self::key::{AsKey, Key, Prefix};
 pub use self::range::Range;
 use self::range::successor;
+#[doc(no_inline)]
+pub use crate::Value;
 use crate::error::unwind;
 use crate::field::unreadable;
 use crate::frame::Frame;
 use crate::layout::{Layout, Parts};
 use crate::scratch::Scratch;
-
-/// A type that the values of a [`SortedMap`] can have: any that serde can write and read.
-#[diagnostic::on_unimplemented(
-    message = "`{Self}` cannot be the value of a sorted map",
-    note = "mark a struct or an enum `#[value]`"
-)]
-pub trait Value: Serialize + DeserializeOwned + 'static {}
-
-#[diagnostic::do_not_recommend]
-impl<T: Serialize + DeserializeOwned + 'static> Value for T {}
 
 /// A field for an index or a queue: a map in order of key, which may have millions of entries.
 ///

@@ -13,7 +13,7 @@ pub(crate) fn lenient_json(value: &impl Serialize) -> Result<String, String> {
     let (mut parts, mut open) = (Vec::new(), Vec::new());
     walk_as_json(value, |token| {
         let part = match token {
-            Token::Wrapper(_) | Token::Skipped(_) | Token::Type(_) => return,
+            Token::Wrapper(_) | Token::Skipped(_) => return,
             Token::Begin(compound) => return open.push((compound, parts.len())),
             Token::End => {
                 let (compound, first) = open.pop().expect("what ends has begun");

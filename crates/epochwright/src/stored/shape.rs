@@ -1,286 +1,368 @@
-//! The [`Shape`] of a Rust type, from its [outline](super::outline).
+//! The [`Shape`] of a Rust type, from its [declaration](super::value).
 //!
 //! A shape says which member or variant reads each stored name, number and place, the default of each
-//! member that a stored value may lack, and the sign of a wide integer.
+//! member that a stored value may lack, and the sign of a wide integer. It has one node for each level of
+//! a stored value. So a type that adds no level, such as an `Option`, a newtype or a flattened member,
+//! shares the node of the type around it.
 
+use std::any::TypeId;
 use std::collections::BTreeMap;
 
 use epochwright_engine::Shape;
-use schemars::SchemaGenerator;
-use schemars::generate::SchemaSettings;
-use serde_json::{Map, Value, json};
+use epochwright_engine::shape::{self, Form, Node, Record, Tag};
 
-use super::outline::Notes;
+use super::value::{Body, Conversion, Kind, Member, Presence, Style, Tagging, Type, Variant};
 
-/// The result is [`Shape::PLAIN`] if the type has none of those.
-pub fn shape(outline: impl Fn(&mut SchemaGenerator) -> Value) -> String {
-    describe(&outline, false)
+/// The result is [`Shape::PLAIN`] if the stored bytes say all that there is.
+pub fn shape(ty: Type) -> String {
+    let mut nodes = Nodes::default();
+    nodes.index(ty);
+    let is_needed = nodes.all.iter().any(has_meaning);
+    nodes.finish(is_needed)
 }
 
-/// The same for a function's arguments. Their own names are no reason for a shape.
-pub(crate) fn arguments_shape(outline: fn(&mut SchemaGenerator) -> Value) -> String {
-    describe(&outline, true)
-}
-
-fn describe(outline: &dyn Fn(&mut SchemaGenerator) -> Value, is_arguments: bool) -> String {
-    let mut generator = SchemaSettings::default()
-        .with(|it| it.untagged_enum_variant_titles = true)
-        .into_generator();
-    let (root, notes) = &Notes::collect(&mut generator, outline);
-    let definitions = &generator.take_definitions(false);
-    let mut nodes =
-        Nodes { definitions, notes, all: Vec::new(), indexes: BTreeMap::new(), has_any: false };
-    nodes.index(root);
-    let mut parts = nodes.all.iter().skip(is_arguments.into());
-    nodes.has_any |= parts.any(|node| !node["records"].is_null());
-    // A stored value is compared with its bytes, which shows what these would lose.
-    let may_lose = |node: &Value| node.get("float_bits").or(node.get("is_set")).is_some();
-    nodes.has_any |= is_arguments && nodes.all.iter().any(may_lose);
-    let has_name = |node: &Value| node.get("title").or(node.get("type_name")).is_some();
-    // This may be a record that has only a flattened map so far.
-    nodes.has_any |= nodes.all.iter().any(|node| has_name(node) && !node["values"].is_null());
-    let has_names = nodes.all.iter().any(has_name);
-    nodes.has_any |= has_names && nodes.all.iter().any(|node| !node["positions"].is_null());
-    if nodes.all.iter().all(|node| node["variants"].is_null()) {
-        nodes.all.iter_mut().filter_map(Value::as_object_mut).for_each(|it| _ = it.remove("forms"));
-    }
-    if nodes.has_any { Value::from(nodes.all).to_string() } else { Shape::PLAIN.into() }
-}
-
-struct Nodes<'a> {
-    definitions: &'a Map<String, Value>,
-    notes: &'a Notes,
-    all: Vec<Value>,
-    /// By the text of a schema.
-    indexes: BTreeMap<String, usize>,
-    has_any: bool,
-}
-
-fn list(value: &Value) -> &[Value] {
-    value.as_array().map_or(&[], Vec::as_slice)
-}
-
-fn definition_name(schema: &Value) -> Option<&str> {
-    schema["$ref"].as_str()?.rsplit('/').next()
-}
-
-/// Leaves out what goes without saying, since every checkpoint has the shapes.
-fn short_tag(tag: &Value) -> Value {
-    let is_usual =
-        |key: &str, it: &Value| it.is_null() || key == "names" && *it == json!([tag["code"]]);
-    let parts = tag.as_object().into_iter().flatten().filter(|(key, it)| !is_usual(key, it));
-    parts.map(|(key, it)| (key.clone(), it.clone())).collect()
-}
-
-/// The values that fit all these schemas, unless those are of any type.
-fn forms(parts: &[&Value]) -> Option<Vec<Value>> {
-    let find = |name: &str| parts.iter().find_map(|it| it.get(name));
-    let kinds = find("type")?;
-    let kinds = kinds.as_array().map_or(std::slice::from_ref(kinds), Vec::as_slice);
-    let forms = kinds.iter().map(|kind| {
-        let mut form = json!({"kind": kind});
-        if kind == "integer" {
-            let format = find("format").and_then(Value::as_str).unwrap_or("");
-            let bits = format.trim_start_matches(char::is_alphabetic).parse().unwrap_or(64);
-            let is_signed = !format.starts_with('u');
-            let count = 2f64.powi(bits - i32::from(is_signed));
-            form["min"] = json!(if is_signed { -count } else { 0.0 });
-            form["max"] = json!(count - 1.0);
-        } else if kind == "array" {
-            (form["min"], form["max"]) = (json!(find("minItems")), json!(find("maxItems")));
-        } else if kind == "string" {
-            let conditions = ["format", "pattern", "maxLength"].map(find);
-            if conditions.iter().any(Option::is_some) {
-                form["condition"] = json!(conditions).to_string().into();
-            }
-            let only = find("const").map(|it| json!([it])).or_else(|| find("enum").cloned());
-            form["only"] = only.unwrap_or_else(|| json!([]));
-        }
-        form
+/// The same for a function's arguments. Their own names are no reason for a shape, and what stands in
+/// for a missing one is the function's affair.
+pub fn arguments_shape(names: &[&str], types: Vec<Type>) -> String {
+    let mut nodes = Nodes::default();
+    nodes.add(|nodes, node| {
+        let members = names.iter().zip(types).map(|(name, ty)| named(&[name], nodes.index(ty)));
+        node.records.push(Record { members: members.collect(), ..Record::default() });
     });
-    Some(forms.collect())
+    // A field is compared with its bytes, which shows what these would lose.
+    let may_lose = |node: &Node| node.float_bits.is_some() || node.is_set;
+    let is_needed = nodes.all[1..].iter().any(|node| has_meaning(node) || may_lose(node));
+    nodes.finish(is_needed)
 }
 
-impl<'a> Nodes<'a> {
-    /// What a note has in the place of this schema, if any.
-    fn outline(&self, schema: &'a Value) -> &'a Value {
-        self.notes.on(schema, "outline").next().unwrap_or(schema)
+fn has_meaning(node: &Node) -> bool {
+    node.title.is_some() || node.is_signed.is_some() || !node.positions.is_empty()
+}
+
+#[derive(Default)]
+struct Nodes {
+    all: Vec<Node>,
+    indexes: BTreeMap<TypeId, usize>,
+    /// The types that share the node which is being described.
+    sharing: Vec<TypeId>,
+}
+
+impl Nodes {
+    fn finish(mut self, is_needed: bool) -> String {
+        if !is_needed {
+            return Shape::PLAIN.into();
+        }
+        if self.all.iter().all(|node| node.variants.is_empty()) {
+            self.all.iter_mut().for_each(|node| node.forms.clear());
+        }
+        self.all[0].is_declared = true;
+        Shape(self.all).to_text()
     }
 
-    fn tags(&self, parts: &[&Value]) -> Vec<&'a Value> {
-        parts.iter().flat_map(|part| self.notes.on(part, "tags")).flat_map(list).collect()
-    }
-
-    fn index(&mut self, schema: &'a Value) -> usize {
-        let schema = self.outline(schema);
-        let (at, text) = (self.all.len(), schema.to_string());
-        if let Some(known) = self.indexes.get(&text) {
+    fn index(&mut self, ty: Type) -> usize {
+        if let Some(known) = self.indexes.get(&ty.id) {
             return *known;
         }
-        self.indexes.insert(text, at);
-        self.all.push(Value::Null);
-        let (mut node, mut records) = (json!({}), Vec::new());
-        if let Some(title) = definition_name(schema) {
-            node["title"] = title.into();
-        }
-        if schema["x-type"].is_string() && schema["x-type"] != node["title"] {
-            node["type_name"] = schema["x-type"].clone();
-        }
-        let alternatives = self.alternatives(schema, &[]);
-        let (all_parts, mut tags) = (alternatives.concat(), Vec::new());
-        for tag in self.tags(&all_parts) {
-            if !tags.contains(&tag) {
-                tags.push(tag);
-            }
-        }
-        if !tags.is_empty() {
-            (node["tags"], self.has_any) = (tags.into_iter().map(short_tag).collect(), true);
-        }
-        if let Some(forms) = Option::<Vec<_>>::from_iter(alternatives.iter().map(|it| forms(it))) {
-            node["forms"] = forms.concat().into();
-        }
-        for parts in alternatives {
-            for part in &parts {
-                let patterns = part["patternProperties"].as_object().into_iter().flatten();
-                let values = patterns.map(|(_, it)| it).chain([&part["additionalProperties"]]);
-                let others = [("items", &part["items"]), ("keys", &part["x-keys"])];
-                self.has_any |= part["x-keys"]["x-type"].is_string();
-                for (name, inner) in values.map(|it| ("values", it)).chain(others) {
-                    if inner.is_object() {
-                        node[name] = self.index(inner).into();
-                    }
-                }
-                self.describe_reading(part, &mut node);
-                if let Some(items) = part["prefixItems"].as_array() {
-                    node["positions"] = items.iter().map(|item| self.index(item)).collect();
-                    let default = |item| self.notes.on(item, "default").next();
-                    let defaults = Vec::from_iter(items.iter().map(default));
-                    if defaults.iter().any(Option::is_some) {
-                        (node["defaults"], self.has_any) = (json!(defaults), true);
-                    }
-                }
-            }
-            records.extend(self.record(&parts));
-        }
-        if !node["untagged"].is_null() {
-            node["has_all_tags"] = true.into();
-        } else {
-            for part in all_parts {
-                if let Some(at) = ["float", "double"].iter().position(|it| part["format"] == *it) {
-                    node["float_bits"] = (32 << at).into();
-                }
-                if part["uniqueItems"] == true {
-                    node["is_set"] = true.into();
-                }
-            }
-        }
-        if !records.is_empty() {
-            node["records"] = records.into();
-        }
+        self.indexes.insert(ty.id, self.all.len());
+        let outer = std::mem::take(&mut self.sharing);
+        let at = self.add(|nodes, node| nodes.describe(ty, node));
+        self.sharing = outer;
+        at
+    }
+
+    fn add(&mut self, describe: impl FnOnce(&mut Self, &mut Node)) -> usize {
+        let (at, mut node) = (self.all.len(), Node::default());
+        self.all.push(Node::default());
+        describe(self, &mut node);
         self.all[at] = node;
         at
     }
 
-    fn describe_reading(&mut self, schema: &'a Value, node: &mut Value) {
-        let variants = list(&schema["anyOf"]).iter().filter(|it| it.get("title").is_some());
-        let titles = variants.clone().map(|it| it["title"].clone());
-        let variants = Value::from_iter(variants.map(|it| self.index(it)));
-        let is_signed = ["uint128", "int128"].iter().position(|it| schema["format"] == *it);
-        let found = [
-            ("names", schema.get("x-variants").cloned()),
-            (
-                "observed",
-                schema.get("x-observed").or(self.notes.on(schema, "observed").next()).cloned(),
-            ),
-            ("definition", schema.get("x-definition").cloned()),
-            ("untagged", Some(titles.collect()).filter(|it| !list(it).is_empty())),
-            ("variants", Some(variants).filter(|it| !list(it).is_empty())),
-            ("is_signed", is_signed.map(|it| (it == 1).into())),
-        ];
-        for (name, value) in found {
-            if let Some(value) = value {
-                (node[name], self.has_any) = (value, true);
+    fn describe(&mut self, ty: Type, node: &mut Node) {
+        if self.sharing.contains(&ty.id) {
+            return;
+        }
+        let kind = (ty.kind)();
+        match kind {
+            _ if node.title.is_some() => {}
+            Kind::Struct(_) | Kind::Enum(_) | Kind::Converted(_) | Kind::Opaque => {
+                node.title = Some(short_name(ty));
+            }
+            Kind::Fixed { .. } => node.type_name = Some(short_name(ty)),
+            _ => {}
+        }
+        self.sharing.push(ty.id);
+        self.describe_kind(ty, kind, node);
+        self.sharing.pop();
+    }
+
+    fn describe_kind(&mut self, ty: Type, kind: Kind, node: &mut Node) {
+        match kind {
+            Kind::Unit => node.forms.push(form("null")),
+            Kind::Bool => node.forms.push(form("boolean")),
+            Kind::Text => node.forms.push(form("string")),
+            Kind::Integer { bits, is_signed } => {
+                let count = 2.0 * (1u128 << (bits - 1 - u32::from(is_signed))) as f64;
+                let min = if is_signed { -count } else { 0.0 };
+                node.forms.push(Form { min: Some(min), max: Some(count - 1.0), ..form("integer") });
+                node.is_signed = (bits == 128).then_some(is_signed);
+            }
+            Kind::Float { bits } => {
+                node.forms.push(form("number"));
+                node.float_bits = Some(bits);
+            }
+            Kind::Fixed { is_text, .. } => {
+                let kind = if is_text { "string" } else { "any" };
+                node.forms.push(Form { condition: Some(short_name(ty)), ..form(kind) });
+            }
+            Kind::Opaque => {
+                node.forms.push(Form { condition: Some(short_name(ty)), ..form("any") });
+                node.is_opaque = true;
+            }
+            Kind::Pointer(content) => self.describe(content, node),
+            Kind::Option(content) => {
+                node.forms.push(form("null"));
+                self.describe(content, node);
+            }
+            Kind::List(item) | Kind::Set(item) => {
+                node.forms.push(form("array"));
+                (node.items, node.is_set) = (Some(self.index(item)), matches!(kind, Kind::Set(_)));
+            }
+            Kind::Array(item, len) => {
+                node.forms.push(list_form(len, len));
+                node.items = Some(self.index(item));
+            }
+            Kind::Tuple(parts) => {
+                let parts = parts.into_iter().map(|it| ("", it));
+                self.describe_body(&Body::plain(Style::Tuple, parts), node);
+            }
+            Kind::Map(key, value) => {
+                node.forms.push(form("object"));
+                (node.keys, node.values) = (Some(self.index(key)), Some(self.index(value)));
+            }
+            Kind::Struct(body) => {
+                // MessagePack has an empty list for a unit struct.
+                node.forms.extend((body.style == Style::Unit).then(|| list_form(0, 0)));
+                self.describe_body(&body, node);
+            }
+            Kind::Enum(variants) => {
+                let read = variants.iter().filter(|it| !it.names.read.is_empty());
+                read.for_each(|variant| self.describe_variant(variant, node));
+            }
+            Kind::Converted(conversion) => self.describe_conversion(ty, conversion, node),
+        }
+    }
+
+    fn describe_conversion(&mut self, ty: Type, conversion: Conversion, node: &mut Node) {
+        let first = node.forms.len();
+        self.describe_kind(ty, *conversion.source, node);
+        for form in node.forms[first..].iter_mut().filter(|_| conversion.can_fail) {
+            form.condition.get_or_insert_with(|| "try_from".into());
+        }
+        let is_number = node.forms[first..].iter().any(|it| it.kind == "integer");
+        for (name, sample) in conversion.variants {
+            match sample.and_then(|it| it().json) {
+                Some(value) => node.names.push((name.into(), value)),
+                // Nothing says which numbers stand for this variant.
+                None => node.is_opaque |= is_number,
             }
         }
     }
 
-    /// Each way in which a value can fit `schema`, as the schemas that it then fits all at once.
-    fn alternatives(&self, schema: &'a Value, inside: &[&str]) -> Vec<Vec<&'a Value>> {
-        let (schema, mut choices) = (self.outline(schema), Vec::new());
-        let name = definition_name(schema);
-        if let Some((name, target)) = name.and_then(|name| self.definitions.get_key_value(name))
-            && !inside.contains(&&name[..])
-        {
-            choices.push(self.alternatives(target, &[inside, &[name]].concat()));
+    fn describe_body(&mut self, body: &Body, node: &mut Node) {
+        match (body.style, body.content()) {
+            (Style::Named, _) => return self.describe_record(body, node),
+            (_, Some(content)) => self.describe(content, node),
+            (Style::Tuple, _) => {
+                node.positions = body.stored().map(|it| self.index(it.ty)).collect();
+                let defaults = Vec::from_iter(body.stored().map(|it| default_of(it, node).0));
+                let required = defaults.iter().filter(|it| it.is_none()).count();
+                node.forms.push(list_form(required, defaults.len()));
+                node.defaults = if required < defaults.len() { defaults } else { Vec::new() };
+            }
+            _ => node.forms.push(form("null")),
         }
-        choices.extend(list(&schema["allOf"]).iter().map(|it| self.alternatives(it, inside)));
-        for union in [list(&schema["anyOf"]), list(&schema["oneOf"])] {
-            choices.push(union.iter().flat_map(|it| self.alternatives(it, inside)).collect());
+        for member in body.members.iter().filter(|it| it.presence == Presence::Never) {
+            let default = default_of(member, node).0;
+            node.unstored.extend(default);
         }
-        choices.iter().filter(|it| !it.is_empty()).fold(vec![vec![schema]], |ways, choice| {
-            ways.iter().flat_map(|way| choice.iter().map(|it| [&way[..], it].concat())).collect()
-        })
     }
 
-    fn record(&mut self, parts: &[&'a Value]) -> Option<Value> {
-        let (mut record, mut members, tags) = (json!({}), Vec::new(), self.tags(parts));
-        let names_of_variant = |key: &Value, name: &Value| {
-            let tag = tags.iter().find(|it| it["key"] == *key && list(&it["names"]).contains(name));
-            tag.map(|it| &it["names"])
-        };
-        let aliases = |names: Option<&Value>, name: &Value| {
-            let others = names.into_iter().flat_map(list).filter(|it| *it != name);
-            Some(Value::from_iter(others.cloned())).filter(|it| !list(it).is_empty())
-        };
-        for part in parts {
-            for (name, schema) in part["properties"].as_object().into_iter().flatten() {
-                if schema["const"].is_string() {
-                    record["tag"] = json!([name, schema["const"]]);
-                    let names = names_of_variant(&json!(name), &schema["const"]);
-                    if let Some(aliases) = aliases(names, &schema["const"]) {
-                        record["tag_aliases"] = aliases;
-                    }
-                    continue;
-                }
-                let mut member = json!({"name": name, "node": self.index(schema)});
-                let notes = self.notes;
-                let noted = |part| notes.on(schema, part).next();
-                if let Some(code) = noted("code").filter(|code| *code != name) {
-                    member["code"] = code.clone();
-                }
-                let names = noted("names").or_else(|| names_of_variant(&Value::Null, &json!(name)));
-                if let Some(aliases) = aliases(names, &json!(name)) {
-                    member["aliases"] = aliases;
-                }
-                let types = list(&schema["anyOf"]).iter().map(|it| &it["type"]);
-                let is_option = types.chain(list(&schema["type"])).any(|it| it == "null");
-                if list(&part["required"]).iter().any(|it| it == name) {
-                    member["is_required"] = true.into();
-                } else if is_option || noted("default").or(schema.get("default")).is_some() {
-                    let in_schema = || rmp_serde::to_vec(&schema["default"]).ok().into();
-                    member["default"] = noted("default").cloned().unwrap_or_else(in_schema);
-                    member["is_omitted"] = schema.get("x-omitted").is_some().into();
-                    self.has_any = true;
-                }
-                let place = noted("code").and(noted("place")).and_then(Value::as_u64);
-                members.push((place, member));
-                for unstored in noted("unstored").into_iter().flat_map(list) {
-                    let node = self.index(&Value::Null);
-                    let member = json!({"name": "", "code": unstored[0], "node": node, "default": unstored[1]});
-                    members.push((Some(u64::MAX), member));
-                }
-            }
+    fn describe_record(&mut self, body: &Body, node: &mut Node) {
+        let with = |presence| body.members.iter().filter(move |it| it.presence == presence);
+        let own = body.stored().filter(|it| it.presence != Presence::Flattened);
+        let mut records = vec![Record {
+            members: own.chain(with(Presence::Never)).map(|it| self.member(it, node)).collect(),
+            reads_lists: with(Presence::Flattened).count() == 0,
+            refuses_other_members: body.denies_unknown,
+            ..Record::default()
+        }];
+        for member in with(Presence::Flattened) {
+            let mut inner = Node::default();
+            self.describe(member.ty, &mut inner);
+            records = flatten(records, inner, node);
         }
-        (!members.is_empty()).then(|| {
-            if members.iter().all(|(place, _)| place.is_some()) && record["tag"].is_null() {
-                record["reads_lists"] = true.into();
+        node.forms.push(form("object"));
+        node.records.extend(records);
+    }
+
+    fn member(&mut self, member: &Member, owner: &mut Node) -> shape::Member {
+        let names = if member.presence == Presence::Never { &[""] } else { &member.names.read[..] };
+        let (default, stored_default) = default_of(member, owner);
+        let default = default.or_else(|| may_be_absent(&(member.ty.kind)()).then(|| NIL.into()));
+        shape::Member {
+            code: Some(member.names.code).filter(|code| *code != names[0]).map(Into::into),
+            is_required: default.is_none(),
+            is_omitted: member.presence == Presence::Sometimes,
+            default,
+            stored_default,
+            ..named(names, self.index(member.ty))
+        }
+    }
+
+    fn describe_variant(&mut self, Variant { names, tagging, body }: &Variant, node: &mut Node) {
+        let index = |nodes: &mut Self| nodes.add(|nodes, node| nodes.describe_body(body, node));
+        let holding = |nodes: &mut Self, names: &[&str]| {
+            let at = match (body.style, body.content()) {
+                (Style::Unit, _) => return Vec::new(),
+                (_, Some(content)) if body.stored().count() == 1 => nodes.index(content),
+                _ => index(nodes),
+            };
+            vec![shape::Member { is_required: true, ..named(names, at) }]
+        };
+        let tagged = |key: &str| Record {
+            tag: Some((key.into(), names.read[0].into())),
+            tag_aliases: names.read[1..].iter().map(|it| (*it).into()).collect(),
+            ..Record::default()
+        };
+        let key = match *tagging {
+            Tagging::Untagged => {
+                node.untagged.push(names.code.into());
+                node.variants.push(index(self));
+                node.has_all_tags = true;
+                let mut inner = Node::default();
+                self.describe_body(body, &mut inner);
+                return merge_alternative(inner, node);
             }
-            members.sort_by_key(|(place, _)| *place);
-            record["members"] = members.into_iter().map(|(_, member)| member).collect();
-            if parts.iter().any(|it| it["additionalProperties"] == false) {
-                record["refuses_other_members"] = true.into();
+            Tagging::External => {
+                let members = holding(self, &names.read);
+                if members.is_empty() {
+                    let only = names.read.iter().map(|it| (*it).into()).collect();
+                    node.forms.push(Form { only, ..form("string") });
+                } else {
+                    node.forms.push(form("object"));
+                    node.records.push(Record { members, ..Record::default() });
+                }
+                None
             }
-            record
-        })
+            Tagging::Adjacent { tag, content } => {
+                node.records.push(Record { members: holding(self, &[content]), ..tagged(tag) });
+                Some(tag)
+            }
+            Tagging::Internal { tag } => {
+                let mut inner = Node::default();
+                self.describe_body(body, &mut inner);
+                let content = body.content().map(|it| self.index(it));
+                let records = flatten(vec![Record { content, ..tagged(tag) }], inner, node);
+                node.records.extend(records);
+                Some(tag)
+            }
+        };
+        node.forms.extend(key.map(|_| form("object")));
+        let other_names = names.read.iter().filter(|_| names.read != [names.code]);
+        node.tags.push(Tag {
+            code: names.code.into(),
+            names: other_names.map(|it| (*it).into()).collect(),
+            key: key.map(Into::into),
+        });
+    }
+}
+
+const NIL: [u8; 1] = [0xc0];
+
+/// The name of a type without its modules.
+fn short_name(ty: Type) -> String {
+    let words = ty.name.split_inclusive(['<', '>', ',', '(', '[']);
+    words.filter_map(|word| word.rsplit("::").next()).collect()
+}
+
+fn form(kind: &str) -> Form {
+    Form { kind: kind.into(), ..Form::default() }
+}
+
+fn list_form(min: usize, max: usize) -> Form {
+    Form { min: Some(min as f64), max: Some(max as f64), ..form("array") }
+}
+
+fn named(names: &[&str], node: usize) -> shape::Member {
+    let aliases = names[1..].iter().map(|it| (*it).into()).collect();
+    shape::Member { name: names[0].into(), aliases, node, ..shape::Member::default() }
+}
+
+/// Whether serde may read a missing member of this kind as `None`.
+fn may_be_absent(kind: &Kind) -> bool {
+    match kind {
+        Kind::Option(_) | Kind::Opaque => true,
+        Kind::Pointer(content) => may_be_absent(&(content.kind)()),
+        Kind::Struct(body) if body.style == Style::Transparent => {
+            body.content().is_some_and(|it| may_be_absent(&(it.kind)()))
+        }
+        Kind::Converted(conversion) => may_be_absent(&conversion.source),
+        _ => false,
+    }
+}
+
+/// A member's default with the parts that it has in JSON, and as it is stored if that differs. One that
+/// cannot be stored cannot be compared either, which makes its `owner` opaque.
+fn default_of(member: &Member, owner: &mut Node) -> (Option<Vec<u8>>, Option<Vec<u8>>) {
+    let Some(sample) = member.default.map(|it| it()) else { return (None, None) };
+    owner.is_opaque |= sample.stored.is_none();
+    match sample.json.and_then(|json| rmp_serde::to_vec(&json).ok()) {
+        Some(as_json) => (Some(as_json.clone()), sample.stored.filter(|it| *it != as_json)),
+        None => (sample.stored, None),
+    }
+}
+
+/// The records that result if each of `outer` also has the members of `inner`. All else that `inner` says
+/// about the same map goes to `node`.
+fn flatten(outer: Vec<Record>, mut inner: Node, node: &mut Node) -> Vec<Record> {
+    // `None` and a unit variant add no members.
+    if inner.records.is_empty() || inner.forms.iter().any(|it| it.kind != "object") {
+        inner.records.push(Record::default());
+    }
+    // A node has room for one untagged enum and one map, and a record for one tag.
+    let has_tag = |records: &[Record]| records.iter().any(|it| it.tag.is_some());
+    node.is_opaque |= inner.is_opaque
+        || has_tag(&outer) && has_tag(&inner.records)
+        || !inner.variants.is_empty() && !node.variants.is_empty()
+        || node.values.zip(inner.values).is_some_and(|(ours, its)| ours != its);
+    (node.keys, node.values) = (inner.keys.or(node.keys), inner.values.or(node.values));
+    node.tags.append(&mut inner.tags);
+    node.unstored.append(&mut inner.unstored);
+    node.untagged.append(&mut inner.untagged);
+    node.variants.append(&mut inner.variants);
+    let joined = |outer: &Record, inner: &Record| Record {
+        tag: outer.tag.clone().or_else(|| inner.tag.clone()),
+        tag_aliases: [&outer.tag_aliases[..], &inner.tag_aliases].concat(),
+        members: [&outer.members[..], &inner.members].concat(),
+        refuses_other_members: outer.refuses_other_members || inner.refuses_other_members,
+        ..outer.clone()
+    };
+    outer.iter().flat_map(|outer| inner.records.iter().map(move |it| joined(outer, it))).collect()
+}
+
+/// Adds an untagged variant to the node of its enum, so that the enum can be compared with another kind
+/// of type. Two untagged enums are compared variant by variant.
+fn merge_alternative(mut variant: Node, node: &mut Node) {
+    node.forms.append(&mut variant.forms);
+    node.tags.append(&mut variant.tags);
+    node.records.append(&mut variant.records);
+    node.items = variant.items.or(node.items);
+    (node.keys, node.values) = (variant.keys.or(node.keys), variant.values.or(node.values));
+    if !variant.positions.is_empty() {
+        (node.positions, node.defaults) = (variant.positions, variant.defaults);
+    }
+    if node.names.is_empty() {
+        node.names = variant.names;
     }
 }

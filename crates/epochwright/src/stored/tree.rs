@@ -37,7 +37,6 @@ impl Tree {
                 Token::Text(text) => Self::Scalar(text.into()),
                 Token::Bytes(bytes) => Self::Scalar(bytes.into()),
                 Token::Wrapper(_) => return,
-                Token::Type(_) => return,
                 Token::Member(name) | Token::Skipped(name) => {
                     if let Self::Struct(members) = parent {
                         members.push((name, None));

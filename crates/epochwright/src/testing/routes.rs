@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Kit, Outcome};
 use crate::Functions;
-use crate::route::Route;
+use crate::route::{Route, Unchecked};
 
 pub struct Queue<'kit> {
     pub(super) kit: &'kit Kit,
@@ -18,6 +18,8 @@ pub struct Immediate<'kit>(pub(super) Queue<'kit>);
 
 impl<'kit> Route for Queue<'kit> {
     type Reply<T> = Queued<'kit, T>;
+    type Arguments = Unchecked;
+    type Result = Unchecked;
 
     fn call<E: Functions, T>(&self, function: usize, arguments: &[u8]) -> Queued<'kit, T> {
         let function = E::DECLARATIONS[function].name;
@@ -27,6 +29,8 @@ impl<'kit> Route for Queue<'kit> {
 
 impl Route for Immediate<'_> {
     type Reply<T> = Outcome<T>;
+    type Arguments = Unchecked;
+    type Result = Unchecked;
 
     fn call<E: Functions, T: DeserializeOwned + 'static>(
         &self,

@@ -920,7 +920,7 @@ fn a_purge_erases_an_earlier_value_only_if_it_has_been_replaced() {
     assert_eq!(cluster.get(), "7");
 }
 
-/// An application whose fields have this shape. That of an early build is empty.
+/// An application whose fields and functions have this shape. That of an early build is empty.
 struct WithShape(Application, String);
 
 fn without_shapes(application: Application) -> WithShape {
@@ -929,6 +929,10 @@ fn without_shapes(application: Application) -> WithShape {
 
 impl epochwright_engine::Application for WithShape {
     fn shape(&self, _: &str, _: epochwright_engine::FieldId) -> &str {
+        &self.1
+    }
+
+    fn arguments_shape(&self, _: epochwright_engine::FunctionId) -> &str {
         &self.1
     }
 
@@ -945,7 +949,7 @@ impl epochwright_engine::Application for WithShape {
     }
 
     fn check_arguments(&self, _: epochwright_engine::FunctionId, _: &[u8]) -> Result<(), String> {
-        unreachable!()
+        Ok(())
     }
 
     fn invoke(
@@ -1024,9 +1028,8 @@ numbered_key!(Stage: New Paid);
 numbered_key!(LongerStage: New Paid Held);
 numbered_key!(ShiftedStage: New Held Paid);
 
-/// It has no schema.
-#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-struct Opaque(u8);
+#[value]
+struct Count(u8);
 
 #[test]
 fn an_enum_keeps_its_numbers_wherever_it_is() {
@@ -1046,8 +1049,8 @@ fn an_enum_keeps_its_numbers_wherever_it_is() {
         }};
     }
     check!(r#"{"1":0}"#, BTreeMap<T, u8>);
-    check!("[[0,1]]", Vec<(Opaque, T)>);
-    check!(r#"{"1":0}"#, BTreeMap<T, Opaque>);
+    check!("[[0,1]]", Vec<(Count, T)>);
+    check!(r#"{"1":0}"#, BTreeMap<T, Count>);
     check!(r#"[{"0":{"1":0}}]"#, It, type It = Vec<BTreeMap<u8, BTreeMap<T, u8>>>;);
     check!(
         r#"{"1":0}"#,
@@ -1090,7 +1093,7 @@ fn an_enum_keeps_its_numbers_wherever_it_is() {
 
     assert!(!is_accepted!(r#"{"-1":1}"#, BTreeMap<i128, u8> => BTreeMap<u128, u8>));
     assert!(is_accepted!(r#"{"1":1}"#, BTreeMap<i128, u8> => BTreeMap<u128, u8>));
-    assert!(!is_accepted!("[1,-1]", (Opaque, i128) => (Opaque, u128)));
+    assert!(!is_accepted!("[1,-1]", (Count, i128) => (Count, u128)));
 }
 
 #[test]
@@ -1105,7 +1108,7 @@ fn wrapped_types_and_members_that_read_a_list_keep_their_places() {
     assert!(!is_accepted!("[1,2]", (Option<Row>, Option<Seat>) => (Option<Seat>, Option<Row>)));
     assert!(!is_accepted!("[[1],[2]]", (Vec<Row>, Vec<Seat>) => (Vec<Seat>, Vec<Row>)));
     assert!(!is_accepted!(r#"{"1":2}"#, BTreeMap<Row, Seat> => BTreeMap<Seat, Row>));
-    assert!(!is_accepted!("[1,2]", (Opaque, u8) => (u8, Opaque)));
+    assert!(!is_accepted!("[1,2]", (Count, u8) => (u8, Count)));
     assert!(is_accepted!("[1,2]", (Row, Seat) => (Option<Row>, Option<Seat>)));
 
     #[value]
@@ -1365,317 +1368,23 @@ fn a_result_that_is_only_for_clients_is_answered_as_plain_json() {
     assert_eq!(cluster.call("set", "{}"), "null");
 }
 
-/// Declares items with serde's own macros, and without `#[value]`.
-macro_rules! plain {
-    ($($item:item)+) => {$(
-        #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-        $item
-    )+};
-}
-
-macro_rules! plain_numbered {
-    ($name:ident: $($variant:ident $(= $number:literal)?),+) => {
-        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-        #[serde(into = "u16", try_from = "u16")]
-        enum $name { $($variant $(= $number)?),+ }
-
-        impl From<$name> for u16 {
-            fn from(state: $name) -> Self {
-                state as Self
-            }
-        }
-
-        impl TryFrom<u16> for $name {
-            type Error = &'static str;
-
-            fn try_from(number: u16) -> Result<Self, Self::Error> {
-                [$(Self::$variant),+].into_iter().find(|it| it.clone() as u16 == number).ok_or("no")
-            }
-        }
-    };
-}
-
-plain_numbered!(PlainStage: New, Paid);
-plain_numbered!(PlainLonger: New, Paid, Held);
-plain_numbered!(PlainShifted: New, Held, Paid);
-
-/// A version that stores the type `T` of these plain items.
-macro_rules! storing {
-    ($version:expr, $($item:item)+) => {{
-        plain!($($item)+);
-        version!(Purse() { it: Option<T> }).with_version($version)
-    }};
-}
-
-/// The shape of the type `T` of these items. It takes far less time to compile than an entity type.
-macro_rules! shape_of {
-    ($($item:item)+) => {{
-        #[allow(unused_imports)]
-        use epochwright::glue::{WithDebug as _, WithoutDebug as _, outline::WithObservation as _};
-        $($item)+
-        let probe = &epochwright::glue::Probe::<T>::NEW;
-        epochwright::glue::shape(|_| probe.observed(serde_json::json!({}), |it| probe.printed(it)))
-    }};
-}
-
-/// Whether a version of the `new` shape may take over a value of the `old` one.
-fn compare(value: &str, old: &str, new: &str) -> Result<(), String> {
-    let any = |version| version!(Purse() { it: serde_json::Value }).with_version(version);
-    let history = SchemaHistory::default().with(&WithShape(any("1"), old.into()));
-    let check = SchemaCheck::new(Arc::new(WithShape(any("2"), new.into())), &history);
-    let mut stored = Cluster::new(any("1"), value).stored.into_iter();
-    stored.try_for_each(|(key, value)| check.check(&key, &value)).map_err(|it| it.to_string())
-}
-
-#[test]
-#[rustfmt::skip]
-fn an_enum_inside_a_plain_type_keeps_its_numbers() {
-    macro_rules! check {
-        ($value:expr, $($item:item)+) => {{
-            let old = shape_of!(type S = PlainStage; plain! { $($item)+ });
-            let new = shape_of!(type S = PlainShifted; plain! { $($item)+ });
-            let error = compare($value, &old, &new).unwrap_err();
-            assert!(error.contains("would be read as `Held`"), "{error}");
-        }};
-    }
-    check!("1", struct T(S););
-    check!("[[0,1],1]", struct T((u8, u8), S););
-    check!(r#"{"a":"","b":[1]}"#, struct T { a: String, b: Vec<S> });
-    check!(r#"{"a":{"a":1}}"#, struct T { a: U } struct U { a: Option<S> });
-    check!(r#"{"a":{"1":"x"}}"#, struct T { a: BTreeMap<S, String> });
-    check!(r#"{"a":{"x":1}}"#, struct T { a: BTreeMap<String, S> });
-    check!(r#"{"a":1}"#, struct T { #[serde(default, skip_serializing_if = "Option::is_none")] a: Option<S> });
-    check!(r#"{"A":[{"B":1},"C"]}"#, enum T { A(Box<T>, Box<T>), B(S), C });
-    check!(r#"{"t":"B","a":1}"#, #[serde(tag = "t")] enum T { A { a: u8 }, B { a: S } });
-    check!(r#"{"t":"B","c":1}"#, #[serde(tag = "t", content = "c")] enum T { A, B(S) });
-    check!(r#"{"a":1,"b":1}"#, struct T { a: u8, #[serde(flatten)] u: U } struct U { b: S });
-    check!(r#"{"a":1,"b":1}"#, struct T { a: u8, #[serde(flatten)] u: BTreeMap<String, S> });
-    check!(r#"{"a":1,"t":"B","b":1}"#,
-        struct T { a: u8, #[serde(flatten)] u: U } #[serde(tag = "t")] enum U { A, B { b: S } });
-    check!(r#"{"at":{"V4":[1,2,3,4]},"for":{"secs":1,"nanos":0},"a":1}"#,
-        struct T { at: std::net::IpAddr, r#for: std::time::Duration, a: S });
-
-    // One that is marked `#[value]` panics on a number that it lacks.
-    Cluster::new(storing!("1", struct T(Stage);), "1")
-        .upgrade(storing!("2", struct T(LongerStage);))
-        .refuse(storing!("3", struct T(ShiftedStage);), "would be read as `Held`");
-    // A type may gain the mark or lose it.
-    let mut cluster = Cluster::new(version!(Purse() { it: Option<PlainStage> }), "1");
-    cluster.refuse(version!(Purse() { it: Option<ShiftedStage> }), "would be read as `Held`");
-    cluster.upgrade(version!(Purse() { it: Option<Stage> }));
-    cluster.refuse(version!(Purse() { it: Option<PlainShifted> }), "would be read as `Held`");
-    cluster.upgrade(version!(Purse() { it: Option<PlainLonger> }));
-    Cluster::new(ringing!(ring(PlainStage), "1"), "1")
-        .refuse(ringing!(ring(PlainShifted), "2"), "would be read as `Held`");
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_plain_type_keeps_its_defaults_and_its_stored_names() {
-    fn five() -> u8 {
-        5
-    }
-    fn is_zero(number: &u8) -> bool {
-        *number == 0
-    }
-    fn is_five(number: &u8) -> bool {
-        *number == 5
-    }
-    let changed = "would change with its default";
-    Cluster::new(storing!("1", struct T { a: u8 }), r#"{"a":1}"#)
-        .upgrade(storing!("2", struct T { a: u8, #[serde(default)] b: u8 }))
-        .upgrade(storing!("3", struct T { c: Option<u8>, #[serde(default)] b: u16, a: u32 }))
-        .refuse(storing!("4", struct T { a: u8, #[serde(default = "five")] b: u8 }), changed);
-    Cluster::new(storing!("1", struct T(u8, u8);), "[1,2]")
-        .upgrade(storing!("2", struct T(u8, u8, #[serde(default)] u8);))
-        .refuse(storing!("3", struct T(u8, u8, #[serde(default = "five")] u8);), changed);
-    Cluster::new(storing!("1", struct T { #[serde(default, skip_serializing_if = "is_zero")] b: u8 }), "{}")
-        .refuse(storing!("2", struct T { #[serde(default = "five", skip_serializing_if = "is_five")] b: u8 }), changed);
-
-    Cluster::new(storing!("1", struct T { #[serde(flatten)] u: U } struct U { #[serde(default, skip_serializing_if = "is_zero")] b: u8 }), "{}")
-        .refuse(storing!("2", struct T { #[serde(default = "five", skip_serializing_if = "is_five")] b: u8 }), changed);
-
-    Cluster::new(storing!("1", enum T { #[serde(rename = "1")] Paid, #[serde(rename = "2")] Void }), r#""1""#)
-        .upgrade(storing!("2", enum T { New, #[serde(rename = "1")] Paid, #[serde(rename = "2")] Void }))
-        .refuse(storing!("3", enum T { #[serde(rename = "2")] Paid, #[serde(rename = "1")] Void }), "from `Paid` to `Void`");
-    Cluster::new(storing!("1", struct T { row: u8, seat: u8 }), r#"{"row":1,"seat":2}"#)
-        .upgrade(storing!("2", struct T { seat: u8, #[serde(alias = "row")] line: u8 }))
-        .upgrade(storing!("3", struct T { seat: u8, row: u8 }))
-        .refuse(storing!("4", struct T { #[serde(rename = "seat")] row: u8, #[serde(rename = "row")] seat: u8 }), "`row` would be read as `seat`");
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_plain_type_that_shows_nothing_needs_a_declaration() {
-    macro_rules! check {
-        ($value:expr, $($item:item)+) => {{
-            $($item)+
-            let version = |it: &str| version!(Purse() { it: Option<T> }).with_version(it);
-            let first = epochwright_engine::Application::version(&version("1")).to_owned();
-            Cluster::new(version("1"), "null").upgrade(version("2"));
-            let mut cluster = Cluster::new(version("1"), $value);
-            cluster.refuse(version("2"), "cannot be compared");
-            cluster.upgrade(version("2").same_types_as(&first)).upgrade(version("1"));
-        }};
-    }
-    check!("1", #[derive(Clone, serde::Serialize, serde::Deserialize)] struct T(Stage););
-    check!("1", plain! { #[serde(untagged)] enum T { A(u8), B(String) } });
-    check!("5000", plain_numbered!(T: New = 0, Held = 1, Paid = 5000););
-}
-
-#[test]
-#[rustfmt::skip]
-fn ordinary_plain_types_need_no_declaration() {
-    use std::net::{IpAddr, SocketAddr};
-    use std::num::NonZeroU32;
-    use std::time::{Duration, SystemTime};
-
-    macro_rules! check {
-        (@$more:tt, $value:expr, $($item:item)+) => {{
-            let shape = shape_of!($(#[derive(serde::Serialize, serde::Deserialize)] #[derive $more] $item)+);
-            compare($value, &shape, &shape).unwrap();
-        }};
-        ($value:expr, $($item:item)+) => {{
-            check!(@(), $value, $($item)+);
-            check!(@(Debug), $value, $($item)+);
-        }};
-    }
-    check!(r#"[-1,1,1.5,"x",true,null,7,1,[1,2],[1]]"#,
-        struct T(i8, u64, f32, char, bool, (), u128, NonZeroU32, [u8; 2], BTreeSet<u8>););
-    check!(r#"[{"V4":[1,2,3,4]},{"V4":[[1,2,3,4],5]},{"secs":1,"nanos":2},{"secs_since_epoch":1,"nanos_since_epoch":2}]"#,
-        struct T(IpAddr, SocketAddr, Duration, SystemTime););
-    check!(r#"{"a":{"x":[1]},"b":{"Ok":1},"c":null,"d":{"start":1,"end":2}}"#,
-        struct T { a: serde_json::Value, b: Result<u8, String>, c: U, d: std::ops::Range<u8> } struct U;);
-    check!(r#"{"a":[{"a":[],"b":{}}],"b":{"x":{"a":[],"b":{}}}}"#,
-        #[serde(deny_unknown_fields)] struct T { a: Vec<T>, b: BTreeMap<String, T>, #[serde(default)] c: U }
-        #[derive(Default)] struct U { #[serde(skip_serializing_if = "Option::is_none")] d: Option<u8> });
-    check!(r#"{"a":{"A":"B"},"b":{"1":{"x":1}}}"#,
-        struct T { a: BTreeMap<U, U>, b: BTreeMap<u8, BTreeMap<String, f64>> }
-        #[derive(PartialEq, Eq, PartialOrd, Ord)] enum U { A, B });
-    check!(r#"{"t":"a","u":"B","v":{"t":"other"}}"#,
-        #[serde(tag = "t", rename_all = "snake_case")]
-        enum T { A { u: U, v: Box<T> }, B(V), Other }
-        enum U { A(u8), B } struct V { a: u8 });
-    check!(r#"{"t":"B","c":[1,2]}"#,
-        #[serde(tag = "t", content = "c")] enum T { A { a: u8 }, B(u8, u8), C, D(Option<u8>) });
-    check!(r#"{"a":[1],"b":"x","c":0,"e":1}"#,
-        #[derive(Default)] #[serde(default)] struct T {
-            #[serde(skip_serializing_if = "Vec::is_empty")] a: Vec<u8>,
-            #[serde(skip_serializing_if = "String::is_empty")] b: String,
-            c: u8,
-            #[serde(skip)] _d: u8,
-            #[serde(flatten)] rest: BTreeMap<String, serde_json::Value>,
-        });
-    check!(r#"{"a":"x@y","b":{},"c":"B"}"#,
-        struct T { a: Box<str>, b: U, c: V } struct U {} enum V { A {}, B, #[serde(other)] C });
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_member_that_checks_its_value_hides_nothing() {
-    macro_rules! check {
-        ($value:expr, $inner:ty, $is_valid:expr) => {{
-            #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-            #[serde(try_from = "Unchecked")]
-            struct Checked($inner);
-            type Unchecked = $inner;
-            impl TryFrom<$inner> for Checked {
-                type Error = &'static str;
-
-                fn try_from(value: $inner) -> Result<Self, Self::Error> {
-                    $is_valid(&value).then_some(Self(value)).ok_or("no")
-                }
-            }
-            let old = shape_of!(plain! { struct T { a: Checked, b: PlainStage } });
-            let new = shape_of!(plain! { struct T { a: Checked, b: PlainShifted } });
-            let value = format!(r#"{{"a":{},"b":1}}"#, $value);
-            compare(&value, &old, &old).unwrap();
-            assert!(compare(&value, &old, &new).unwrap_err().contains("would be read as `Held`"));
-        }};
-    }
-    check!(r#""EUR""#, String, |code: &String| code.len() == 3);
-    check!("1999", u16, |year: &u16| *year >= 1900);
-    check!("[1,2,3]", Vec<u8>, |parts: &Vec<u8>| parts.len() == 3);
-}
-
-#[test]
-fn plain_flags_keep_their_bits_and_have_a_short_shape() {
-    macro_rules! flags {
-        ($names:expr) => {{
-            shape_of!(
-                #[derive(serde::Serialize, serde::Deserialize)]
-                struct T(u16);
-                impl std::fmt::Debug for T {
-                    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-                        let set = $names.char_indices().filter(|(bit, _)| self.0 >> bit & 1 == 1);
-                        write!(out, "T({})", Vec::from_iter(set.map(|it| it.1.to_string())).join(" | "))
-                    }
-                }
-            )
-        }};
-    }
-    let old = flags!("ABCDEFGHIJ");
-    assert!(old.len() < 200, "{old}");
-    compare("5", &old, &flags!("ABCDEFGHJI")).unwrap();
-    assert!(compare("5", &old, &flags!("ACBDEFGHIJ")).unwrap_err().contains("`C`"));
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_member_with_a_schema_of_its_own_is_observed_too() {
-    assert!(!may_redefine!(r#"{"a":[1]}"#,
-        struct T { #[schemars(with = "Vec<u16>")] a: Vec<PlainStage> } =>
-        struct T { #[schemars(with = "Vec<u16>")] a: Vec<PlainShifted> }));
-    assert!(may_redefine!(r#"{"a":[1]}"#,
-        struct T { #[schemars(with = "Vec<u16>")] a: Vec<PlainStage> } =>
-        struct T { #[schemars(with = "Vec<u16>")] a: Vec<PlainLonger> }));
-}
-
-#[test]
-fn a_numbered_variant_keeps_its_content() {
-    macro_rules! paid_first {
-        ($is_by_card:expr) => {{
-            #[value]
-            #[serde(into = "u8", from = "u8")]
-            enum T {
-                New,
-                Paid(bool),
-            }
-            const ALL: [T; 3] = [T::New, T::Paid($is_by_card), T::Paid(!$is_by_card)];
-            impl From<T> for u8 {
-                fn from(state: T) -> Self {
-                    ALL.iter().position(|it| *it == state).unwrap() as Self
-                }
-            }
-            impl From<u8> for T {
-                fn from(number: u8) -> Self {
-                    ALL[usize::from(number)].clone()
-                }
-            }
-            version!(Purse() { it: Option<T> })
-        }};
-    }
-    Cluster::new(paid_first!(true), "1")
-        .refuse(paid_first!(false).with_version("2"), "would be read as `Paid(false)`");
-}
-
 #[test]
 #[rustfmt::skip]
 fn data_without_shapes_needs_a_declaration_of_the_same_types() {
     macro_rules! marked {
-        (#[$($mark:tt)+]) => {{
-            #[$($mark)+]
+        () => {{
+            #[value]
             #[serde(into = "u8", from = "u8")]
             enum S { Paid }
             impl From<S> for u8 { fn from(_: S) -> Self { 0 } }
             impl From<u8> for S { fn from(_: u8) -> Self { Self::Paid } }
-            #[$($mark)+]
+            #[value]
             struct T { s: S, #[serde(default, skip_serializing_if = "Vec::is_empty")] tags: Vec<u8> }
             version!(Purse() { it: Option<T> })
         }};
     }
-    let old = || marked!(#[derive(Clone, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]);
-    let new = || marked!(#[value]);
+    let old = || marked!();
+    let new = || marked!();
     let mut cluster = Cluster::new(old(), r#"{"s":0}"#);
     cluster.history = SchemaHistory::default().with(&without_shapes(old()));
     let first = cluster.history.last_version().unwrap();
@@ -1683,203 +1392,5 @@ fn data_without_shapes_needs_a_declaration_of_the_same_types() {
     cluster.upgrade(new().same_types_as(&format!("{first:016x}")));
 }
 
-#[test]
-#[rustfmt::skip]
-fn a_plain_type_keeps_the_default_of_a_skipped_member() {
-    fn five() -> u8 {
-        5
-    }
-    let mut cluster = Cluster::new(storing!("1", struct T { #[serde(skip)] _a: u8 }), "{}");
-    let first = cluster.history.last_version().unwrap();
-    let changed = || storing!("2", struct T { #[serde(skip, default = "five")] _a: u8 });
-    cluster.refuse(changed(), "`T._a` is not stored, and was 0");
-    cluster.upgrade(changed().same_types_as(&format!("{first:016x}")));
-
-    macro_rules! check {
-        ($value:expr, $($item:item)+) => {{
-            let old = shape_of!(const USUAL: u8 = 0; fn usual() -> u8 { USUAL } plain! { $($item)+ });
-            let new = shape_of!(const USUAL: u8 = 5; fn usual() -> u8 { USUAL } plain! { $($item)+ });
-            compare($value, &old, &old).unwrap();
-            assert!(compare($value, &old, &new).unwrap_err().contains("is not stored"));
-        }};
-    }
-    check!(r#"{"a":[{"b":""}]}"#,
-        struct T { a: Vec<U> } struct U { b: String, #[serde(skip, default = "usual")] _c: u8 });
-    check!("[1,2]", struct T(u8, #[allow(dead_code)] #[serde(skip, default = "usual")] u8, u8););
-    check!(r#"{"t":"B"}"#, #[serde(tag = "t")] enum T { A { _c: u8 }, B { #[serde(skip, default = "usual")] _c: u8 } });
-    check!("1", #[serde(transparent)] struct T { a: u8, #[serde(skip, default = "usual")] _c: u8 });
-    fn always(_: &u8) -> bool {
-        true
-    }
-    check!("{}", struct T { #[serde(flatten)] u: U }
-        struct U { #[serde(rename = "z", default = "usual", skip_serializing_if = "always")] b: u8 });
-
-    let old = shape_of!(plain! { struct T { a: u8, #[serde(skip)] _b: u8, c: U } struct U {} });
-    let renamed = shape_of!(type T = V; plain! { struct V { a: u8, #[serde(skip, default = "five")] _b: u8, c: U } struct U {} });
-    let stored = shape_of!(plain! { struct T { a: u8, #[serde(default = "five")] _b: u8, c: U } struct U {} });
-    let grown = shape_of!(plain! {
-        struct T { #[serde(skip)] _d: char, a: u16, #[serde(skip)] _b: u32, c: U } struct U { e: Option<u8> } });
-    let results = [renamed, stored, grown].map(|new| compare(r#"{"a":1,"c":{}}"#, &old, &new).is_ok());
-    assert_eq!(results, [false, false, true]);
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_stored_member_is_not_taken_for_a_skipped_one() {
-    macro_rules! check {
-        ($($item:item)+) => {{
-            let old = shape_of!(plain! { $($item)+ });
-            assert!(!old.contains("constants"), "{old}");
-        }};
-    }
-    check!(#[serde(rename_all = "snake_case")] enum T { One, Sum(Box<T>, Box<T>) });
-    check!(#[serde(rename_all = "camelCase")] struct T { its_kind: U } enum U { Only });
-    check!(enum T { At(std::net::Ipv4Addr, u128, char) });
-}
-
-#[test]
-#[rustfmt::skip]
-fn the_types_inside_a_plain_type_keep_their_places() {
-    #[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-    struct Row(u8);
-    #[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-    #[serde(transparent)]
-    struct Seat(u8);
-    macro_rules! check {
-        ($value:expr, $($item:item)+) => {{
-            let old = shape_of!(type A = Row; type B = Seat; $(#[derive(serde::Serialize, serde::Deserialize)] $item)+);
-            let new = shape_of!(type A = Seat; type B = Row; $(#[derive(serde::Serialize, serde::Deserialize)] $item)+);
-            let bare = shape_of!(type A = Row; type B = u16; $(#[derive(serde::Serialize, serde::Deserialize)] $item)+);
-            assert!(compare($value, &old, &new).unwrap_err().contains("has changed its place"));
-            compare($value, &old, &bare).unwrap();
-        }};
-    }
-    check!("[1,2]", struct T(A, B););
-    check!(r#"{"a":[[1,[2]]]}"#, struct T { a: Vec<(Option<A>, Vec<B>)> });
-    check!(r#"{"n":0,"a":[1,2]}"#, struct T { n: u8, #[serde(flatten)] u: U } struct U { a: (A, B) });
-    check!(r#"{"At":[1,2]}"#, enum T { Nowhere, At(A, B) });
-    check!(r#"{"t":"At","c":[1,2]}"#, #[serde(tag = "t", content = "c")] enum T { At(A, B) });
-    check!(r#"{"1":2}"#, struct T(BTreeMap<A, B>););
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_plain_type_is_observed_wherever_a_marked_one_has_it() {
-    macro_rules! check {
-        ($value:expr, $($item:item)+) => {{
-            let shape = |outline: fn(&mut schemars::SchemaGenerator) -> serde_json::Value| epochwright::glue::shape(outline);
-            macro_rules! with {
-                ($stage:ty) => {{
-                    #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
-                    struct P { #[schemars(with = "u16")] s: $stage }
-                    $(#[value] $item)+
-                    shape(<T as epochwright::glue::outline::Outlined>::outline)
-                }};
-            }
-            let old = with!(PlainStage);
-            compare($value, &old, &with!(PlainLonger)).unwrap();
-            assert!(compare($value, &old, &with!(PlainShifted)).unwrap_err().contains("`Held`"));
-        }};
-    }
-    check!(r#"{"s":1}"#, struct T { #[serde(flatten)] p: P });
-    check!(r#"{"t":"B","s":1}"#, #[serde(tag = "t")] enum T { A, B(P) });
-    check!(r#"{"g":{"it":{"s":1}}}"#, struct T { g: G<P> } struct G<X> { it: X });
-    check!(r#"{"p":{"s":1}}"#, struct T { #[serde(deserialize_with = "serde::Deserialize::deserialize")] p: P });
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_marked_type_that_is_observed_needs_no_declaration() {
-    #[value] #[serde(into = "u16", from = "u16")] enum Code { Large }
-    impl From<Code> for u16 { fn from(_: Code) -> Self { 5000 } }
-    impl From<u16> for Code { fn from(number: u16) -> Self { assert_eq!(number, 5000); Self::Large } }
-    #[value] enum Open { Known(u8), #[serde(other)] Other }
-    #[value] struct Pair<X>(X, Open);
-    #[value] struct T { pair: Pair<Code>, #[serde(deserialize_with = "serde::Deserialize::deserialize")] open: Open }
-    let shape = epochwright::glue::shape(<T as epochwright::glue::outline::Outlined>::outline);
-    assert!(!shape.contains("is_opaque"), "{shape}");
-}
-
-/// A known issue: see journal/bugs/L24.md.
-#[test]
-#[should_panic = "it was accepted"]
-#[rustfmt::skip]
-fn a_type_without_debug_or_source_keeps_the_default_of_a_skipped_member() {
-    macro_rules! with_default {
-        ($default:literal) => {{
-            fn usual() -> u8 { $default }
-            shape_of!(#[derive(serde::Serialize, serde::Deserialize)] struct T { #[serde(skip, default = "usual")] _a: u8 })
-        }};
-    }
-    assert!(compare("{}", &with_default!(0), &with_default!(5)).is_err(), "it was accepted");
-}
-
-/// A known issue: see journal/bugs/L24.md.
-#[test]
-#[should_panic = "it was accepted"]
-#[rustfmt::skip]
-fn a_type_whose_text_omits_a_skipped_member_keeps_its_default() {
-    macro_rules! with_default {
-        ($default:literal) => {{
-            fn usual() -> u8 { $default }
-            shape_of!(
-                #[derive(serde::Serialize, serde::Deserialize)] struct T { #[serde(skip, default = "usual")] _a: u8 }
-                impl std::fmt::Debug for T {
-                    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result { out.write_str("T") }
-                })
-        }};
-    }
-    assert!(compare("{}", &with_default!(0), &with_default!(5)).is_err(), "it was accepted");
-}
-
-/// A known issue: see journal/bugs/L24.md.
-#[test]
-#[should_panic = "it was accepted"]
-#[rustfmt::skip]
-fn a_type_without_debug_keeps_its_defaults_as_it_is_marked() {
-    fn five() -> u8 { 5 }
-    let old = shape_of!(#[derive(serde::Serialize, serde::Deserialize)] struct T { #[serde(skip)] _a: u8 });
-    #[value] struct T { #[serde(skip, default = "five")] _a: u8 }
-    let new = epochwright::glue::shape(<T as epochwright::glue::outline::Outlined>::outline);
-    assert!(compare("{}", &old, &new).is_err(), "it was accepted");
-}
-
-/// A known issue: see journal/bugs/L24.md.
-#[test]
-#[should_panic = "it was accepted"]
-#[rustfmt::skip]
-fn the_types_in_a_result_keep_their_places() {
-    plain! { struct Row(u8); struct Seat(u8); }
-    let (old, new) = (shape_of!(type T = Result<Row, Seat>;), shape_of!(type T = Result<Seat, Row>;));
-    assert!(compare(r#"{"Ok":1}"#, &old, &new).is_err(), "it was accepted");
-}
-
-#[test]
-#[rustfmt::skip]
-fn a_struct_that_is_always_printed_alike_may_grow() {
-    macro_rules! check {
-        ($($item:item)+) => {{
-            let old = shape_of!(plain! { $($item)+ #[derive(Default)] #[serde(rename_all = "camelCase")] struct U {
-                #[serde(skip_serializing_if = "Option::is_none")] gift_note: Option<u8> } });
-            let new = shape_of!(plain! { $($item)+ #[derive(Default)] #[serde(rename_all = "camelCase")] struct U {
-                #[serde(skip_serializing_if = "Option::is_none")] due_day: Option<u8>,
-                #[serde(skip_serializing_if = "Option::is_none")] gift_note: Option<u8>, #[serde(skip)] _seen: (u8, u8) } });
-            compare(r#"{"a":1}"#, &old, &new).unwrap();
-        }};
-    }
-    check!(struct T { a: u8, #[serde(flatten)] u: U });
-    check!(struct T { a: u8, #[serde(skip)] _u: Box<U> });
-
-    // Its type is also stored, so only the text of the whole shows the default.
-    macro_rules! with_default {
-        ($cents:literal, $list:expr) => {{
-            plain! { struct U { cents: u8, list: Vec<u8> } }
-            fn usual() -> U { U { cents: $cents, list: $list.into() } }
-            shape_of!(plain! { struct T { price: Option<U>, #[serde(skip, default = "usual")] _fee: U } })
-        }};
-    }
-    let old = with_default!(0, [1, 2]);
-    for new in [with_default!(5, [1, 2]), with_default!(0, [1, 3, 2]), with_default!(0, [1])] {
-        assert!(compare("{}", &old, &new).unwrap_err().contains("is not stored"));
-    }
-}
+// It uses the macros above.
+mod declarations;
