@@ -241,7 +241,7 @@ impl Scope for Adder {
         0
     }
 
-    fn now(&self) -> u64 {
+    fn now(&mut self) -> u64 {
         0
     }
 

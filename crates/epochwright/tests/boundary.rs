@@ -164,7 +164,7 @@ impl Scope for Notes {
         self.lines.iter().filter(|line| line.starts_with("write")).count() as u32
     }
 
-    fn now(&self) -> u64 {
+    fn now(&mut self) -> u64 {
         0
     }
 

@@ -76,7 +76,7 @@ impl Scope for Fixture {
         0
     }
 
-    fn now(&self) -> u64 {
+    fn now(&mut self) -> u64 {
         0
     }
 

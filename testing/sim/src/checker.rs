@@ -108,7 +108,7 @@ impl Checker {
             }
             (Answer::NotFound | Answer::Unfinished, None)
             | (
-                Answer::Shed | Answer::Overloaded(_) | Answer::ShortOfMemory | Answer::TopicBlocked,
+                Answer::Shed | Answer::Overloaded(_) | Answer::ShortOfMemory | Answer::TopicBlocked | Answer::TimeStandsStill,
                 Some(_),
             )
             | (Answer::SendAgain | Answer::Quarantined, _) => {}

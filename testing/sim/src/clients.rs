@@ -145,6 +145,7 @@ impl World {
                 Answer::Overloaded(_) => "replies: overloaded",
                 Answer::ShortOfMemory => "replies: short of memory",
                 Answer::TopicBlocked => "replies: topic blocked",
+                Answer::TimeStandsStill => "replies: time stands still",
                 Answer::OtherVersion => "replies: other version",
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
@@ -158,6 +159,7 @@ impl World {
             let dropped = [
                 Answer::Shed,
                 Answer::TopicBlocked,
+                Answer::TimeStandsStill,
                 Answer::ShortOfMemory,
                 Answer::SendAgain,
                 Answer::Quarantined,

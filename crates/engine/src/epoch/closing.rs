@@ -75,7 +75,11 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
             attempt.status = Status::Shed;
         }
         let Transaction { order, request, history, .. } = attempt.transaction;
-        if order.is_timer() {
+        if cx.runner.time_stands_still
+            && matches!(&attempt.status, Status::Finished(Err(abort)) if abort.needs_time())
+        {
+            attempt.refuse(Answer::TimeStandsStill);
+        } else if order.is_timer() {
             report_if_failed(epoch, attempt, &mut outbox, cx);
         } else if is_free
             && let Status::Finished(Err(abort)) = &attempt.status

@@ -233,8 +233,9 @@ pub trait Scope {
     /// running entity, and fields that were read before must be read again.
     fn revision(&self) -> u32;
 
-    /// The epoch's time, in microseconds since 1970.
-    fn now(&self) -> u64;
+    /// The epoch's time, in microseconds since 1970. While that stands still, this drops the
+    /// transaction without effect, whatever the function goes on to do, and its client gets `retry`.
+    fn now(&mut self) -> u64;
 
     /// The next of a sequence of random numbers that every replay repeats.
     fn random(&mut self) -> u64;
@@ -276,6 +277,9 @@ pub struct Abort {
 
 pub(crate) const OUT_OF_STACK: (&str, &str) = ("too_deep", "a function ran out of stack");
 
+/// Undoes a transaction that needs the time while that stands still. It is never a reply.
+const NEEDS_TIME: (&str, &str) = ("unavailable", "the cluster's time stands still");
+
 impl Abort {
     /// The abort of a function that has reached its limit on stack or recursion, even if it caught
     /// the error.
@@ -289,6 +293,10 @@ impl Abort {
         Self { code: OUT_OF_STACK.0.into(), message: OUT_OF_STACK.1.into() }
     }
 
+    pub(crate) fn needs_time(&self) -> bool {
+        (&*self.code, &*self.message) == NEEDS_TIME
+    }
+
     pub(crate) fn is_out_of_stack(&self) -> bool {
         (&*self.code, &*self.message) == OUT_OF_STACK
     }
@@ -297,6 +305,10 @@ impl Abort {
 impl Stop {
     pub fn out_of_stack() -> Self {
         Self::Abort(Box::new(Abort::out_of_stack()))
+    }
+
+    pub(crate) fn needs_time() -> Self {
+        Self::abort(NEEDS_TIME.0, NEEDS_TIME.1)
     }
 
     pub fn abort(code: impl Into<String>, message: impl Into<String>) -> Self {

@@ -61,6 +61,9 @@ pub enum Answer<'a> {
     /// It was dropped without effect. A gateway of another version let it in, and the workers'
     /// version lacks the function, or does not take those arguments.
     OtherVersion,
+    /// It was dropped without effect, because it reads the time or sets a timer, and the cluster's
+    /// time stands still.
+    TimeStandsStill,
 }
 
 /// The code of a call that hung or killed workers.

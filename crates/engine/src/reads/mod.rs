@@ -239,7 +239,8 @@ impl Reads {
             Err(_) => return self.postpone(read),
         }
         let snapshot = read.snapshot.unwrap_or(present);
-        let mut run = cx.runner.with(snapshot.stamp, &mut self.guesses, |runner| {
+        let time = (snapshot.stamp, snapshot.time_stands_still);
+        let mut run = cx.runner.with(time, &mut self.guesses, |runner| {
             read.run(
                 mode,
                 runner,
@@ -273,6 +274,9 @@ impl Reads {
                 if cx.runner.is_for_other_version(&read.transaction, &abort) =>
             {
                 self.answer(read.waiter, &Answer::OtherVersion);
+            }
+            (Step::Finish, Some(Err(abort))) if snapshot.time_stands_still && abort.needs_time() => {
+                self.answer(read.waiter, &Answer::TimeStandsStill);
             }
             (Step::Finish, Some(Err(abort))) => {
                 let (code, message) = (&*abort.code, &*abort.message);
@@ -426,7 +430,8 @@ impl Reads {
         directives: Directives,
         cx: &mut Context,
     ) -> (Vec<(GatewayId, Bytes)>, usize) {
-        self.present = Some((Snapshot { epoch, stamp }, directives));
+        let time_stands_still = cx.runner.time_stands_still;
+        self.present = Some((Snapshot { epoch, stamp, time_stands_still }, directives));
         self.wanted[1] = std::mem::take(&mut self.wanted[0]);
         if !self.is_busy() {
             return (Vec::new(), 0);

@@ -18,6 +18,7 @@ use crate::{Epoch, Span, Stamp, limits};
 pub(super) struct Snapshot {
     pub(super) epoch: Epoch,
     pub(super) stamp: Stamp,
+    pub(super) time_stands_still: bool,
 }
 
 pub(super) struct Read {

@@ -110,6 +110,7 @@ impl Backoff {
 pub(super) struct Blind<'a> {
     pub(super) accesses: &'a mut Accesses,
     pub(super) stamp: Stamp,
+    pub(super) time_stands_still: bool,
     pub(super) request: RequestHash,
     /// The hash of its key.
     pub(super) entity: u64,
@@ -183,7 +184,10 @@ impl Scope for Blind<'_> {
         0
     }
 
-    fn now(&self) -> u64 {
+    fn now(&mut self) -> u64 {
+        if self.time_stands_still {
+            self.accesses.give_up();
+        }
         self.stamp.time
     }
 

@@ -47,12 +47,14 @@ pub(super) fn check(
     trace: &[u8],
     row: &Row,
 ) -> Checked {
+    let time_stands_still = runner.time_stands_still;
     let Runner { application, catalog, monitor, decoded, stamp, stack_factor, .. } = runner;
     let mut check = Check {
         application: &**application,
         catalog,
         decoded,
         stamp: *stamp,
+        time_stands_still,
         stack_factor: *stack_factor,
         key,
         request,
@@ -85,6 +87,7 @@ struct Check<'a> {
     catalog: &'a Catalog,
     decoded: &'a mut DecodedFields,
     stamp: Stamp,
+    time_stands_still: bool,
     stack_factor: usize,
     key: &'a EntityKey,
     request: RequestHash,
@@ -250,7 +253,7 @@ impl Scope for Check<'_> {
         time: u64,
         call: Invocation<'_>,
     ) -> Result<(), Stop> {
-        Scheduled::new((self.catalog, self.key, self.stamp.time), name, time, call)?.store(self)
+        Scheduled::new((self.catalog, self.key, self.now()), name, time, call)?.store(self)
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
@@ -296,7 +299,10 @@ impl Scope for Check<'_> {
         self.copy.revision
     }
 
-    fn now(&self) -> u64 {
+    fn now(&mut self) -> u64 {
+        if self.time_stands_still {
+            self.exit(&Err(Stop::needs_time()));
+        }
         self.stamp.time
     }
 

@@ -355,12 +355,12 @@ impl Execution<'_, '_> {
     }
 
     fn run_blind(&mut self, callee: usize, invocation: Invocation) {
-        let Runner { ref mut blind, stamp, stack_factor, .. } = *self.runner;
+        let Runner { ref mut blind, stamp, time_stands_still, stack_factor, .. } = *self.runner;
         let (request, entity) = (self.request, self.run.touches.key(callee).hash());
         let accesses = &mut self.run.touches[callee].accesses;
         match blind.get_mut(usize::from(invocation.function.0)).filter(|_| self.stop.is_none()) {
             Some(backoff) => {
-                let scope = Blind { accesses, stamp, request, entity, draws: 0, stack_factor };
+                let scope = Blind { accesses, stamp, time_stands_still, request, entity, draws: 0, stack_factor };
                 backoff.run_blind(self.application, invocation, scope);
             }
             None => accesses.give_up(),

@@ -57,6 +57,9 @@ pub struct EpochInput {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepSummary {
     pub(crate) stamp: Option<Stamp>,
+    /// Each worker sets this in the merged summary.
+    #[serde(skip)]
+    pub(crate) time_stands_still: bool,
     /// New calls were sent to their roots.
     pub(crate) has_new_calls: bool,
     /// Some worker would not know a repeat, so new calls must wait a step for the check of their IDs.
@@ -90,8 +93,14 @@ pub struct StepSummary {
 
 impl StepSummary {
     /// Moves the epoch's time forward to `time`, on every worker alike, after the first step.
-    pub fn advance_time(&mut self, time: u64) {
-        self.stamp.iter_mut().for_each(|stamp| stamp.time = stamp.time.max(time));
+    ///
+    /// Without a time it stands still: no timer starts, and a transaction that reads the time or sets a
+    /// timer is shed. The plan records both, so a replay need not know.
+    pub fn set_time(&mut self, time: Option<u64>) {
+        self.time_stands_still = time.is_none();
+        if let Some((stamp, time)) = self.stamp.as_mut().zip(time) {
+            stamp.time = stamp.time.max(time);
+        }
     }
 
     /// Order and grouping do not matter, but each worker's summary must be merged exactly once.

@@ -384,7 +384,7 @@ impl Scope for Serial<'_> {
         self.revision
     }
 
-    fn now(&self) -> u64 {
+    fn now(&mut self) -> u64 {
         self.stamp.time
     }
 

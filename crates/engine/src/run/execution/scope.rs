@@ -130,7 +130,8 @@ impl Scope for Execution<'_, '_> {
         time: u64,
         call: Invocation<'_>,
     ) -> Result<(), Stop> {
-        let context = (&self.runner.catalog, self.run.touches.key(self.current), self.now());
+        let now = self.now();
+        let context = (&self.runner.catalog, self.run.touches.key(self.current), now);
         Scheduled::new(context, name, time, call)?.store(self)
     }
 
@@ -196,7 +197,10 @@ impl Scope for Execution<'_, '_> {
         self.run.touches[self.current].copy.as_ref().map_or(0, |copy| copy.revision)
     }
 
-    fn now(&self) -> u64 {
+    fn now(&mut self) -> u64 {
+        if self.runner.time_stands_still {
+            self.fail(Stop::needs_time());
+        }
         self.runner.stamp.time
     }
 
