@@ -15,7 +15,6 @@ class Bug:
 BUGS = [
     Bug("L10", "own-kafka-trusts-an-old-disk.py"),
     Bug("L10", "broker-goes-back-with-its-memory.py"),
-    Bug("W9", "store-shares-the-one-wrong-clock.py"),
     Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
     Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
     Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),

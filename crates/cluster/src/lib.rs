@@ -17,6 +17,7 @@ mod exchange;
 mod health;
 mod messages;
 pub mod overload;
+pub mod time;
 mod tuning;
 pub mod worker;
 

@@ -95,6 +95,7 @@ impl Readers {
             previous: self.whole.last_hash(),
             checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),
             metadata: self.whole.metadata(epoch),
+            time: self.whole.time(),
             ..Cut::default()
         })
     }
@@ -316,5 +317,5 @@ fn a_checkpoint_keeps_the_number_of_machines() {
     log.append(&ControlRecord::View(next_view(None, (0..3).map(member).collect(), 4, SECRET)));
     log.view(&["a"]);
     log.trim_at(&ControlRecord::decode(&log.announcement(2).encode()).unwrap());
-    assert_eq!(log.trimmed.machines(), 3);
+    assert_eq!(log.trimmed.time().machines, 3);
 }

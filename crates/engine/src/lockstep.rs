@@ -16,6 +16,7 @@ const TIMER_BUDGET: Duration = Duration::from_millis(2);
 #[derive(Clone, Debug, Default)]
 pub struct Input {
     pub stamp: Stamp,
+    pub time_stands_still: bool,
     /// The records of each shard.
     pub shards: Vec<Vec<Batch>>,
     pub replay: Option<Plan>,
@@ -90,6 +91,7 @@ impl Lockstep {
             let (sent, mut reports) = (std::mem::take(&mut outboxes), Vec::new());
             let mut summary = StepSummary::default();
             sent.iter().for_each(|outbox| summary.merge(&outbox.summary));
+            summary.time_stands_still = input.time_stands_still && input.replay.is_none();
             let message_batches = sent.iter().flat_map(|outbox| &outbox.message_batches);
             self.sent_bytes +=
                 message_batches.map(|message_batch| message_batch.len()).sum::<usize>();

@@ -13,6 +13,8 @@ use epochwright_engine::{
 };
 
 const PARTITIONS: u32 = 32;
+/// From this seed on, the time stands still in every third epoch.
+const STANDSTILLS: u64 = 1 << 20;
 
 thread_local! {
     static RUNS: RefCell<Vec<TimerRun>> = const { RefCell::new(Vec::new()) };
@@ -75,7 +77,10 @@ fn run_and_check(seed: u64, cluster: &mut Lockstep) -> (Vec<(Input, u64)>, Vec<T
             is_audited = true;
         }
         let mut input = input(cluster.epoch, first, calls[first..].iter().map(|it| it.borrow()));
+        input.time_stands_still = seed >= STANDSTILLS && cluster.epoch % 3 == 2;
+        oracle.still_stamps.extend(input.time_stands_still.then_some(input.stamp));
         let reports = cluster.run(&input);
+        assert!(!input.time_stands_still || reports.iter().all(|it| it.stats.timers.started == 0));
         let frames = reports.iter().flat_map(|report| &report.replies);
         let replies = frames.flat_map(|(_, frame)| Reply::read_all(frame)).map(Result::unwrap);
         let (runs, mut serial) = (RUNS.take(), BTreeMap::new());
@@ -152,6 +157,18 @@ fn a_replay_runs_the_same_timers_on_other_workers_and_after_a_rollback_or_a_load
             assert_eq!(cluster.fingerprint(), first.fingerprint(), "seed {seed}");
             assert_eq!(next_timer(&cluster), None, "seed {seed}");
         }
+        RUNS.take();
+    }
+}
+
+#[test]
+fn nothing_uses_a_time_that_stands_still_and_a_replay_need_not_know_that_it_did() {
+    for seed in STANDSTILLS..STANDSTILLS + 100 {
+        let (mut first, mut second) = (random_cluster(seed, 1 + seed % 5), random_cluster(seed, 2));
+        for (input, digest) in run_and_check(seed, &mut first).0 {
+            assert_eq!(second.run(&input)[0].digest, digest, "seed {seed}");
+        }
+        assert_eq!(second.fingerprint(), first.fingerprint(), "seed {seed}");
         RUNS.take();
     }
 }

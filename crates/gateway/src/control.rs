@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use epochwright_cluster::time::Date;
 use epochwright_cluster::{ControlLog, ControlRecord, Member};
 use epochwright_engine::Epoch;
 use epochwright_log::{Log, LogError, Stream};
@@ -103,6 +104,16 @@ pub(crate) struct Status {
     max_epochs_to_finish: u32,
     pub(crate) busy_workers: f64,
     pub(crate) workers: Vec<WorkerStatus>,
+    /// The cluster's time, as in RFC 3339.
+    time: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) time_standstill: Option<Standstill>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Standstill {
+    code: &'static str,
+    message: String,
 }
 
 #[derive(Serialize)]
@@ -120,7 +131,12 @@ impl Status {
                 partitions: view.placement.owned_by(index).count(),
             })
         });
+        let (time, record) = (cut.map_or(0, |cut| cut.stamp.time), control.time());
+        let standstill = record.standstill.zip(record.advice(time));
         Self {
+            time: Date(time).to_string(),
+            time_standstill: standstill
+                .map(|(it, message)| Standstill { code: it.code(), message }),
             epoch: cut.map_or(0, |cut| cut.epoch),
             checkpoint_epoch: control.checkpoint().map_or(0, |checkpoint| checkpoint.epoch),
             view: control.view_number(),

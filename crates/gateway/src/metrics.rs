@@ -86,6 +86,11 @@ impl Metrics {
             ),
             ("view", "The number of the newest view", status.view),
             ("workers", "Workers that own partitions", status.workers.len() as u64),
+            (
+                "time_stands_still",
+                "1 while the cluster's time stands still; `status` says what to do",
+                status.time_standstill.is_some().into(),
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

@@ -35,6 +35,7 @@ pub mod scale;
 mod security;
 mod shrink;
 mod supervisor;
+mod time_watch;
 mod topology;
 mod tuning;
 pub mod up;

@@ -24,6 +24,13 @@ pub(crate) struct Status {
     pub partitions: usize,
     pub busy_workers: f64,
     pub workers: Vec<Owner>,
+    pub time_standstill: Option<Standstill>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Standstill {
+    pub code: String,
+    pub message: String,
 }
 
 #[derive(Deserialize)]

@@ -19,6 +19,7 @@ use crate::readiness::Check;
 use crate::requests::Requests;
 use crate::restore::{self, FinishRestore};
 use crate::supervisor::{ReplayRefused, Supervisor};
+use crate::time_watch::TimeWatch;
 use crate::topology::{Host, Topology};
 use crate::tuning::TUNING;
 use crate::worker_manager::WorkerManager;
@@ -188,6 +189,8 @@ fn run_once(
                 manifest.gateways.join(" or ")
             );
             let (restart, gateways) = (!args.no_restart, manifest.gateways.clone());
+            let status_client = topology.worker_factory.status_client().clone();
+            let _time_watch = TimeWatch::start(status_client, gateways.clone(), dir)?;
             let autoscaler = Autoscaler::within(args.workers);
             let worker_manager = WorkerManager::new(
                 topology.worker_factory,

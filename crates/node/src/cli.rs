@@ -48,6 +48,8 @@ enum Command<S: Subcommands> {
     Export(crate::export::Args),
     /// Make calls wait and the workers take a last checkpoint, so that they can be stopped
     Drain(crate::remote::ClusterArgs),
+    /// Confirm that the clocks are right, so that a cluster's time that stands still moves again
+    ConfirmTime(crate::confirm_time::Args),
     /// Remove deleted and overwritten data from a running cluster's log and store
     Purge(crate::purge::Args),
     /// Let a topic go on without the events that the log has lost
@@ -146,6 +148,7 @@ fn run<S: Subcommands>(
         Command::Export(args) => crate::export::run(args, application),
         Command::Upgrade(args) => crate::upgrade::run(args, &application),
         Command::Drain(args) => crate::upgrade::drain(args),
+        Command::ConfirmTime(args) => crate::confirm_time::run(args),
         Command::Purge(args) => crate::purge::run(args),
         Command::AcceptLoss(args) => crate::topics::accept_loss::run(args),
         Command::Backup(args) => crate::backup::run(args),

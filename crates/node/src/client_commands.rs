@@ -165,6 +165,7 @@ fn table(status: &Value) -> String {
     let mut lines = vec![
         format!("epoch       {}", status["epoch"]),
         format!("checkpoint  {}", status["checkpoint_epoch"]),
+        format!("time        {}", status["time"].as_str().unwrap_or_default()),
         format!("partitions  {}", status["partitions"]),
         format!("workers     {}", workers.len()),
     ];
@@ -174,5 +175,8 @@ fn table(status: &Value) -> String {
     }));
     let functions = status["functions"].as_array().map_or(&[][..], Vec::as_slice);
     lines.extend([String::new(), crate::function_table::render(functions)]);
+    if let Some(advice) = status["time_standstill"]["message"].as_str() {
+        lines.extend([String::new(), advice.into()]);
+    }
     lines.join("\n")
 }

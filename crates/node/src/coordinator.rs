@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
+use epochwright_cluster::time::{CarriedTime, LastSends};
 use epochwright_cluster::{ControlRecord, Heartbeat, HeartbeatAnswer};
 use epochwright_engine::Secret;
 use epochwright_link::{Links, SecurityArgs};
@@ -64,6 +65,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
 
 struct Shared {
     coordinator: Mutex<Coordinator>,
+    time: Mutex<CarriedTime>,
     started: Instant,
     links: Links,
     /// Notified when a worker reports that a peer is dead.
@@ -78,8 +80,13 @@ pub(crate) async fn serve(
     settings: Settings,
 ) -> anyhow::Result<()> {
     let coordinator = Mutex::new(Coordinator::new(settings));
-    let shared =
-        Arc::new(Shared { coordinator, started: Instant::now(), links, death: Notify::new() });
+    let shared = Arc::new(Shared {
+        coordinator,
+        time: Mutex::default(),
+        started: Instant::now(),
+        links,
+        death: Notify::new(),
+    });
     tokio::select! {
         result = follow(&shared, &*log, settings.partitions) => result,
         () = accept(&shared, listener) => Ok(()),
@@ -136,7 +143,7 @@ async fn accept(shared: &Arc<Shared>, listener: TcpListener) {
 async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
     let Ok(link) = shared.links.accept(socket).await else { return };
     let mut frames = Framed::new(link, LengthDelimitedCodec::new());
-    let mut last = None;
+    let (mut last, mut answers) = (None, LastSends::default());
     while let Ok(Some(Ok(frame))) =
         timeout(TUNING.network.heartbeat_idle_timeout, frames.next()).await
     {
@@ -144,14 +151,15 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
         let incarnation = heartbeat.member.incarnation;
         last = Some((incarnation, heartbeat.beat));
         let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);
+        let now = crate::now(shared.started.into_std());
+        let time = shared.time.lock().answer(heartbeat.time, &mut answers, now);
         let answer = {
             let mut coordinator = shared.coordinator.lock();
             coordinator.heartbeat(shared.started.elapsed(), heartbeat);
-            let clock = coordinator.read_clock(crate::now(shared.started.into_std()));
             HeartbeatAnswer {
                 wants_cpu_probe: coordinator.wants_cpu_probes(),
                 wants_large_test: coordinator.wants_large_test(incarnation),
-                clock,
+                time,
             }
         };
         if tells_of_death {

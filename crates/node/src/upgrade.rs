@@ -184,11 +184,11 @@ impl Cluster {
     }
 
     /// Waits for a new cut, because an older one may be left from an earlier drain that has lapsed.
-    async fn next_cut(&self, is_wanted: impl Fn(&Cut) -> bool) {
+    pub(crate) async fn next_cut(&self, is_wanted: impl Fn(&Cut) -> bool) -> Cut {
         let (mut control, known) = (self.control.clone(), self.last_epoch());
         let is_next = |cut: &Cut| cut.epoch > known && is_wanted(cut);
         let found = control.wait_for(|control| control.last_cut().is_some_and(is_next)).await;
-        found.expect("the follower never ends");
+        found.expect("the follower never ends").last_cut().expect("it was waited for").clone()
     }
 }
 

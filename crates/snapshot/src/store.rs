@@ -22,11 +22,6 @@ pub trait ObjectStore: Send + Sync + 'static {
 
     /// Succeeds also if there is no such object.
     async fn delete(&self, name: &str) -> Result<(), Error>;
-
-    /// When the object was stored, by the store's own clock, in microseconds since 1970.
-    async fn written_at(&self, _name: &str) -> Result<u64, Error> {
-        Err(Error::unavailable("this store has no clock"))
-    }
 }
 
 /// A non-empty byte range of an object.

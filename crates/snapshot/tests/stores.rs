@@ -88,21 +88,6 @@ async fn a_folder_conforms() {
 }
 
 #[tokio::test]
-async fn a_folder_tells_the_time() {
-    let folder = tempfile::tempdir().unwrap();
-    tells_the_time(&*connect(&folder.path().display().to_string())).await;
-}
-
-async fn tells_the_time(store: &dyn ObjectStore) {
-    let now = || std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
-    let before = now() - 2_000_000;
-    store.put("clock", "0".into()).await.unwrap();
-    let time = store.written_at("clock").await.unwrap();
-    assert!((before..=now()).contains(&time), "{time}");
-    store.delete("clock").await.unwrap();
-}
-
-#[tokio::test]
 async fn an_unreachable_bucket_is_unavailable_and_keeps_its_keys_to_itself() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "[default]\naws_access_key_id = hush\naws_secret_access_key = hush")
@@ -251,5 +236,4 @@ async fn ceph_conforms_also_with_a_dead_and_a_frozen_gateway() {
     ceph.kill("s3-1").unwrap();
     let address = address.replace('?', "/a/prefix?");
     conforms(&*connect(&address), &*connect(&address)).await;
-    tells_the_time(&*connect(&address)).await;
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use epochwright_cluster::{Cut, ViewNumber};
 use epochwright_engine::testing::OwnedCall;
-use epochwright_engine::{Answer, Call, Epoch};
+use epochwright_engine::{Answer, Call, Epoch, Stamp};
 use futures::future::join;
 
 use crate::log::Log;
@@ -22,7 +22,7 @@ use crate::{Run, scenario};
 pub(crate) const TRUE_CLOCK: u64 = 1 << 50;
 
 /// How much older than its calls an epoch's time may be, where all clocks are exact.
-const MAX_AGE: Duration = Duration::from_secs(1);
+pub(crate) const MAX_AGE: Duration = Duration::from_secs(1);
 
 /// An ID, with its encoded call and answer.
 pub(crate) type Outcome = (String, Vec<u8>, Vec<u8>);
@@ -34,9 +34,17 @@ pub(crate) struct Clocks {
     /// Those machines have made up half of a view, so the cluster's time may be behind.
     was_outnumbered: bool,
     /// They have made up half of the cluster, or of its first view, so its time may be anything.
-    may_have_misled: bool,
+    pub(crate) may_have_misled: bool,
+    /// A coordinator's monotonic clock has jumped.
+    pub(crate) has_jumped: bool,
+    /// By incarnation, since when each worker has had a carried time.
+    pub(crate) told: BTreeMap<u64, Duration>,
+    /// Those of the accepted epochs whose time stood still.
+    pub(crate) still_stamps: Vec<Stamp>,
     /// The machines of each view. Its workers go on until they have read the next one.
     pub(crate) hosts: BTreeMap<ViewNumber, BTreeSet<String>>,
+    /// The most machines that a view of this log has had. No run is long enough to forget one.
+    pub(crate) machines: usize,
     /// When the last worker began each epoch that has no cut yet.
     began: BTreeMap<(ViewNumber, Epoch), Duration>,
 }
@@ -86,7 +94,7 @@ impl World {
         let is_new = !log.cuts.contains_key(&epoch);
         if let Some(hosts) = clocks.hosts.get(&view).filter(|_| is_new) {
             let wrong = hosts.intersection(&clocks.wrong).count();
-            clocks.may_have_misled |= 2 * wrong > hosts.len().max(log.control.machines().into());
+            clocks.may_have_misled |= 2 * wrong > clocks.machines;
         }
     }
 
@@ -99,12 +107,15 @@ impl World {
         clocks.began.retain(|epoch, _| *epoch > (cut.view, cut.epoch));
         let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
         let now = self.scheduler.now();
-        let voters = hosts.len().max(log.control.machines().into());
-        let lacks_machines = hosts.len() < voters;
+        let voters = clocks.machines;
         let may_believe_the_rest = log.cuts.len() == 1;
         clocks.was_outnumbered |= 2 * wrong >= hosts.len();
         clocks.may_have_misled |=
             2 * wrong >= if may_believe_the_rest { hosts.len() } else { voters };
+        if cut.time.standstill.is_some() {
+            clocks.still_stamps.push(cut.stamp);
+            return self.check_standstill(&clocks, view, cut, began);
+        }
         if clocks.may_have_misled {
             return;
         }
@@ -124,9 +135,6 @@ impl World {
             log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, accepted_at)| *accepted_at);
         // Its last worker may have given it a call that had only just come.
         let earliest = earliest.max(began.saturating_sub(MAX_AGE));
-        // Workers that have just started take no input until they know the time, which is behind till then.
-        let may_be_in_doubt = lacks_machines && cut.inputs.is_empty();
-        let earliest = if may_be_in_doubt { Duration::ZERO } else { earliest };
         let [from, to] = [earliest, now].map(|at| TRUE_CLOCK + at.as_micros() as u64);
         if !(from..=to).contains(&cut.stamp.time) {
             self.fail(format!(

@@ -108,7 +108,11 @@ impl Checker {
             }
             (Answer::NotFound | Answer::Unfinished, None)
             | (
-                Answer::Shed | Answer::Overloaded(_) | Answer::ShortOfMemory | Answer::TopicBlocked | Answer::TimeStandsStill,
+                Answer::Shed
+                | Answer::Overloaded(_)
+                | Answer::ShortOfMemory
+                | Answer::TopicBlocked
+                | Answer::TimeStandsStill,
                 Some(_),
             )
             | (Answer::SendAgain | Answer::Quarantined, _) => {}

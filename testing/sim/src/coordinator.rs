@@ -5,14 +5,13 @@ use std::rc::Rc;
 
 use epochwright_cluster::ControlRecord;
 use epochwright_cluster::coordinator::{Coordinator, Reason, Settings};
-use epochwright_cluster::worker::{Now, ReceivedClock};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
-use crate::additions::TRUE_CLOCK;
 use crate::log::Stream;
 use crate::network::Node;
 use crate::scheduler::Scope;
+use crate::time::CoordinatorTime;
 use crate::worker::machine_of;
 use crate::world::World;
 
@@ -26,6 +25,7 @@ pub(crate) enum Received {
 pub(crate) struct Process {
     pub(crate) scope: Rc<Scope>,
     pub(crate) inbox: mpsc::UnboundedSender<Received>,
+    pub(crate) time: RefCell<CoordinatorTime>,
     node: Node,
     coordinator: RefCell<Coordinator>,
 }
@@ -43,7 +43,13 @@ impl World {
         };
         let (inbox, words) = mpsc::unbounded();
         let (node, coordinator) = (Node::Coordinator(index), Coordinator::new(settings).into());
-        let process = Rc::new(Process { scope: Rc::default(), inbox, node, coordinator });
+        let process = Rc::new(Process {
+            scope: Rc::default(),
+            inbox,
+            time: RefCell::default(),
+            node,
+            coordinator,
+        });
         let handles = || (Rc::clone(self), Rc::clone(&process));
         self.scheduler.spawn_in(&process.scope, listen(handles(), words));
         self.scheduler.spawn_in(&process.scope, follow(handles()));
@@ -51,23 +57,6 @@ impl World {
         if let Some(former) = self.coordinators.borrow_mut().insert(index, process) {
             former.scope.end();
         }
-    }
-
-    /// The clocks of the coordinators that are running. Each has a machine of its own, with a right clock.
-    pub(crate) fn coordinator_clocks(&self) -> Vec<Option<ReceivedClock>> {
-        let read = |(index, it): (&usize, &Rc<Process>)| {
-            let now = Now { kernel: u32::MAX - *index as u32, ..self.true_now() };
-            (!it.scope.has_ended() && !it.scope.is_paused()).then(|| {
-                let clock = it.coordinator.borrow_mut().read_clock(now);
-                ReceivedClock { clock, at: now.elapsed, is_remote: true }
-            })
-        };
-        self.coordinators.borrow().iter().map(read).collect()
-    }
-
-    fn true_now(&self) -> Now {
-        let elapsed = self.scheduler.now();
-        Now { elapsed, unix_micros: TRUE_CLOCK + elapsed.as_micros() as u64, kernel: 0 }
     }
 }
 
@@ -81,7 +70,6 @@ async fn listen(
             Received::Heartbeat(heartbeat) => {
                 let member = heartbeat.member.clone();
                 coordinator.heartbeat(world.scheduler.now(), heartbeat);
-                coordinator.read_clock(world.true_now());
                 if let Some(bytes) = coordinator.wants_large_test(member.incarnation)
                     && let Some(worker) = world.live_worker(machine_of(&member))
                 {

@@ -41,6 +41,7 @@ mod scheduler;
 mod slow_load;
 mod stalls;
 mod store;
+mod time;
 mod timers;
 mod upgrade;
 mod worker;
@@ -69,6 +70,7 @@ pub use crate::pieces::pieces;
 pub use crate::poison::poison;
 pub use crate::restores::restores;
 pub use crate::stalls::stalls;
+pub use crate::time::full_stops;
 pub use crate::timers::timers;
 pub use crate::upgrade::handovers;
 pub use crate::worker::shared_reads;
@@ -139,6 +141,8 @@ fn simulate<F: Future<Output = ()> + 'static>(
     configure(&mut world);
     let world = Rc::new(world);
     world.scheduler.spawn(play(Rc::clone(&world)));
+    world.scheduler.spawn(time::pass_on(Rc::clone(&world)));
+    world.scheduler.spawn(time::operate(Rc::clone(&world)));
     let ended = catch_unwind(AssertUnwindSafe(|| {
         loop {
             pool.run_until_stalled();

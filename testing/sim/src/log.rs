@@ -159,6 +159,8 @@ impl World {
 
     fn follow_control(&self, log: &mut Log, from: Node, offset: u64, record: &[u8]) {
         let record = ControlRecord::decode(record).expect("only whole records are appended");
+        let last_time = log.control.last_cut().map_or(0, |cut| cut.stamp.time);
+        let was_staffed = log.staffed_view().is_some();
         let counts = log.control.accept(offset, &record);
         let verdict = if counts { "counts" } else { "is ignored" };
         match &record {
@@ -168,7 +170,10 @@ impl World {
                 self.count(if counts { "views" } else { "views ignored" });
                 if counts {
                     let hosts = view.members.iter().map(|member| member.machine().into());
-                    self.clocks.borrow_mut().hosts.insert(view.number, hosts.collect());
+                    let mut clocks = self.clocks.borrow_mut();
+                    clocks.hosts.insert(view.number, hosts.collect());
+                    let before = if was_staffed { clocks.machines } else { 0 };
+                    clocks.machines = before.max(view.machines().into());
                 }
                 if counts && view.members.iter().any(|member| member.version != view.version()) {
                     self.fail(format!("view {} has workers of two versions", view.number));
@@ -194,6 +199,10 @@ impl World {
             | ControlRecord::Upgrade(_)
             | ControlRecord::TopicChange(_)
             | ControlRecord::UpgradeRefusal(_) => {}
+            ControlRecord::TimeConfirmation(confirmation) => {
+                self.trace(format_args!("{from:?}: {confirmation:?}"));
+                self.count("confirmations of the time");
+            }
             ControlRecord::Lease(lease) => self.trace(format_args!("{from:?}: {lease:?}")),
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
@@ -226,6 +235,11 @@ impl World {
                 }
                 if log.stamps.values().next_back().is_some_and(|last| last.time > cut.stamp.time) {
                     self.fail(format!("time ran backwards in epoch {epoch}"));
+                }
+                if cut.time.standstill.is_some() && cut.stamp.time != last_time {
+                    self.fail(format!(
+                        "the time moved in epoch {epoch}, although it was not known"
+                    ));
                 }
                 log.stamps.insert(epoch, cut.stamp);
                 log.cuts.insert(epoch, (view, self.scheduler.now()));

@@ -91,6 +91,9 @@ struct Kind {
     /// Always send large bursts of cheap calls at hot keys. `--mixed` leaves this out too
     #[arg(long)]
     bursts: bool,
+    /// Stop all machines, and start one first, often with a wrong clock. `--mixed` leaves this out too
+    #[arg(long)]
+    full_stops: bool,
 }
 
 impl Kind {
@@ -110,6 +113,7 @@ impl Kind {
             Self { pieces: true, .. } => epochwright_sim::pieces,
             Self { fickle: true, .. } => epochwright_sim::fickle,
             Self { bursts: true, .. } => epochwright_sim::bursts,
+            Self { full_stops: true, .. } => epochwright_sim::full_stops,
             _ => epochwright_sim::run,
         }
     }

@@ -113,7 +113,9 @@ impl World {
                 self.count("reads: answered");
             }
             Answer::NotReadOnly => self.count("reads: not read-only"),
-            Answer::Shed | Answer::SendAgain | Answer::Quarantined => return Ok(()),
+            Answer::Shed | Answer::TimeStandsStill | Answer::SendAgain | Answer::Quarantined => {
+                return Ok(());
+            }
             _ => return Err(format!("{answer:?} is no answer to a read")),
         }
         let mut encoded = Vec::new();

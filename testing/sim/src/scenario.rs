@@ -198,6 +198,7 @@ pub(crate) async fn conclude(world: &World) {
     let secret = world.log.borrow().control.view().expect("a view was accepted").secret;
     let application = Fickle::new(world);
     let mut oracle = Oracle::new(application.clone(), secret);
+    oracle.still_stamps = world.clocks.borrow().still_stamps.clone();
     let verdict = world.reveal_outcomes().and_then(|()| {
         let timers = world.accepted_timers()?;
         world.checker.borrow().check_history(

@@ -137,6 +137,15 @@ fn five_hundred_more_seeds_keep_the_added_promises() {
     }
 }
 
+#[test]
+fn the_time_stands_still_after_a_full_stop_until_it_is_known() {
+    let survey = epochwright_sim::survey_of(epochwright_sim::full_stops, 0..32, 1);
+    assert_eq!(survey.failures, Default::default());
+    for rarity in ["epochs in which the time stood still", "replies: time stands still"] {
+        assert!(survey.counts.contains_key(rarity), "no {rarity}: {:#?}", survey.counts);
+    }
+}
+
 fn publish_every_event(seeds: Range<u64>) -> Counts {
     let survey = survey_of(events, seeds, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);

@@ -79,11 +79,9 @@ impl Leases {
             self.standing.push(Standing { lease, offset: None, since: Some(since) });
         }
         let ttl = TUNING.views.lease_ttl.as_micros() as u64;
-        // A clock that jumps ahead does not make a late lease less likely.
+        // A jump, as after a standstill, says nothing of how long a command has been silent.
         if time.saturating_sub(std::mem::replace(&mut self.time, time)) >= ttl {
-            let released =
-                self.standing.iter_mut().filter(|it| it.lease.purpose == Purpose::Released);
-            released.for_each(|it| it.since = None);
+            self.standing.iter_mut().for_each(|it| it.since = None);
         }
         self.standing.retain_mut(|it| time.saturating_sub(*it.since.get_or_insert(time)) < ttl);
     }

@@ -11,8 +11,8 @@
 //! - A screened batch is accepted if it was made in the newest view and is its worker's newest.
 //! - An intent is accepted if its view would be. It decides nothing.
 //! - A request for an upgrade, and a refusal of one, are always accepted, and decide nothing.
-//! - A drain request, a lease and a [change of a topic](topics) are always accepted, and also decide
-//!   nothing.
+//! - A drain request, a lease, a confirmation of the time and a [change of a topic](topics) are always
+//!   accepted, and also decide nothing.
 //!
 //! An accepted cut that announces a checkpoint is a *checkpoint cut*. It repeats its view and the
 //! quarantine, so a reader can start applying the rules there. To agree with such readers, every
@@ -42,14 +42,14 @@ pub(crate) mod view;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use epochwright_engine::{Epoch, SchemaHistory, Topic, WorkerIndex};
 
 use self::events::TopicEnds;
-use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, Voters};
+use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
 use crate::health::strikes::{ScreenedBatches, Strikes};
+use crate::time::{TimeConfirmation, TimeRecord};
 use crate::{Intent, QuarantineDecisions, ScreenedBatch, UpgradeRefusal, View, ViewNumber};
 
 /// What the control log has decided, as far as it has been read.
@@ -65,6 +65,8 @@ pub struct ControlLog {
     refusal: Option<(u64, UpgradeRefusal)>,
     /// The changes that were asked for, and can still be made.
     topic_requests: BTreeMap<Topic, TopicChange>,
+    time: TimeRecord,
+    time_confirmation: Option<TimeConfirmation>,
     /// The offset of the newest checkpoint cut, or 0.
     checkpoint_cut: u64,
     next_offset: u64,
@@ -135,12 +137,7 @@ impl ControlLog {
                         self.metadata.quarantine.end_view(ended, view, open);
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
-                    let before = self.view.as_ref().map_or(0, View::machines);
-                    // Workers wait for a majority. A minority that shrinks has not lost one.
-                    let may_lose_most = view.machines() < before && 2 * before > self.machines();
-                    if may_lose_most || view.machines() > self.machines() {
-                        self.metadata.voters = Voters::new(self.machines().max(view.machines()));
-                    }
+                    self.time.machines = self.time.machines.max(view.machines());
                     (self.view, self.intent) = (Some(view.clone()), None);
                 }
                 is_accepted
@@ -163,6 +160,10 @@ impl ControlLog {
                 true
             }
             ControlRecord::Drain(_) | ControlRecord::Upgrade(_) | ControlRecord::Lease(_) => true,
+            ControlRecord::TimeConfirmation(confirmation) => {
+                self.time_confirmation = Some(*confirmation);
+                true
+            }
             ControlRecord::ScreenedBatch(screened) => {
                 screened.view == self.view_number()
                     && self.metadata.quarantine.strikes.accept(screened, &mut self.screened_batches)
@@ -201,8 +202,11 @@ impl ControlLog {
             (self.checkpoint, self.metadata) = (cut.checkpoint.clone(), cut.metadata.clone());
             self.checkpoint_cut = offset;
         }
-        if self.machines() > 0 {
-            self.metadata.voters.shrank_at.get_or_insert(cut.stamp.time);
+        // A cut of the earlier format has no such record, and only its checkpoint counts the machines.
+        if !cut.is_legacy {
+            self.time = cut.time;
+        } else if let Some(checkpoint) = &cut.checkpoint {
+            self.time.machines = cut.metadata.time.machines.max(checkpoint.view.machines());
         }
         self.metadata.quarantine.strikes.cut(cut.stamp.time);
         self.metadata.topic_ends.add(&cut.events, &cut.topic_changes, cut.stamp.time);
@@ -243,16 +247,13 @@ impl ControlLog {
         self.last_cut().map(|cut| cut.application)
     }
 
-    /// How many machines vote on the cluster's time, whether or not they are in the view. It is 0 for
-    /// under three.
-    pub fn machines(&self) -> u16 {
-        self.metadata.voters.machines
+    /// The last cut's record of the time. Its machines include those of later views.
+    pub fn time(&self) -> TimeRecord {
+        self.time
     }
 
-    /// For how long epochs have run since a view with most machines last lost one.
-    pub fn absence(&self) -> Duration {
-        let times = self.last_cut().zip(self.metadata.voters.shrank_at);
-        Duration::from_micros(times.map_or(0, |(cut, since)| cut.stamp.time.saturating_sub(since)))
+    pub(crate) fn time_confirmation(&self) -> Option<TimeConfirmation> {
+        self.time_confirmation
     }
 
     /// The last intent for the next view, which may have expired.
@@ -335,6 +336,7 @@ impl ControlLog {
         CheckpointMetadata {
             quarantine: self.metadata.quarantine.open_at(epoch),
             checkpoint_cut: self.checkpoint_cut,
+            time: TimeRecord::default(),
             ..self.metadata.clone()
         }
     }

@@ -11,6 +11,7 @@ use super::events::{EventProgress, TopicEnds};
 use super::lease;
 use super::output::Output;
 use super::topics::{TopicChange, TopicLedger};
+use crate::time::{TimeConfirmation, TimeRecord};
 use crate::{
     CrashReport, Drain, Intent, Lease, Quarantine, ScreenedBatch, Upgrade, UpgradeRefusal, View,
     ViewNumber,
@@ -71,6 +72,8 @@ pub struct Cut {
     /// This version's functions may not be deterministic, so all its later epochs are recorded.
     #[serde(rename = "_17", skip_serializing_if = "is_default")]
     pub doubts_determinism: bool,
+    #[serde(rename = "_20")]
+    pub time: TimeRecord,
     /// Set when the cut is read from the log. See [`Cut::hash`].
     #[serde(skip)]
     pub stored_hash: Option<u128>,
@@ -112,22 +115,9 @@ pub struct CheckpointMetadata {
     pub(super) topics: TopicLedger,
     pub(super) restored_epoch: Epoch,
     pub(crate) releases: Vec<lease::Release>,
-    pub(crate) voters: Voters,
-}
-
-/// The machines that vote on the cluster's time, whether or not they are in the view. It is empty
-/// for under three, of which none is a minority.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Voters {
-    pub(super) machines: u16,
-    /// The time of the first cut since a view with most machines last lost one.
-    pub(super) shrank_at: Option<u64>,
-}
-
-impl Voters {
-    pub(crate) fn new(machines: u16) -> Self {
-        Self { machines: if machines < 3 { 0 } else { machines }, shrank_at: None }
-    }
+    /// Only in cuts of the earlier format, which kept the number of machines here.
+    #[serde(rename = "voters", skip_serializing_if = "is_default")]
+    pub(super) time: TimeRecord,
 }
 
 impl CheckpointMetadata {
@@ -167,4 +157,5 @@ pub enum ControlRecord {
     Upgrade(Upgrade),
     UpgradeRefusal(UpgradeRefusal),
     TopicChange(TopicChange),
+    TimeConfirmation(TimeConfirmation),
 }

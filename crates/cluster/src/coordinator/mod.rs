@@ -51,7 +51,6 @@ pub use self::proposal::{Fault, Proposal, Reason};
 use self::suspicion::Suspicions;
 use crate::health::awake::AwakeClock;
 use crate::tuning::TUNING;
-use crate::worker::{Clock, CoordinatorClock, Now};
 use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
 
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +69,6 @@ pub struct Settings {
 pub struct Coordinator {
     settings: Settings,
     clock: AwakeClock,
-    cluster_time: Clock,
     log: ControlLog,
     /// The part of the control log that must be read before acting.
     unread: Option<Range<u64>>,
@@ -106,7 +104,6 @@ impl Coordinator {
         Self {
             settings,
             clock,
-            cluster_time: Clock::default(),
             log: ControlLog::default(),
             unread: None,
             progressed: Duration::ZERO,
@@ -153,6 +150,7 @@ impl Coordinator {
             | ControlRecord::TopicChange(_)
             | ControlRecord::UpgradeRefusal(_)
             | ControlRecord::Drain(_)
+            | ControlRecord::TimeConfirmation(_)
             | ControlRecord::Lease(_) => {
                 return;
             }
@@ -191,13 +189,6 @@ impl Coordinator {
 
     pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
         self.heartbeats.hear(self.clock.read(now), heartbeat);
-    }
-
-    /// Its clock, for workers that have lost the cluster's time. Call this with every heartbeat, so
-    /// that it keeps up with the cuts.
-    pub fn read_clock(&mut self, now: Now) -> CoordinatorClock {
-        self.cluster_time.follow(&self.log, now);
-        self.cluster_time.show(now)
     }
 
     /// The connection that brought heartbeat number `beat` has closed.

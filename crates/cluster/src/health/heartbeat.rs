@@ -5,7 +5,6 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, Malformed, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::worker::CoordinatorClock;
 use crate::{CheckpointPart, EngineState, Member, Position, StoreTest, ViewNumber, Wait};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +109,8 @@ pub struct Heartbeat {
     pub load: Load,
     /// Reports on the members that this worker probes.
     pub peers: Vec<ProbeReport>,
+    /// The cluster's time, if that is [news](crate::time::CarriedTime::news).
+    pub time: Option<u64>,
 }
 
 impl Heartbeat {
@@ -138,7 +139,8 @@ pub struct HeartbeatAnswer {
     pub wants_cpu_probe: bool,
     /// The size of another member's late part, for which this one should test the store.
     pub wants_large_test: Option<u64>,
-    pub clock: CoordinatorClock,
+    /// The cluster's time, if this coordinator [carries](crate::time::CarriedTime) it.
+    pub time: Option<u64>,
 }
 
 impl HeartbeatAnswer {

@@ -328,7 +328,7 @@ impl Liveness {
         });
         let (member, load, peers) = (self.me.clone(), self.load.clone(), peers.collect());
         let Self { beat, view_fingerprint, .. } = *self;
-        Heartbeat { member, beat, view_fingerprint, condition, self_check, load, peers }
+        Heartbeat { member, beat, view_fingerprint, condition, self_check, load, peers, time: None }
     }
 }
 

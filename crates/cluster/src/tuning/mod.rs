@@ -11,6 +11,7 @@ pub(crate) mod overload;
 mod placement;
 mod quarantine;
 mod settings;
+mod time;
 mod views;
 mod worker;
 
@@ -26,6 +27,7 @@ pub struct Tuning {
     pub(crate) quarantine: quarantine::Quarantine,
     pub(crate) exchange: exchange::Exchange,
     pub(crate) outputs: outputs::Outputs,
+    pub(crate) time: time::Time,
     pub(crate) worker: worker::Worker,
 }
 
@@ -36,5 +38,6 @@ pub const TUNING: Tuning = Tuning {
     quarantine: quarantine::QUARANTINE,
     exchange: exchange::EXCHANGE,
     outputs: outputs::OUTPUTS,
+    time: time::TIME,
     worker: worker::WORKER,
 };

@@ -38,24 +38,6 @@ pub(crate) struct Worker {
     pub(crate) max_late_timer_factor: f64,
     /// The most in one epoch. One call may take as long.
     pub(crate) max_late_timer_budget: Duration,
-    /// The clocks are read again if an epoch's time may be older than this when its last worker begins it.
-    /// It is half of what the cluster's time may differ from the clocks, and longer than the gap between
-    /// idle epochs.
-    pub(crate) max_stamp_age: Duration,
-    /// Two clocks agree if they differ by no more than this, which is half of what is promised.
-    pub(crate) clock_tolerance: Duration,
-    /// A monotonic clock may run fast by one part in this many.
-    pub(crate) clock_drift_divisor: u64,
-    /// A coordinator stops offering its time while the cuts stay this far behind it. It outlasts a slow epoch.
-    pub(crate) max_cut_lag: Duration,
-    /// Machines that have left the view lose their votes on the time once the others' clocks have been
-    /// right for this long.
-    pub(crate) machine_memory: Duration,
-    /// How long input waits for absent machines after all workers have started again. Commits must
-    /// resume within 30 s.
-    pub(crate) absent_clocks_timeout: Duration,
-    /// S3 gives the time of an object in whole seconds.
-    pub(crate) store_clock_step: Duration,
     /// How many previews may wait for their records, and by how many records a preview may be late.
     /// Both lists are searched linearly.
     pub(crate) max_previews: usize,
@@ -135,13 +117,6 @@ pub(super) const WORKER: Worker = Worker {
     usual_timer_lateness: Duration::from_secs(3),
     max_late_timer_factor: 3.0,
     max_late_timer_budget: Duration::from_secs(2),
-    max_stamp_age: Duration::from_secs(1),
-    clock_tolerance: Duration::from_secs(1),
-    clock_drift_divisor: 10_000,
-    max_cut_lag: Duration::from_secs(10),
-    machine_memory: Duration::from_secs(600),
-    absent_clocks_timeout: Duration::from_secs(10),
-    store_clock_step: Duration::from_secs(1),
     max_previews: 64,
     load_window: Duration::from_secs(1),
     read_queue_bytes: 8 << 20,

@@ -78,10 +78,6 @@ pub enum Effect {
     ClaimStore(Secret),
     /// Find the newest epoch of which this cluster's store has a snapshot. It outlives the view.
     InspectStore(Secret),
-    /// Write an object, and ask the store when that was. It is tried once, and outlives the view.
-    ReadStoreClock,
-    /// Tell the worker of the clocks in the coordinators' answers to its heartbeats.
-    ReadCoordinatorClocks,
     /// Check that the store has every object of this checkpoint.
     Audit {
         view: ViewNumber,

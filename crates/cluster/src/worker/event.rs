@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
-use super::{Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pressure, ReceivedClock};
+use super::{Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pressure};
+use crate::time::CarriedTime;
 use crate::{Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,8 +18,6 @@ pub struct Now {
     pub elapsed: Duration,
     /// The wall clock, which may jump. It is only this worker's vote on the cluster's time.
     pub unix_micros: u64,
-    /// Whose wall clock that is. Containers on one machine have the same number, whatever their addresses.
-    pub kernel: u32,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most events are frames")]
@@ -98,10 +97,8 @@ pub enum Event {
     Claimed(Result<Secret, String>),
     /// The newest epoch in the store, or 0, or the reason why the store is not this cluster's.
     Inspected(Result<Epoch, String>),
-    /// The store's clock, in microseconds since 1970, or nothing if it could not be read.
-    StoreClock(Option<u64>),
-    /// The last clock that each coordinator has shown, if it has answered yet.
-    CoordinatorClocks(Vec<Option<ReceivedClock>>),
+    /// The times in the coordinators' last answers to heartbeats.
+    CoordinatorTimes(Arc<[CarriedTime]>),
     Audited {
         view: ViewNumber,
         checkpoint: Epoch,

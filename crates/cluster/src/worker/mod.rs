@@ -44,11 +44,10 @@ use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch, Secret};
 
+use crate::time::CarriedTime;
 pub use crate::tuning::Settings;
 pub use checkpoint::store_watch::{Loss, LostStack, Witness};
 pub use effect::{Effect, TrimPoint};
-pub(crate) use epoch::clock::Clock;
-pub use epoch::clock::{CoordinatorClock, ReceivedClock};
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::recorder::PieceAppend;
 pub use epoch::status::{PeerFrame, PeerSummary};
@@ -263,14 +262,27 @@ impl Worker {
         version.filter(|it| matches!(self.phase, Phase::Spare) && *it != cx.application)
     }
 
-    /// The cluster's time since 1970. Until this view has a cut, the last one may be days old, and
-    /// this worker's clock stands in if it is later.
+    /// The cluster's time since 1970, as of the last cut.
     pub fn time(&self) -> Duration {
+        Duration::from_micros(self.context.history.last_cut().map_or(0, |cut| cut.stamp.time))
+    }
+
+    /// The date for events that are published now. The cluster's time may be days behind while it stands
+    /// still, or until this view has a cut, and they would expire when it catches up. This worker's clock
+    /// then stands in if it is later.
+    pub fn event_date(&self) -> Duration {
         let Context { history, now, .. } = &self.context;
-        Duration::from_micros(match history.last_cut() {
-            Some(cut) if cut.view == history.view_number() => cut.stamp.time,
-            last => last.map_or(0, |cut| cut.stamp.time).max(now.unix_micros),
-        })
+        match history.last_cut() {
+            Some(cut) if cut.view == history.view_number() && cut.time.standstill.is_none() => {
+                self.time()
+            }
+            _ => self.time().max(Duration::from_micros(now.unix_micros)),
+        }
+    }
+
+    /// For its heartbeats, so that the coordinators carry the time too.
+    pub fn carried_time(&self) -> CarriedTime {
+        self.context.clock.carried
     }
 
     /// Takes what the last process in this worker's folder has left, before any event.

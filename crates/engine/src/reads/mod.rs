@@ -275,7 +275,9 @@ impl Reads {
             {
                 self.answer(read.waiter, &Answer::OtherVersion);
             }
-            (Step::Finish, Some(Err(abort))) if snapshot.time_stands_still && abort.needs_time() => {
+            (Step::Finish, Some(Err(abort)))
+                if snapshot.time_stands_still && abort.needs_time() =>
+            {
                 self.answer(read.waiter, &Answer::TimeStandsStill);
             }
             (Step::Finish, Some(Err(abort))) => {

@@ -360,7 +360,15 @@ impl Execution<'_, '_> {
         let accesses = &mut self.run.touches[callee].accesses;
         match blind.get_mut(usize::from(invocation.function.0)).filter(|_| self.stop.is_none()) {
             Some(backoff) => {
-                let scope = Blind { accesses, stamp, time_stands_still, request, entity, draws: 0, stack_factor };
+                let scope = Blind {
+                    accesses,
+                    stamp,
+                    time_stands_still,
+                    request,
+                    entity,
+                    draws: 0,
+                    stack_factor,
+                };
                 backoff.run_blind(self.application, invocation, scope);
             }
             None => accesses.give_up(),

@@ -34,6 +34,8 @@ pub struct Oracle {
     fields: Fields,
     /// Those of the calls that have committed, in order.
     pub events: Vec<ExpectedEvent>,
+    /// Those of the epochs whose time stood still. No final answer is right for a transaction that uses one.
+    pub still_stamps: Vec<Stamp>,
 }
 
 /// An event with its topic. The JSON is that of its [`EventRecord`](crate::EventRecord).
@@ -43,7 +45,13 @@ impl Oracle {
     pub fn new(application: Arc<dyn Application>, secret: Secret) -> Self {
         let mut catalog = Catalog::new(&*application);
         catalog.secret = secret;
-        Self { catalog, application, fields: Fields::new(), events: Vec::new() }
+        Self {
+            catalog,
+            application,
+            fields: Fields::new(),
+            events: Vec::new(),
+            still_stamps: Vec::new(),
+        }
     }
 
     /// Runs the next call of the serial order, with its epoch's stamp, and compares the answers.
@@ -325,9 +333,9 @@ impl Scope for Serial<'_> {
         time: u64,
         call: Invocation<'_>,
     ) -> Result<(), Stop> {
+        let now = self.now();
         let entity = self.stack.last().expect("a running entity");
-        Scheduled::new((&self.oracle.catalog, entity, self.stamp.time), name, time, call)?
-            .store(self)
+        Scheduled::new((&self.oracle.catalog, entity, now), name, time, call)?.store(self)
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
@@ -385,6 +393,9 @@ impl Scope for Serial<'_> {
     }
 
     fn now(&mut self) -> u64 {
+        if self.oracle.still_stamps.contains(&self.stamp) {
+            self.stop.get_or_insert(Stop::abort("no_answer", "it used a time that stood still"));
+        }
         self.stamp.time
     }
 

@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use epochwright_cluster::worker::{CoordinatorClock, ReceivedClock};
+use epochwright_cluster::time::CarriedTime;
 use epochwright_cluster::{
     Activity, Condition, EngineState, Handshake, HeartbeatAnswer, Liveness, Load, Member,
     ProgressCounter, Service, TUNING, View,
@@ -31,6 +31,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::connection::Connection;
+use crate::worker::timing::ORIGIN;
 
 /// The handle of the health thread, which stops when the last clone is dropped.
 #[derive(Clone)]
@@ -43,7 +44,6 @@ pub(crate) struct HealthReporter {
 struct Shared {
     links: Links,
     incarnation: u64,
-    address: String,
     started: Instant,
     liveness: Mutex<Liveness>,
     condition: Mutex<Condition>,
@@ -54,8 +54,9 @@ struct Shared {
     store_test_is_due: Notify,
     /// The size of the last late part for which a large test of the store has fallen due.
     large_tests: watch::Sender<u64>,
-    /// By address, the last clock that each coordinator has shown, and when it arrived.
-    clocks: Mutex<BTreeMap<String, Option<(CoordinatorClock, Instant)>>>,
+    time: Mutex<CarriedTime>,
+    /// From each coordinator's last answer.
+    coordinator_times: Mutex<Arc<[CarriedTime]>>,
     /// The kernel's statistics of the engine's thread.
     schedstat: OnceLock<PathBuf>,
     /// The ping tasks, by the peer's incarnation.
@@ -75,7 +76,6 @@ impl HealthReporter {
         let shared = Arc::new(Shared {
             links,
             incarnation: me.incarnation,
-            address: me.address.clone(),
             started: Instant::now(),
             liveness: Mutex::new(Liveness::new(me)),
             condition: Mutex::default(),
@@ -84,7 +84,8 @@ impl HealthReporter {
             is_cut_off: AtomicBool::new(false),
             store_test_is_due: Notify::new(),
             large_tests: watch::Sender::new(0),
-            clocks: Mutex::new(coordinators.iter().map(|it| (it.clone(), None)).collect()),
+            time: Mutex::default(),
+            coordinator_times: Mutex::new(vec![CarriedTime::default(); coordinators.len()].into()),
             schedstat: OnceLock::new(),
             pingers: Mutex::default(),
             pings: watch::Sender::default(),
@@ -93,8 +94,12 @@ impl HealthReporter {
         });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let heartbeats = watch::Sender::new(Bytes::new());
-        for address in coordinators {
-            runtime.spawn(Arc::clone(&shared).send_heartbeats(address, heartbeats.subscribe()));
+        for (nth, address) in coordinators.into_iter().enumerate() {
+            runtime.spawn(Arc::clone(&shared).send_heartbeats(
+                nth,
+                address,
+                heartbeats.subscribe(),
+            ));
         }
         runtime.spawn(Arc::clone(&shared).beat(heartbeats));
         let (running, dropped) = oneshot::channel();
@@ -140,21 +145,12 @@ impl HealthReporter {
         *self.shared.condition.lock()
     }
 
-    /// The coordinators' clocks, each with the time from `origin` to its arrival.
-    pub(crate) fn coordinator_clocks(
-        &self,
-        origin: std::time::Instant,
-    ) -> Vec<Option<ReceivedClock>> {
-        let clocks = self.shared.clocks.lock();
-        let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
-        let received = clocks.iter().map(|(address, last)| {
-            last.map(|(clock, at)| ReceivedClock {
-                clock,
-                at: at.into_std() - origin,
-                is_remote: host(address) != host(&self.shared.address),
-            })
-        });
-        received.collect()
+    pub(crate) fn set_time(&self, time: CarriedTime) {
+        *self.shared.time.lock() = time;
+    }
+
+    pub(crate) fn coordinator_times(&self) -> Arc<[CarriedTime]> {
+        Arc::clone(&self.shared.coordinator_times.lock())
     }
 
     /// Whether neither the log nor any coordinator has answered for a while.
@@ -290,7 +286,9 @@ impl Shared {
                     self.schedstat.get().and_then(|it| cpu::ran_and_waited(it)).unwrap_or(before);
                 let mut liveness = self.liveness.lock();
                 liveness.worked(now, engine[0] - before[0], engine[1] - before[1]);
-                heartbeats.send_replace(liveness.heartbeat(now, condition).encode().into());
+                let mut heartbeat = liveness.heartbeat(now, condition);
+                heartbeat.time = self.time.lock().news(crate::now(*ORIGIN));
+                heartbeats.send_replace(heartbeat.encode().into());
             }
             let due = Instant::now() + tick.sleep;
             is_urgent = timeout_at(due, self.urgent_update.notified()).await.is_ok();
@@ -301,26 +299,27 @@ impl Shared {
     /// Sends only the newest heartbeat, so none queue up for a coordinator that is frozen.
     async fn send_heartbeats(
         self: Arc<Self>,
+        nth: usize,
         address: String,
         mut heartbeats: watch::Receiver<Bytes>,
     ) {
         let mut connection = Connection::to(self.links.clone(), address.clone(), None);
         while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
-            let sent = Instant::now();
+            let sent = crate::now(*ORIGIN);
             if let Ok((answer, round_trip)) = connection.request(heartbeat).await
-                && let Ok(HeartbeatAnswer { wants_cpu_probe, wants_large_test, clock }) =
+                && let Ok(HeartbeatAnswer { wants_cpu_probe, wants_large_test, time }) =
                     HeartbeatAnswer::decode(&answer)
             {
-                let arrived = Instant::now();
                 self.liveness.lock().coordinator_answered(round_trip, wants_cpu_probe);
                 if let Some(bytes) = wants_large_test {
                     self.liveness.lock().large_test_wanted(bytes);
                 }
-                // The clock in a late answer is behind.
-                if arrived - sent <= TUNING.detection.fresh {
-                    self.clocks.lock().insert(address.clone(), Some((clock, arrived)));
-                }
+                Arc::make_mut(&mut self.coordinator_times.lock())[nth].take_answer(
+                    time,
+                    sent,
+                    crate::now(*ORIGIN),
+                );
             }
         }
     }

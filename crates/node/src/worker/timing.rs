@@ -15,7 +15,7 @@ use super::gateways::Gateways;
 use crate::tuning::TUNING;
 
 /// The zero point of the monotonic clock that all of a worker's threads share.
-pub(super) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+pub(crate) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub(super) fn frame(timing: Timing<Duration>) -> Bytes {
     TimingFrame { sent: ORIGIN.elapsed(), timing }.encode().into()

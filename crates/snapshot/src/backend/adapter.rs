@@ -40,11 +40,6 @@ impl<S: object_store::ObjectStore> ObjectStore for Adapter<S> {
         Ok(objects.map(|o| Listed { name: o.location.to_string(), bytes: o.size }).collect())
     }
 
-    async fn written_at(&self, name: &str) -> Result<u64, Error> {
-        let object = self.0.head(&name.into()).await.map_err(Error::unavailable)?;
-        Ok(object.last_modified.timestamp_micros().try_into().unwrap_or(0))
-    }
-
     async fn delete(&self, name: &str) -> Result<(), Error> {
         match self.0.delete(&name.into()).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),

@@ -187,10 +187,6 @@ impl ObjectStore for Failover {
     async fn delete(&self, name: &str) -> Result<(), Error> {
         self.hedged_request(0, |it| it.store.delete(name)).await
     }
-
-    async fn written_at(&self, name: &str) -> Result<u64, Error> {
-        self.hedged_request(0, |it| it.store.written_at(name)).await
-    }
 }
 
 #[cfg(test)]

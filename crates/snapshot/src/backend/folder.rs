@@ -42,10 +42,6 @@ impl ObjectStore for Folder {
         listed.map_err(Error::unavailable)
     }
 
-    async fn written_at(&self, name: &str) -> Result<u64, Error> {
-        self.objects.written_at(name).await
-    }
-
     async fn delete(&self, name: &str) -> Result<(), Error> {
         let path = self.path.join(name);
         let removed = spawn_blocking(move || epochwright_disk::remove(&path)).await;

@@ -17,6 +17,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over 1% of replies are `retry`. The cluster is overloaded, or part of it is down."
+      - alert: EpochwrightTimeStandsStill
+        expr: >-
+          max by (cluster) (epochwright_time_stands_still{cluster!=""}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Timers wait, and calls that need the time get `retry`, because the clocks are in doubt. `status` says what to do."
       - alert: EpochwrightThrottling
         expr: >-
           max by (cluster) (epochwright_gateway_throttled_flows{cluster!=""}) > 0

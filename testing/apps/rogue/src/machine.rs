@@ -1,8 +1,8 @@
 //! Machine faults that a test can turn on for one process, without privileges.
 //!
-//! SIGUSR1 sets the wall clock back by a year, and SIGUSR2 sets it forward. A limit on file sizes
-//! makes writes fail, as on a full disk. A function can also arrange for the process to be killed
-//! after it returns.
+//! SIGUSR1 sets the wall clock back by a year, and SIGUSR2 sets it forward. `ROGUE_DAYS_AHEAD` makes it
+//! wrong from the start. A limit on file sizes makes writes fail, as on a full disk. A function can also
+//! arrange for the process to be killed after it returns.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -47,6 +47,8 @@ pub(crate) fn rig() {
         let direction = if signal == libc::SIGUSR1 { -1 } else { 1 };
         SHIFT_SECONDS.fetch_add(direction * YEAR_SECONDS, Ordering::Relaxed);
     }
+    let days: i64 = std::env::var("ROGUE_DAYS_AHEAD").map_or(0, |days| days.parse().unwrap());
+    SHIFT_SECONDS.store(days * 24 * 3600, Ordering::Relaxed);
     // SAFETY: the handler only adds to an atomic.
     unsafe {
         libc::signal(libc::SIGUSR1, jump as *const () as libc::sighandler_t);

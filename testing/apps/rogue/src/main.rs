@@ -37,6 +37,11 @@ impl Rogue {
         self.now()
     }
 
+    pub fn add_later(&mut self, seconds: u64) {
+        self.count += 1;
+        self.after(Duration::from_secs(seconds)).add();
+    }
+
     /// Adds 1, and then misbehaves.
     pub fn commit(&mut self, vice: &str) -> Result<()> {
         self.count += 1;

@@ -78,6 +78,8 @@ impl Driver {
         let scheduler = &world.scheduler;
         loop {
             process.observed.lock().tick_limit_micros = tick_limit_micros(&world);
+            let times = Arc::clone(&process.coordinator_times.borrow());
+            self.worker.handle(self.host.now(), Event::CoordinatorTimes(times));
             let wake = match self.worker.advance(self.host.now()) {
                 Ok(wake) => wake,
                 Err(halt) if halt.is_refusal() => {
@@ -109,6 +111,7 @@ impl Driver {
                 self.carry_out(effect);
             }
             process.condition.set(self.worker.condition());
+            process.time.set(self.worker.carried_time());
             process.awaits_record.set(self.worker.awaits_record());
 
             let mut event = match wake.map(|wake| wake.saturating_sub(scheduler.now())) {
@@ -235,13 +238,6 @@ impl Driver {
                 self.store_tasks.close();
             }
             Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
-            Effect::ReadCoordinatorClocks => {
-                host.tell(Event::CoordinatorClocks(world.coordinator_clocks()));
-            }
-            Effect::ReadStoreClock => {
-                let time = crate::additions::TRUE_CLOCK + world.scheduler.now().as_micros() as u64;
-                host.tell(Event::StoreClock(Some(time)));
-            }
             Effect::InspectStore(secret) => self.store_tasks.inspect(host, secret),
             Effect::Audit { view, checkpoint } => self.store_tasks.audit(host, view, checkpoint),
             Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwright_cluster::time::CarriedTime;
 use epochwright_cluster::worker::{Event, Now, Pressure};
 use epochwright_cluster::{
     Condition, ControlRecord, CrashKind, CrashReport, EngineState, Liveness, Member, Preview,
@@ -39,6 +40,8 @@ pub(crate) struct Process {
     pub(crate) scope: Rc<Scope>,
     /// Its wall clock at the start of the run, in microseconds.
     pub(crate) clock: Cell<u64>,
+    pub(crate) time: Cell<CarriedTime>,
+    pub(crate) coordinator_times: RefCell<Arc<[CarriedTime]>>,
     /// It gets one part in this many of a CPU.
     pub(crate) slowdown: Cell<u32>,
     /// Unless this is `Responsive`, the engine's thread takes no events.
@@ -66,6 +69,10 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    pub(crate) fn now(&self, elapsed: Duration) -> Now {
+        Now { elapsed, unix_micros: self.clock.get() + elapsed.as_micros() as u64 }
+    }
+
     fn crash_report(&self, running: Running, crash_kind: CrashKind) -> CrashReport {
         let Running { request, function, is_isolated_retry, .. } = running;
         let (worker, view) = (self.member.name.clone(), self.condition.get().view);
@@ -125,9 +132,7 @@ impl Host {
     }
 
     fn now(&self) -> Now {
-        let elapsed = self.world.scheduler.now();
-        let kernel = (machine_of(&self.process.member) % self.world.config.hosts) as u32;
-        Now { elapsed, unix_micros: self.process.clock.get() + elapsed.as_micros() as u64, kernel }
+        self.process.now(self.world.scheduler.now())
     }
 }
 
@@ -152,6 +157,8 @@ impl World {
             member,
             scope: Rc::default(),
             clock: Cell::new(TRUE_CLOCK),
+            time: Cell::default(),
+            coordinator_times: RefCell::default(),
             slowdown: Cell::new(1),
             engine: Cell::default(),
             tests_store: Cell::new(false),

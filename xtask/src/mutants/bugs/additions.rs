@@ -44,11 +44,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the time follows the fastest machine's clock",
-        edits: &[("cluster/src/worker/epoch/clock.rs", "let present = median(walls.clone())?;", "let present = *walls.iter().max()?;")],
+        edits: &[("cluster/src/time/mod.rs", "median(times.to_vec()).filter(is_agreed)", "median(times.to_vec()).filter(is_agreed).and(times.iter().max().copied())")],
     },
     Mutant {
         bug: "absent machines leave their votes on the time to the rest",
-        edits: &[("cluster/src/worker/epoch/clock.rs", "if absent > 0 {", "if absent > 1000 {")],
+        edits: &[("cluster/src/time/mod.rs", "before.machines.max(present)", "present")],
     },
     Mutant {
         bug: "a worker that begins an epoch late accepts its old time",

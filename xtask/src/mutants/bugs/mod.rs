@@ -15,6 +15,7 @@ mod recovery;
 mod restores;
 mod shared_reads;
 mod store;
+mod time;
 mod timer_queues;
 mod timers;
 mod transcripts;
@@ -29,6 +30,7 @@ pub(super) const AREAS: &[Area] = &[
     shared_reads::AREA,
     maps::AREA,
     additions::AREA,
+    time::AREA,
     timers::AREA,
     events::AREA,
     deletions::AREA,

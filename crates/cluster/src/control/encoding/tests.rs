@@ -7,7 +7,7 @@ use super::*;
 use crate::{ControlLog, InputRecord, Member, next_view};
 
 /// The stored fields that have been deleted on purpose.
-const RETIRED: &[&str] = &[];
+const RETIRED: &[&str] = &["shrank_at"];
 
 fn sealed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc_fast::crc32_iso_hdlc(&bytes).to_le_bytes());
@@ -101,6 +101,15 @@ fn an_old_cut_keeps_its_contents_and_its_hash() {
         assert_eq!(cut.checkpoint.unwrap().view.members[0].machine(), "m");
         assert_eq!(cut.metadata.schema.last_version(), Some(5));
     }
+}
+
+#[test]
+fn an_old_checkpoint_keeps_its_number_of_machines() {
+    let record = sealed([vec![2, 1], old_cut(0), old!(3u8, Some(9u8))].concat());
+    let Ok(ControlRecord::Cut(cut)) = ControlRecord::decode(&record) else { panic!("no cut") };
+    let mut log = ControlLog::default();
+    log.take_cut(0, &cut);
+    assert_eq!(log.time().machines, 3);
 }
 
 /// The paths of the stored fields that a `T` does not have.

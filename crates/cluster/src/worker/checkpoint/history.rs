@@ -73,6 +73,7 @@ impl History {
             ControlRecord::View(_) => return Entry::View,
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::TimeConfirmation(_)
             | ControlRecord::Upgrade(_)
             | ControlRecord::TopicChange(_)
             | ControlRecord::UpgradeRefusal(_)

@@ -6,11 +6,11 @@ use std::time::Duration;
 use epochwright_engine::{PartitionId, StepSummary, Topic};
 use serde::{Deserialize, Serialize};
 
-use super::clock::Reading;
 use super::recording_rule::RecordingVote;
 use crate::EventProgress;
 use crate::exchange::{Frame, Merge};
 use crate::overload::Usage;
+use crate::time::{Previous, Reading, TimeRecord};
 
 pub type PeerFrame = Frame<PeerSummary>;
 
@@ -25,10 +25,13 @@ pub struct PeerSummary {
 pub(crate) struct EpochStatus {
     /// The shards that give this epoch input.
     pub(crate) shards: Vec<u16>,
-    /// Each worker's clocks, from which [the epoch's time](super::clock) follows.
+    /// Each worker's clocks, from which [the epoch's time](crate::time) follows.
     pub(crate) clocks: Vec<Reading>,
-    /// How many machines vote on the time. Workers read the log at different times, so they tell it.
-    pub(crate) machines: u16,
+    /// From worker 0.
+    pub(crate) previous_time: Option<Previous>,
+    /// What each worker concludes from those two.
+    #[serde(skip)]
+    pub(crate) time: TimeRecord,
     /// Some worker began the epoch long after the others may have, so all read their clocks again.
     pub(crate) is_late: bool,
     /// From worker 0: take a checkpoint after this epoch.
@@ -73,7 +76,7 @@ impl Merge for PeerSummary {
         let (ours, theirs) = (&mut self.status, &other.status);
         ours.shards.extend(&theirs.shards);
         ours.clocks.extend(&theirs.clocks);
-        ours.machines = ours.machines.max(theirs.machines);
+        ours.previous_time = ours.previous_time.or(theirs.previous_time);
         ours.call_time = ours.call_time.max(theirs.call_time);
         ours.is_late |= theirs.is_late;
         ours.checkpoint |= theirs.checkpoint;

@@ -70,8 +70,6 @@ impl World {
                 self.tell(name, Event::Claimed(Err("it is another cluster's".into())));
             }
             Effect::ClaimStore(secret) => self.tell(name, Event::Claimed(Ok(secret))),
-            Effect::ReadCoordinatorClocks => {}
-            Effect::ReadStoreClock => self.tell(name, Event::StoreClock(Some(self.millis))),
             Effect::InspectStore(_) => {
                 let newest = self.store.keys().map(|&(_, epoch, _)| epoch).max();
                 self.tell(name, Event::Inspected(Ok(newest.unwrap_or(0))));
@@ -155,6 +153,7 @@ impl World {
             | ControlRecord::UpgradeRefusal(_) => {
                 unreachable!("no worker appends it")
             }
+            ControlRecord::TimeConfirmation(_) => "confirmation of the time".into(),
             ControlRecord::Drain(_) => "drain".into(),
             ControlRecord::View(view) => {
                 let owners = view.placement.owners.iter();

@@ -229,11 +229,7 @@ impl World {
             node.read_control(&self.control);
         }
         node.read_shards(&self.shards, Duration::from_millis(self.millis));
-        let now = Now {
-            elapsed: Duration::from_millis(self.millis),
-            unix_micros: self.millis,
-            kernel: 0,
-        };
+        let now = Now { elapsed: Duration::from_millis(self.millis), unix_micros: self.millis };
         let reported_view = node.worker.condition().view;
         let heard = node.events.drain(..).map(|event| node.worker.handle(now, event)).count();
         let wake = node.worker.advance(now);

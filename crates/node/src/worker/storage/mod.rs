@@ -43,7 +43,6 @@ use crate::upgrade::check_of;
 const TEST_OBJECT: &str = "write-test";
 
 pub(super) struct Storage {
-    store: Arc<dyn ObjectStore>,
     application: Arc<dyn Application>,
     snapshots: VerifiedSnapshots,
     links: Links,
@@ -92,7 +91,6 @@ impl Storage {
         let retry = Retry(settings.retry_pause);
         let (saver, lookups, fetches, loads, preload, clean) = Default::default();
         Self {
-            store,
             application,
             snapshots,
             links,
@@ -174,21 +172,6 @@ impl Storage {
         self.inbox.detach(|inbox| async move {
             let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
             inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
-        });
-    }
-
-    pub(super) fn read_clock(&self) {
-        let store = Arc::clone(&self.store);
-        self.inbox.detach(|inbox| async move {
-            let reading = async {
-                // The same bytes as in the test of writes, which may be reading it.
-                store.put(TEST_OBJECT, vec![0; CLUSTER_TUNING.detection.test_bytes].into()).await?;
-                store.written_at(TEST_OBJECT).await
-            };
-            let time = reading.await.inspect_err(|error| {
-                tracing::warn!(%error, "calls wait for the store's clock, or for more machines");
-            });
-            inbox.tell(Event::StoreClock(time.ok())).await;
         });
     }
 

@@ -1,4 +1,4 @@
-//! Corrupt data stops workers with a clear error. Full disks and jumping clocks only cost time.
+//! Corrupt data stops workers with a clear error. Full disks only cost time.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -181,23 +181,4 @@ fn full_disks_cost_only_time() {
     let _worker = Started::by(&mut rig.command("worker-0"));
     assert_eq!(rig.client.call("third", "", "add"), third);
     assert_eq!(rig.client.call("fourth", "", "add")["result"], 4);
-}
-
-#[test]
-fn jumping_clocks_change_no_answer_and_time_never_runs_backwards() {
-    let rig = Rig::start(2);
-    let time = |id: &str| rig.client.call(id, "", "time")["result"].as_u64().unwrap();
-    let mut times = vec![time("start")];
-    for (count, jump) in (1..).zip(["SIGUSR1", "SIGUSR2", "SIGUSR2", "SIGUSR1"]) {
-        rig.cluster.manifest().processes.iter().for_each(|node| signal(node.pid, jump));
-        assert_eq!(rig.client.call(&format!("add-{count}"), "", "add")["result"], count);
-        rig.await_checkpoint();
-        times.push(time(&format!("time-{count}")));
-    }
-    let first = rig.cluster.manifest().with_role(Role::Worker).next().unwrap();
-    rig.cluster.kill(&first.name).unwrap();
-    times.push(time("end"));
-    assert_eq!(time("time-2"), times[2]);
-    assert!(times.is_sorted(), "{times:?}");
-    assert!(times[5] - times[0] > 300 * 24 * 3600 * 1_000_000, "the clock did not jump");
 }
