@@ -5,6 +5,21 @@ cluster's time followed it, for good: timers ran early, and every ID with an exp
 
 **Cause.** The time was the median over the machines of the present view.
 
+**Fix.** [The time moves only on evidence](../cluster-time.md), and otherwise stands still. The store's clock, the coordinators' wall clocks, the boot IDs and the wait of 10 s are gone.
+
+**Test.** The cases that were expected to fail are now ordinary tests, in `crates/cluster/src/time/tests.rs` and, with real processes, in `wrong_clock.rs` of `testing/apps/rogue`.
+
+| case | test |
+|---|---|
+| After a full stop, the only machine in reach is ahead, with its coordinator and the store. | `after_a_full_stop_the_time_waits_for_most_machines` |
+| After a full stop, one of two clocks in reach is behind. | `one_wrong_clock_never_moves_the_time_even_if_it_is_left_alone` |
+| A coordinator's wall clock is wrong after a full stop. | `a_coordinators_wall_clock_counts_for_nothing` |
+| A coordinator's monotonic clock jumps during an outage. | `a_monotonic_clock_that_jumps_does_not_move_the_time` |
+
+## The earlier fixes
+
+The rest describes what that rule replaced. Its code and most of its tests are deleted.
+
 **Fix.** The control log remembers how many machines the cluster has, and absent machines keep their votes. Each worker carries
 the cluster's time forward on its monotonic clock, and an absent machine votes for that time unless the present clocks are within
 a second of it. The number falls only after the remaining clocks have been right for ten minutes. Workers that have all just
@@ -48,7 +63,7 @@ fields, and so has the answer to a heartbeat. After a full stop, a coordinator's
 the store's can, unless a coordinator on another machine than the worker's is right. A container on the worker's machine no longer counts as that.
 A worker that starts while machines are absent takes no input in its first epoch, and begins the second at once.
 
-**Still open.** No system can keep all three promises if every process was stopped, and only one clock is in reach afterwards.
+**What stayed open.** No system can keep all three promises if every process was stopped, and only one clock is in reach afterwards.
 Compare a stop of a year with right clocks, and a stop of a minute after which that clock is a year ahead. The processes see the
 same in both. The first needs the time to move by a year, the second forbids it, and commits must resume in both. We believe the
 clock, since a long stop is the common case, and a process cannot tell whether the store's clock is its own.
