@@ -8,10 +8,13 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+
+import pytest
 
 COMMAND = str(Path(sys.executable).with_name("epochwright"))
 LARKSPUR = Path(__file__).parent.parent / "examples" / "larkspur.py"
@@ -82,6 +85,16 @@ def up(app: Path, folder: Path, *more: str) -> Iterator[Cluster]:
             supervisor.wait()
             for node in cluster.revived if cluster else []:
                 node.wait(TIMEOUT)
+
+
+@contextlib.contextmanager
+def eight_days_ago() -> Iterator[None]:
+    """Sets the wall clock back for the processes that start meanwhile. It needs `cc`."""
+    with tempfile.TemporaryDirectory() as folder, pytest.MonkeyPatch.context() as patch:
+        source, library = Path(__file__).with_name("eight_days_ago.c"), f"{folder}/clock.so"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        patch.setenv("LD_PRELOAD", library)
+        yield
 
 
 def free_port() -> int:

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
-from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, run, up
+from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, eight_days_ago, run, up
 from epochwright import Client
 
 pytestmark = pytest.mark.slow
@@ -18,7 +18,15 @@ expect.set_options(timeout=TIMEOUT * 1000)
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
+def is_old() -> bool:
+    return False
+
+
+@pytest.fixture
+def cluster(tmp_path: Path, is_old: bool) -> Iterator[Cluster]:
+    if is_old:
+        with eight_days_ago(), up(LARKSPUR, tmp_path):
+            pass
     with up(LARKSPUR, tmp_path) as running:
         yield running
 
@@ -105,3 +113,13 @@ def test_entities_and_their_timers_can_be_browsed(cluster: Cluster, page: Page) 
     form.get_by_label("Key or prefix").fill("h")
     form.get_by_role("button", name="Show").click()
     expect(rows).to_contain_text("lapse: hold/h.lapse {}")
+
+
+@pytest.mark.parametrize("is_old", [True])
+def test_it_says_what_to_do_while_the_time_stands_still(cluster: Cluster, page: Page) -> None:
+    expect(page.locator("#health.bad")).to_have_text("The cluster's time stands still")
+    expect(page.get_by_text("run `confirm-time`")).to_be_visible()
+
+    run("confirm-time", "--dir", cluster.folder).check_returncode()
+    expect(page.locator("#health")).to_have_text("Running on 3 workers")
+    expect(page.locator("#standstill")).to_be_hidden()

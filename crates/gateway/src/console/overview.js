@@ -121,8 +121,10 @@ function show(status, members, buckets) {
   const advanced = status.epoch === last.status.epoch ? last.advanced : time;
   if (silent.length) showHealth(`No answer from ${silent.join(", ")}`, true);
   else if (!members.length || time - advanced > STALLED_MS) showHealth("Nothing is committing", true);
+  else if (status.time_standstill) showHealth("The cluster's time stands still", true);
   else if (departed.length) showHealth(`Running on ${members.length} workers, without ${departed.join(", ")}`, true);
   else showHealth(`Running on ${members.length} workers`, false);
+  Object.assign(byId("standstill"), { hidden: !status.time_standstill, textContent: status.time_standstill?.message });
 
   const figure = (id, value, format) => (byId(id).textContent = Number.isFinite(value) ? format(value) : "–");
   figure("committed", point.committed, count);
