@@ -1,8 +1,6 @@
 """A cluster whose workers a script starts by hand, and a steady client."""
-import json, os, subprocess, threading, time, uuid
+import json, subprocess, threading, time, uuid
 from rig import *
-
-APP = python_app(os.path.dirname(__file__) + "/cluster_app.py")
 
 def until(condition, failure, patience=45):
     end = time.time() + patience

@@ -13,7 +13,8 @@ use epochwright_engine::{
 };
 
 const PARTITIONS: u32 = 32;
-/// From this seed on, the time stands still in every third epoch.
+/// From this seed on, the time stands still in every third of the first hundred epochs. If that went on,
+/// a timer that takes three epochs and reads the time would never finish.
 const STANDSTILLS: u64 = 1 << 20;
 
 thread_local! {
@@ -77,7 +78,8 @@ fn run_and_check(seed: u64, cluster: &mut Lockstep) -> (Vec<(Input, u64)>, Vec<T
             is_audited = true;
         }
         let mut input = input(cluster.epoch, first, calls[first..].iter().map(|it| it.borrow()));
-        input.time_stands_still = seed >= STANDSTILLS && cluster.epoch % 3 == 2;
+        input.time_stands_still =
+            seed >= STANDSTILLS && cluster.epoch % 3 == 2 && cluster.epoch < 100;
         oracle.still_stamps.extend(input.time_stands_still.then_some(input.stamp));
         let reports = cluster.run(&input);
         assert!(!input.time_stands_still || reports.iter().all(|it| it.stats.timers.started == 0));

@@ -199,3 +199,36 @@ fn a_time_that_is_ahead_runs_on_only_if_an_operator_says_so_and_stops_use_up_its
     assert_eq!(cluster.epoch(&[0]), Ok(0));
     assert_eq!(cluster.epoch(&[-HOUR]), Err("clocks_behind"));
 }
+
+#[test]
+fn a_coordinators_wall_clock_counts_for_nothing() {
+    for error in [-HOUR, YEAR] {
+        let mut cluster = Cluster::of(3);
+        let (mut coordinator, mut answers) = (CarriedTime::default(), LastSends::default());
+        let mut answer = |after, has_news: bool| {
+            cluster.pass(after);
+            let news = has_news.then_some(cluster.true_time as u64);
+            let time = coordinator.answer(news, &mut answers, cluster.now(error));
+            time.map(|time| time as i64 - cluster.true_time)
+        };
+        assert_eq!([answer(0, false), answer(0, false)], [None, None]);
+        assert_eq!(answer(0, true), Some(0));
+        assert_eq!(answer(DAY, false), Some(0));
+    }
+}
+
+#[test]
+fn a_time_that_was_long_on_its_way_is_not_carried() {
+    let mut cluster = Cluster::of(3);
+    let (then, time) = (cluster.now(0), Some(cluster.true_time as u64));
+    let (mut process, mut answers) = (CarriedTime::default(), LastSends::default());
+    (0..2).for_each(|_| answers.note(then));
+    cluster.pass(5 * SECOND);
+    let now = cluster.now(0);
+    for _heartbeat in 0..2 {
+        assert_eq!(process.answer(time, &mut answers, now), None);
+    }
+    process.take_answer(time, then, now);
+    assert_eq!(process.read(now), None);
+    assert_eq!(cluster.workers[0].news(now), None);
+}
