@@ -75,7 +75,8 @@ impl Cluster {
     }
 
     fn run(&mut self, seconds: usize, errors: &[i64]) -> Result<i64, &'static str> {
-        (0..seconds).fold(Ok(0), |_, _| self.epoch(errors))
+        (1..seconds).for_each(|_| _ = self.epoch(errors));
+        self.epoch(errors)
     }
 }
 

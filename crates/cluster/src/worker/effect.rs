@@ -16,6 +16,7 @@ use epochwright_engine::{
 use super::{Observation, PeerFrame, PeerMessage, PieceAppend, Replies, Snapshot};
 use crate::{Checkpoint, Member, View, ViewNumber};
 
+#[allow(clippy::large_enum_variant, reason = "most effects are frames")]
 pub enum Effect {
     /// Follow the control log from its first offset, in place of any earlier reader.
     OpenControl,

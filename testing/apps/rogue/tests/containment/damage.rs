@@ -5,10 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use epochwright_infra::spoil_parity;
-use epochwright_local::Role;
 use serde_json::json;
 
-use crate::rig::{Rig, Started, eventually, line, signal};
+use crate::rig::{Rig, Started, eventually, line};
 
 fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
