@@ -42,17 +42,22 @@ impl CarriedTime {
         self.read(now)
     }
 
-    /// A worker takes the time in one coordinator's answer, unless that has come late.
+    /// A worker takes the time in one coordinator's answer, unless that has come late. It keeps what the
+    /// coordinator said before a restart, since it may be the last process to know.
     pub fn take_answer(&mut self, time: Option<u64>, asked: Now, now: Now) {
-        if is_recent(Some(asked), now) {
-            self.0 = time.map(|time| (time, now));
+        if let Some(time) = time.filter(|_| is_recent(Some(asked), now)) {
+            self.0 = Some((time, now));
         }
     }
 
-    /// The time on which most carriers agree, of this worker and the coordinators that answer it.
+    /// The time on which most carriers agree, of this worker and the coordinators that answer it. Old
+    /// answers count only if there is nothing else, so that a dead coordinator cannot dissent for ever.
     pub(crate) fn with(&self, coordinators: &[Self], now: Now) -> Option<u64> {
         let theirs = coordinators.iter().map(|it| it.read_within(TUNING.time.word_lifetime, now));
-        let times = Vec::from_iter(theirs.chain([self.read(now)]).flatten());
+        let mut times = Vec::from_iter(theirs.chain([self.read(now)]).flatten());
+        if times.is_empty() {
+            times.extend(coordinators.iter().filter_map(|it| it.read(now)));
+        }
         agreed(&times, times.len())
     }
 

@@ -233,3 +233,14 @@ fn a_time_that_was_long_on_its_way_is_not_carried() {
     assert_eq!(process.read(now), None);
     assert_eq!(cluster.workers[0].news(now), None);
 }
+
+#[test]
+fn a_new_worker_keeps_the_time_that_a_coordinator_has_since_lost() {
+    let mut cluster = Cluster::of(3);
+    let (now, mut heard) = (cluster.now(0), CarriedTime::default());
+    heard.take_answer(Some(now.unix_micros), now, now);
+    heard.take_answer(None, now, now);
+    cluster.pass(HOUR);
+    let now = cluster.now(0);
+    assert_eq!(CarriedTime::default().with(&[heard], now), Some(now.unix_micros));
+}
