@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
 pub use topics::{
-    DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, TopicRecords, Topics, digest, is_filler,
-    records_at,
+    DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,
+    is_filler, records_at,
 };
 
 /// The position of a record in its stream. Offsets start at 0 and have no gaps.

@@ -42,6 +42,9 @@ pub fn digest(record: &[u8]) -> Digest {
     xxhash_rust::xxh3::xxh3_64(record) as Digest
 }
 
+/// A partition's first kept offset, and the digest of the record before it, if that is known.
+pub type Start = (Offset, Option<Digest>);
+
 const FILLER: &str = r#"{"filler":"#;
 
 /// Whether a log has added this record itself, to get the trimmed ones before it off its disks.
@@ -97,6 +100,16 @@ pub trait Topics: Send + Sync {
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
         self.read(topic, from)
+    }
+
+    /// Where a topic with these `bounds` starts, for a cluster that has no record of it yet. An earlier
+    /// release may have dropped more than they show.
+    async fn first_starts(
+        &self,
+        _topic: &str,
+        bounds: &[Range<Offset>],
+    ) -> Result<Vec<Start>, LogError> {
+        Ok(bounds.iter().map(|kept| (kept.start, None)).collect())
     }
 
     /// Tells the cluster's time since 1970, which Kafka's own consumers see on later messages.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use epochwright_cluster::ControlLog;
 use epochwright_log::{LogError, Offset, Topics, is_filler, records_at};
 use hyper::StatusCode;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 use super::UNAVAILABLE;
@@ -43,18 +43,26 @@ impl Shown {
         Ok(Self { incarnation, bounds })
     }
 
-    pub(super) fn without_dropped(self, control: &ControlLog, topic: &str) -> Kept {
+    pub(super) async fn without_dropped(
+        self,
+        topics: &dyn Topics,
+        control: &watch::Receiver<ControlLog>,
+        topic: &str,
+    ) -> Result<Kept, LogError> {
         let Self { incarnation, mut bounds } = self;
         let mut last_dropped = vec![None; bounds.len()];
-        let record = control.topics().get(topic).filter(|it| Some(it.incarnation) == incarnation);
-        let starts = record.into_iter().flat_map(|record| &record.starts);
-        for ((kept, mark), &(start, digest)) in bounds.iter_mut().zip(&mut last_dropped).zip(starts)
+        let record = control.borrow().topics().get(topic).cloned();
+        let starts = match record.filter(|it| Some(it.incarnation) == incarnation) {
+            Some(record) => record.starts,
+            None => topics.first_starts(topic, &bounds).await?,
+        };
+        for ((kept, mark), (start, digest)) in bounds.iter_mut().zip(&mut last_dropped).zip(starts)
         {
             if start >= kept.start {
                 (*kept, *mark) = (start..kept.end.max(start), digest.map(Mark::from_digest));
             }
         }
-        Kept { incarnation, bounds, last_dropped }
+        Ok(Kept { incarnation, bounds, last_dropped })
     }
 }
 

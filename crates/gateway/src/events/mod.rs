@@ -137,10 +137,11 @@ impl Events {
         after: Option<Cursor>,
         complete: bool,
     ) -> Result<(Cursor, Kept), Refusal> {
-        let survey =
-            timeout(TUNING.replies.deadline, self.survey(log, topic, after.as_ref(), complete));
-        let (shown, loss) = survey.await.ok().flatten().ok_or(UNAVAILABLE)?;
-        let kept = shown.without_dropped(&self.control.borrow(), topic);
+        let survey = timeout(TUNING.replies.deadline, async {
+            let (shown, loss) = self.survey(log, topic, after.as_ref(), complete).await?;
+            Some((shown.without_dropped(&*log.topics(), &self.control, topic).await.ok()?, loss))
+        });
+        let (kept, loss) = survey.await.ok().flatten().ok_or(UNAVAILABLE)?;
         let mut cursor = match (after, loss) {
             (Some(_), Some(Loss::Replaced)) => return Err(cursor::lost(topic)),
             (Some(cursor), _) if cursor.is_beyond(&kept.bounds) => return Err(cursor::deleted()),
@@ -242,7 +243,7 @@ pub async fn cursor_offsets(
     let cursor = identity.and_then(|identity| Cursor::parse(cursor, topic, identity).ok());
     let Some(mut cursor) = cursor else { return Ok(None) };
     let shown = Shown::ask(&*topics, topic, topics.confirmed_bounds(topic)).await?;
-    let kept = shown.without_dropped(&control.borrow(), topic);
+    let kept = shown.without_dropped(&*topics, control, topic).await?;
     if kept.bounds.is_empty()
         || cursor.bind(kept.incarnation).is_err()
         || cursor.is_beyond(&kept.bounds)

@@ -161,8 +161,9 @@ impl Reader {
     /// Fails if the topic has been made again, since the cursor's offsets mean nothing in the new one.
     async fn kept(&mut self) -> io::Result<Kept> {
         let shown = Shown::ask(&*self.topics, &self.topic, self.topics.bounds(&self.topic)).await;
-        let kept =
-            shown.map_err(io::Error::other)?.without_dropped(&self.control.borrow(), &self.topic);
+        let shown = shown.map_err(io::Error::other)?;
+        let kept = shown.without_dropped(&*self.topics, &self.control, &self.topic).await;
+        let kept = kept.map_err(io::Error::other)?;
         self.bind(kept.incarnation).map(|()| kept)
     }
 

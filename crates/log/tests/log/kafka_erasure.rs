@@ -2,8 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use epochwright_log::{LogError, Topics, connect};
+use epochwright_log::{LogError, Topics, connect, digest};
 use rdkafka::admin::{AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::consumer::{BaseConsumer, CommitMode, Consumer};
+use rdkafka::{ClientConfig, TopicPartitionList};
 use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::{ALL, KafkaCluster};
@@ -91,4 +93,38 @@ async fn an_erasure_succeeds_only_once_no_broker_has_the_bytes() {
         }
     };
     futures::future::join_all(["ours", "theirs", "stamped"].map(check)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn an_earlier_releases_trim_counts_although_the_brokers_have_forgotten_it() {
+    let cluster = KafkaCluster::start_steady().await;
+    let topics = &*connect(&cluster.address("new")).await.unwrap().topics();
+    let messages = [0, 0, 0, 1, 2, 3].map(|partition| message(partition, 1));
+    publish(topics, "a", &messages).await;
+    let bounds = [0..3, 0..1, 0..1, 0..1];
+    assert_eq!(topics.first_starts("a", &bounds).await.unwrap(), [(0, None); 4]);
+
+    // The last three notes are of another record, of another topic, and of no trim.
+    let id = topics.incarnation("a").await.unwrap().unwrap() as u32;
+    let digest = |at: usize| digest(&messages[at].value);
+    let notes = [
+        format!("1:{}:{id} 2:{}:{id}", digest(0), digest(1)),
+        format!("1:{}:{id}", !digest(3)),
+        format!("1:{}:{}", digest(4), !id),
+        format!("1:{}", digest(5)),
+    ];
+    let mut list = TopicPartitionList::new();
+    for (partition, note) in (0..).zip(notes) {
+        let mut entry = list.add_partition("new-events-a", partition);
+        entry.set_offset(rdkafka::Offset::Offset(1)).unwrap();
+        entry.set_metadata(note);
+    }
+    let mut group = ClientConfig::new();
+    group.set("bootstrap.servers", cluster.broker(0)).set("group.id", "new-events-dropped");
+    let commit =
+        |_| group.create::<BaseConsumer>().unwrap().commit(&list, CommitMode::Sync).is_ok();
+    assert!((0..100).any(commit));
+    let starts = topics.first_starts("a", &bounds).await.unwrap();
+    assert_eq!(starts, [(2, Some(digest(1))), (0, None), (0, None), (0, None)]);
 }

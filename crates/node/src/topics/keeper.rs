@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::{ControlLog, Loss};
-use epochwright_log::{Digest, Log, LogError, Offset};
+use epochwright_log::{Log, LogError, Start};
 use futures::{StreamExt, stream};
 use tokio::sync::watch;
 
@@ -18,7 +18,7 @@ use crate::tuning::TUNING;
 struct Progress {
     next_visit: Option<Instant>,
     /// The starts to which this keeper has had the log trimmed.
-    trimmed: Vec<(Offset, Option<Digest>)>,
+    trimmed: Vec<Start>,
 }
 
 /// Runs until `control` is closed.

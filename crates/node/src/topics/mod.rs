@@ -61,12 +61,14 @@ impl Topic<'_> {
         }
         let ledger = control.topics().clone();
         let loss = control.topic_loss(self.name, incarnation, &bounds);
-        let is_known = incarnation.is_some() || loss.is_some();
-        let new = || is_known.then(|| TopicRecord::new(incarnation.unwrap_or(0), &bounds));
-        let record = ledger.get(self.name).cloned().or_else(new).map(|mut record| {
+        let mut record = ledger.get(self.name).cloned();
+        if record.is_none() && (incarnation.is_some() || loss.is_some()) {
+            let first = record.insert(TopicRecord::new(incarnation.unwrap_or(0), &bounds));
+            first.starts = topics.first_starts(self.name, &bounds).await?;
+        }
+        if let Some(record) = &mut record {
             record.loss = loss;
-            record
-        });
+        }
         Ok(Survey { ledger, incarnation, bounds, record })
     }
 

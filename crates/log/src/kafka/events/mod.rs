@@ -5,6 +5,7 @@
 //! fails is replaced.
 
 pub(super) mod config;
+mod earlier_drops;
 mod erasure;
 mod leaders;
 pub(super) mod partitions;
@@ -30,7 +31,7 @@ use super::admin::Admin;
 use super::brokers::Brokers;
 use super::{TopicPartition, ask_until_answered, election};
 use crate::tuning::TUNING;
-use crate::{LogError, Message, Offset, TopicRecords, Topics};
+use crate::{LogError, Message, Offset, Start, TopicRecords, Topics};
 
 pub(super) struct KafkaTopics {
     brokers: Brokers,
@@ -146,6 +147,14 @@ impl Topics for KafkaTopics {
         from: &[Offset],
     ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
         reader::start(&self.brokers, self.kafka_name(topic), from.to_vec(), Purpose::Peek)
+    }
+
+    async fn first_starts(
+        &self,
+        topic: &str,
+        bounds: &[Range<Offset>],
+    ) -> Result<Vec<Start>, LogError> {
+        self.noted_starts(topic, bounds).await
     }
 
     fn set_time(&self, now: Duration) {
