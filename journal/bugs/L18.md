@@ -31,10 +31,13 @@ One attempt gave a new topic a single partition, where any later event closes th
 Three more ways were weighed and not built. A transaction's marker would close the segment unseen, but it takes an offset, so every waiting reader's cursor would expire.
 Removing each replica and adding it again leaves the partition with two copies meanwhile. A short loan of a busy topic brings back the loss that this bug was about.
 
-**Still open.** An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
+**What those left open.** An event that is published at the very moment of a loan is exposed to a wrong clock until the next pass, a minute later.
 And a quiet partition keeps its bytes after a purge, if the workers may not elect leaders, or may not configure an operator's topic that needs it. They log why. No test shows either.
 
-**Attacked.** An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.
+**The last fix** replaced the loan, the elections and both logs' own expiry with [the cluster's own record](../dropped-events.md). No topic is ever left to a broker's clock. A filler record closes the last segment, and `purge` fails if the bytes stay.
+The tests are in `crates/log/tests/log/kafka_erasure.rs` and `crates/cluster/src/control/topics.rs`, with `the_log_drops_no_event_by_itself_whatever_its_clock_says`. Those named above went with the code that they tested.
+
+**Attacked,** before the last fix. An independent check tried a quiet topic on Kafka. It kept its bytes for good, against the guide's promise, which led to the loan. It then ran an idle replicated cluster with a retention of 20 s: the workers dropped the events after 100 s, no byte was left after 230 s, and the next event ended the loan.
 Another ran the first case again with four partitions, and no event was lost.
 A third attacked the second fix on three brokers. It emptied a partition 30 times beside a publisher, a reader and requests for the bounds. In some rounds an event came during the elections, or two workers acted at once.
 Without a fault none of those requests failed, no event was missed or repeated, the leader was the same afterwards, and the slowest event took 0.14 s. The bytes also went over TLS with SASL, and by the next attempt after a broker was killed or frozen during the elections. Once they were gone, there was no further election.

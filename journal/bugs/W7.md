@@ -49,11 +49,14 @@ The cost is a 410 for a reader that has missed nothing, if its last event is gon
 On the embedded log it takes a record that was dropped while it was damaged or the disk was full. `purge --events` refuses such a cursor, and waits while Kafka takes no note.
 `a_reader_that_has_missed_nothing_goes_on_although_the_log_forgets_its_last_event` shows that 410, and is expected to fail.
 
-**Still open.** A cursor with the mark `ffffffff` is believed if the whole log went back to an older copy, and that partition has since grown and been dropped to exactly the same offset.
+**What those left open.** A cursor with the mark `ffffffff` is believed if the whole log went back to an older copy, and that partition has since grown and been dropped to exactly the same offset.
 Neither the cursor nor the log then knows anything of the record before it, so nothing tells this from a partition in which nothing has happened. Refusing it would refuse every cursor that a new reader of such a partition is given.
 `a_cursor_expires_with_an_older_copy_although_nobody_ever_knew_its_last_event` shows it, and is expected to fail.
 
-**Attacked.** An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
+**The last fix** replaced the notes of both logs with [the cluster's own record](../dropped-events.md). The digest is in the same cut as the drop, so no drop lacks it for want of a right, of room or of a renewal.
+The two expected failures are now ordinary tests, and the tests of the notes went with the notes. That file also says in which cases a start still has no digest.
+
+**Attacked,** before the last fix. An independent check tried a cluster whose whole folder was put back from an older copy. A later cursor skipped 20 of 100 new events, and now gets 410.
 `purge --events` refuses it too, where it would have dropped unread events. On Kafka it tried right and wrong marks, and a frozen broker.
 A webhook whose cursor was made before these fixes posts all kept events again, logs why, and counts a gap. It skips none. That was only read.
 Another put a whole replicated cluster back from a copy, let all four partitions grow to the offsets of a lost cursor, and purged them. The lost cursor got 410 and the new one 200. While a broker froze, the lost one got 503 or 410.
