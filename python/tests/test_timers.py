@@ -91,7 +91,8 @@ def test_a_timer_that_aborts_is_spent_and_reported() -> None:
     assert kit.entity(Bell, "a").get() == ()
     [event] = kit.events("failed_timers")
     error = {"code": "cracked", "message": "the bell is cracked"}
-    assert (event.key, event.value) == ("a", {"function": "ring", "error": error})
+    assert event.key == "a"
+    assert event.value == {"function": "ring", "args": {"label": "fail"}, "error": error}
 
 
 def test_bad_input_aborts_and_sets_nothing() -> None:

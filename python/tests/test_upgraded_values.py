@@ -252,8 +252,31 @@ def test_the_arguments_of_a_pending_timer_keep_their_meaning(tmp_path: Path) -> 
         for harmful in (version(SHIFTED), version(SHIFTED, "state: T, more: int = 0")):
             assert "its timer for `thing.ring` would be misread" in files.upgrade(harmful)
         assert not files.upgrade(version(STATE + "; CANCELLED = auto()"), "--check")
-        # This one fails when it falls due.
-        assert not files.upgrade(version(SHIFTED, "state: T, more: int"), "--check")
+        for unfit in ("state: T, more: int", "renamed: T", "state: str"):
+            assert "no longer fit" in files.upgrade(version(STATE, unfit), "--check"), unfit
+
+
+def test_a_renamed_function_keeps_its_timers_through_the_old_name(tmp_path: Path) -> None:
+    def version(name: str, more: str = "") -> str:
+        return (
+            "from datetime import timedelta\nfrom epochwright import Entity, internal\n"
+            "class Thing(Entity):\n"
+            "    last: str = ''\n"
+            "    def get(self) -> str: return self.last\n"
+            f"    def {name}(self, n: int) -> None:\n"
+            f"        self.last = '{name} ' + str(n)\n"
+            f"        self.after(timedelta(seconds=0.2)).{name}(n)\n{more}"
+        )
+
+    files = Files(tmp_path)
+    with up(files.make(version("ring")), files.data) as cluster, Client(cluster.gateways) as client:
+        thing = client.entity("thing", "a")
+        thing.ring(n=7)
+        assert "its pending timer calls `thing.ring`" in files.upgrade(version("chime"))
+        old_name = "    @internal\n    def ring(self, n: int) -> None: self.chime(n)\n"
+        assert not files.upgrade(version("chime", old_name))
+        wait_until(lambda: thing.get() == "chime 7")
+        assert not files.upgrade(version("chime"), "--check")
 
 
 def test_a_pending_timer_loses_no_digit_and_no_item(tmp_path: Path) -> None:

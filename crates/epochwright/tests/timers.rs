@@ -161,10 +161,11 @@ fn a_timer_that_aborts_is_spent_and_reported() {
     assert_eq!(rings(&kit, "b"), "");
     let [event] = &kit.events("failed_timers")[..] else { panic!("one failure") };
     assert_eq!((&*event.entity, &*event.key), ("bell", "a"));
+    let target = json!({"entity": "bell", "key": "b"});
     let error = json!({"code": "cracked", "message": "the bell is cracked"});
     assert_eq!(
         event.value::<serde_json::Value>().unwrap(),
-        json!({"function": "ring", "error": error})
+        json!({"function": "ring", "target": target, "args": {"label": "fail"}, "error": error})
     );
 }
 

@@ -154,7 +154,7 @@ fn report_if_failed(
     outbox: &mut OutboxBuilder,
     cx: &mut Context,
 ) {
-    let report = |answer| failed_timers::report(&timer.transaction, answer, &cx.runner.catalog);
+    let report = |answer| failed_timers::report(&timer.transaction, answer, cx);
     let Some(report) = answer(epoch, timer).and_then(report) else { return };
     if cx.directives.is_replay()
         || cx.policy.topics.admits(&report, Emitter::Runtime, cx.runner.stamp.time)

@@ -1,7 +1,8 @@
 //! Whether one version of an application can take over what others have stored.
 //!
 //! Only data decides: a type or a field that was never written may change in any way. Timers and
-//! the entries of sorted maps are data of their entity's type.
+//! the entries of sorted maps are data of their entity's type. A pending timer also needs its function,
+//! which must take its arguments for what they were.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -38,6 +39,8 @@ pub struct Unreadable {
 pub struct SchemaCheck {
     application: Arc<dyn Application>,
     by_type: BTreeMap<TypeTag, StoredType>,
+    /// Whether the application is to run the timers. An export only prints them.
+    runs_timers: bool,
 }
 
 struct StoredType {
@@ -88,7 +91,7 @@ impl SchemaCheck {
             .types
             .iter()
             .map(|old| (Catalog::tag(&old.stored), StoredType::new(old, &*application, history)));
-        Self { by_type: by_type.collect(), application }
+        Self { by_type: by_type.collect(), application, runs_timers: true }
     }
 
     /// For reading the type `entity` while another version is in charge. An upgrade may drop data, and
@@ -106,7 +109,7 @@ impl SchemaCheck {
         else {
             return Err(format!("the workers do not have this version's type `{entity}`"));
         };
-        let mut check = Self::new(application, history);
+        let mut check = Self { runs_timers: false, ..Self::new(application, history) };
         let stored = check.by_type.get_mut(&Catalog::tag(&ours)).expect("it is in the history");
         for old in fields(&theirs.parts) {
             for id in old.ids() {
@@ -193,22 +196,25 @@ impl SchemaCheck {
         let (Some(_), Some(timer)) = (owner.reader.as_ref()?, timer) else { return Ok(()) };
         let target = timer.target.map_or(Some(owner), |(tag, _)| self.by_type.get(&tag));
         let Some(target) = target else { return Ok(()) };
-        target.reader.as_ref().map_err(|it| format!("its timer calls a type, and {it}"))?;
-        // One that no longer fits its function is not misread: it fails when it falls due.
-        let Some((id, meaning)) = target.functions.get(timer.function) else { return Ok(()) };
-        let meaning = meaning.as_ref()?;
-        let fits = || self.application.check_arguments(*id, timer.arguments).is_ok();
-        if matches!(meaning, Meaning::Same)
-            || !catch_unwind(AssertUnwindSafe(fits)).unwrap_or(false)
-        {
-            return Ok(());
-        }
-        meaning.check(
-            format_args!("the arguments of its timer for `{}.{}`", target.name, timer.function),
-            Encoded::Arguments(timer.arguments),
-            "Keep the function's old types until its timers have run, and use another function for \
-             the new ones",
-        )
+        let reader =
+            target.reader.as_ref().map_err(|it| format!("its timer calls a type, and {it}"))?;
+        // Whoever drops a type gives up its timers on purpose.
+        let Some(entity) = reader.as_ref().filter(|_| self.runs_timers) else { return Ok(()) };
+        let Timer { function, arguments, .. } = timer;
+        let Some((id, meaning)) = target.functions.get(function) else {
+            return Err(format!(
+                "its pending timer calls `{entity}.{function}`, which this version lacks. Keep an \
+                 internal function `{function}` with the same parameters until its timers have run. \
+                 If it was renamed, have it call the new one. To give the timers up, leave it empty"
+            ));
+        };
+        let what = format_args!("the arguments of its timer for `{entity}.{function}`");
+        let remedy = "Keep the function's old parameters until its timers have run, and use another \
+                      function for the new ones";
+        catch_unwind(AssertUnwindSafe(|| self.application.check_arguments(*id, arguments)))
+            .unwrap_or_else(|_| Err("reading them panicked".into()))
+            .map_err(|problem| format!("{what} no longer fit ({problem}). {remedy}"))?;
+        meaning.as_ref()?.check(what, Encoded::Arguments(arguments), remedy)
     }
 
     fn with_type(

@@ -42,6 +42,8 @@ pub(crate) struct Directives {
     /// original epoch may not have run them, so this is off while input is suspected of killing
     /// workers.
     pub(crate) dry_runs_deferred: bool,
+    /// See [`EpochInput::is_from_earlier_release`].
+    pub(crate) is_from_earlier_release: bool,
     /// The worker that runs the serial lane, or its first sublane. A replay or an isolated retry
     /// may have to fetch any entity, so the lane is then not divided.
     pub(crate) serial_worker: WorkerIndex,
@@ -71,6 +73,7 @@ impl Directives {
                 .unwrap_or(WorkerIndex::MAX)
                 .min(workers - 1),
             dry_runs_deferred: replay.is_some() && !epoch_input.skips_repeats,
+            is_from_earlier_release: epoch_input.is_from_earlier_release,
             replay,
             timers,
             hints,

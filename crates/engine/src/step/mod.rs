@@ -35,6 +35,9 @@ pub struct EpochInput {
     /// This replay drops every request that its first run did not admit, without an answer, and
     /// runs none that it defers.
     pub skips_repeats: bool,
+    /// This replays an epoch of commit cd38d0cb or earlier, so a failed timer is reported as it was
+    /// then, without its target and arguments. Events are part of the digest.
+    pub is_from_earlier_release: bool,
     /// About how long this worker may spend on new timers. A replay ignores it.
     pub timer_budget: Duration,
     /// More such time, for timers that are late. The limits that keep an epoch short give way to it.

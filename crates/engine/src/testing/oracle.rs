@@ -130,9 +130,16 @@ impl Oracle {
         }
         self.fields.extend(written.into_iter().filter(|_| expected.is_ok()));
         let failure = run.abort.as_ref().map(|(code, message)| {
-            let kind = self.catalog.get(self.catalog.any_of(entity.tag())).map(|it| &it.entity);
+            let name = |tag| self.catalog.get(self.catalog.any_of(tag)).map(|it| &it.entity);
+            let kind = name(entity.tag());
             let error = serde_json::json!({"code": code, "message": message});
-            let value = serde_json::json!({"function": timer.function, "error": error});
+            let mut value = serde_json::json!({"function": timer.function, "error": error});
+            if let Some((tag, key)) = timer.target {
+                value["target"] = serde_json::json!({"entity": name(tag), "key": key});
+            }
+            if timer.arguments != b"{}" {
+                value["args"] = serde_json::from_slice(timer.arguments).expect("they are JSON");
+            }
             let event = serde_json::json!({"entity": kind, "key": entity.name(), "value": value});
             vec![("failed_timers".into(), event)]
         });

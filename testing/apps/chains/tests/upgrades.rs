@@ -480,6 +480,7 @@ fn the_timers_of_a_dropped_type_call_nothing() {
     };
     assert!(is_charged_by(timer_version!(Trial() calls Wallet)));
     assert!(!is_charged_by(timer_version!(Trial() calls Wallet).dropped(["trial"])));
+    assert!(!is_charged_by(timer_version!(Trial() calls Purse).dropped(["wallet"])));
 }
 
 impl Cluster {
@@ -1252,13 +1253,28 @@ macro_rules! ringing {
 }
 
 #[test]
+fn a_pending_timer_needs_its_function_but_not_to_be_exported() {
+    let mut cluster = Cluster::new(ringing!(ring(u32), "1"), "300");
+    cluster.refuse(ringing!(chime(u32), "2"), "calls `purse.ring`, which this version lacks");
+    cluster.refuse(ringing!(ring(String), "2"), "for `purse.ring` no longer fit");
+    cluster.refuse(ringing!(ring(u8), "2"), "for `purse.ring` no longer fit");
+    assert_eq!(cluster.check_export(ringing!(chime(u32), "2")), Ok(()));
+    cluster.upgrade(ringing!(ring(u16, _note), "2"));
+
+    let mut input = Input { shards: vec![Vec::new()], ..Input::default() };
+    input.stamp.time = 61_000_000;
+    cluster.engines.run(&input);
+    cluster.save();
+    cluster.upgrade(ringing!(chime(u32), "3"));
+}
+
+#[test]
 fn the_arguments_of_a_pending_timer_keep_their_meaning() {
     let misread = "its timer for `purse.ring` would be misread";
     let mut cluster = Cluster::new(ringing!(ring(Stage), "1"), "1");
     cluster.refuse(ringing!(ring(ShiftedStage, _note), "2"), misread);
-    cluster.upgrade(ringing!(ring(LongerStage, _note), "3")).upgrade(ringing!(other(u8), "4"));
-    cluster.refuse(ringing!(ring(ShiftedStage), "5"), misread);
-    cluster.upgrade(ringing!(ring(String), "6"));
+    cluster.upgrade(ringing!(ring(LongerStage, _note), "3"));
+    cluster.refuse(ringing!(ring(ShiftedStage), "4"), misread);
 
     Cluster::new(ringing!(ring(BTreeMap<Stage, u8>), "1"), r#"{"1":0}"#)
         .refuse(ringing!(ring(BTreeMap<ShiftedStage, u8>), "2"), misread);

@@ -203,6 +203,7 @@ impl Replaying {
             shards,
             replay,
             skips_repeats,
+            is_from_earlier_release: is_source_version(cut.application),
             decisions,
             ..EpochInput::default()
         };
