@@ -4,8 +4,9 @@
 
 **Cause.** Only with a terminal do the nodes get process groups of their own. Otherwise the signal ends the log at once. They are left in the group so that killing or freezing it does the same to them.
 
-**Still open.** The cluster stops as in a crash, and nothing is lost. A Python cluster now recovers with a copy of its old code (W5). A changed Rust application is refused until the old one has run once more.
-Signal only `up`: with `timeout --foreground`, or `KillMode=mixed` in a systemd unit. `testing/known-bugs/group-signal-leaves-no-checkpoint.py` shows it.
+**Fix.** The cluster still stops as in a crash, but that now costs only time. `up` [keeps a copy of the old build](../executable-version.md#keeping-the-old-build), recovers with it, and then starts the edited application.
+
+**Test.** `a_new_version_follows_a_signal_to_every_process`. It replaces a script that asked for a call to commit after the signal, as a sign that a last checkpoint was still possible. That is still not so, and is no longer needed.
 
 **Tried and undone.** The nodes got a process group of their own. A shell stayed in the group of `up`, and if that one was killed, a second shell killed the nodes' group.
 

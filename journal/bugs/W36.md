@@ -19,3 +19,5 @@ Six ran in a cluster, and four of those stopped: after a log was rotated, a log 
 `test_nor_are_the_logs_and_locks_that_it_looks_after` now guards against that.
 
 **Closed.** Existence and listings are now answered from [the bundle](../python-bundle.md), whose hash is the version. Logs and locks are left out by name. A file that is opened with `"r+"`, or a program that the application runs, must be declared as per node. The tests are in `python/tests/test_bundle.py`.
+
+In Rust, a file counts if it is [in the executable](../executable-version.md), as with `include_str!`. One that the program reads when it runs does not.

@@ -38,7 +38,7 @@ and the text of a file that only an earlier edition can split into tokens. It le
 The crate's own features are asked with `cfg!`, if the code depends on them. Those of its dependencies count as the manifests ask for them.
 The tests are `covers_just_the_files_that_are_built` and `covers_just_the_features_that_functions_may_depend_on`. An application with any of these gets a new version once, and its version under commit d99d4fe still counts as having the same types. Larkspur keeps its version.
 
-**Still open.** A Rust application's version does not cover the compiler, the profile, `env!`, or what a build script finds or writes. They must stay out, or two machines would disagree (`covers_what_a_build_finds_in_its_environment` is expected to fail). A macro cannot expand another, so it misses a file whose name one puts together.
+**Open at commit cd38d0cb.** A Rust application's version does not cover the compiler, the profile, `env!`, or what a build script finds or writes. They must stay out, or two machines would disagree (`covers_what_a_build_finds_in_its_environment` is expected to fail). A macro cannot expand another, so it misses a file whose name one puts together.
 Cargo tells a macro nothing about the features of other crates, and turns on more of them with `--workspace` than with `-p`. So one that only another crate or the command line turns on is missed (`covers_a_feature_that_only_another_crate_turns_on`).
 `Cargo.lock` does not say who wants an optional dependency, so another member of the workspace can change the version of the same code (`leaves_out_an_optional_dependency_that_only_another_member_turns_on`). That costs only an upgrade. Both tests are expected to fail. If the crate that calls `application!` is built as a dependency of another workspace, that one's `Cargo.lock` is not seen.
 In Python the version leaves out what would differ between healthy nodes: files in the system's folders, variables that a library reads for itself or while a function runs, and the bytes of a library's compiled modules. It also misses the locale, a log level that a result depends on (`test_a_log_level_that_a_result_depends_on_is_in_the_version`), a library's lazy setting that a function only logs while the module loads (an expected failure of `test_what_reaches_a_function_indirectly_is_in_the_version`), and a member of a library's settings that is only used as part of the whole.
@@ -77,3 +77,5 @@ An application with serde's `derive` took over its cluster of commit d99d4fe aft
 That feature cannot matter, but it still counts: such applications are the ones whose replay [L27](L27.md) may change, and a refusal is better than a replay that differs.
 
 **Closed for Python.** The search for what can reach a function is deleted. A version is the hash of [a bundle](../python-bundle.md), and variables are declared. Outside it remain what is per node, the network, and what a C extension reads for itself.
+
+**Closed for Rust's version.** The scan of the source is deleted, with its three expected failures. A version is [the hash of the executable](../executable-version.md), so it follows the compiler, the profile, build scripts and every feature. Shared libraries are outside it.

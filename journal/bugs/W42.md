@@ -1,0 +1,22 @@
+# W42: an integer wrapped around and was committed
+
+**Seen.** A release build without the template's `overflow-checks = true` took 3 from a stock of 2, and committed 4,294,967,295. The guide asked for that line, but nothing checked it.
+The template also set it only for one package, so a crate of helpers beside it still wrapped.
+
+| option | result |
+|---|---|
+| Have `#[functions]` rewrite the operators. | It would miss helpers, other crates and `sum`. |
+| Refuse to compile, by `cfg(overflow_checks)`. | That is not in stable Rust. |
+| Read the profile from Cargo.toml. | The environment, `.cargo/config.toml` and `RUSTFLAGS` can all override it. |
+| **Overflow on purpose when the program starts.** | Chosen. It sees what the compiler did, however that was set. |
+
+**Fix.** `#[functions]` puts an addition into each entity type's own crate. `main!` calls it with 255 and 1, and if that does not panic, exits with the lines to add. It refuses `panic = "abort"` too.
+The template now sets the checks for the whole profile.
+
+The earlier advice, a setting for one package, still works if that package has all the application's code. If it depends on a crate from a path, from git or from a private registry, the checks must be on for the whole profile.
+An addition in the crate `epochwright` shows that.
+
+**Limits.** `as` still drops bits. Someone who turns the checks off for one helper crate by name is not noticed, nor is arithmetic in a crates.io library under the setting for one package.
+This repository turns the checks on package by package, so its benchmarks do not show what they cost in the runtime's own code. That has not been measured.
+
+**Tests.** `every_crate_of_the_application_must_be_checked` and `finds_a_crate_of_the_application_however_it_is_named`.
