@@ -171,4 +171,4 @@ since the workers of one view must behave alike.
 
 The fixture's application has a version that depends only on its own entity, so later builds replay its last
 epochs and compare their digests. Events expire after a day, so the archive leaves out the file with their
-ages. Its pending timer falls due after ten years.
+ages. Its pending timer falls due after ten years. [Archives from two real builds](old-data.md) later replaced this one.

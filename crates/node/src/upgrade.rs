@@ -22,7 +22,7 @@ use tokio::runtime::Runtime;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::remote::{Addresses, Cluster, ClusterArgs, with_retries};
+use crate::remote::{Addresses, Cluster, ClusterArgs, EARLIER_RELEASE, with_retries};
 use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
@@ -44,6 +44,10 @@ pub(crate) fn run(args: Args, application: &Arc<dyn Application>) -> anyhow::Res
             cluster.check_schema(application).await.context("nothing was changed")?;
             println!("Version {} can read the stored state.", application.version());
             return Ok(());
+        }
+        if cluster.control.borrow().is_legacy() {
+            eprintln!("Waiting, because {EARLIER_RELEASE}.");
+            cluster.wait_for(|control| !control.is_legacy()).await;
         }
         cluster.upgrade(application.version(), args.workers, dir).await
     })
@@ -89,12 +93,17 @@ pub(crate) fn check_of(application: &Arc<dyn Application>, schema: &SchemaHistor
 impl Cluster {
     async fn check_schema(&self, application: &Arc<dyn Application>) -> anyhow::Result<()> {
         let snapshots = self.snapshots().await?;
+        let may_pin = !self.control.borrow().is_legacy();
         let stopped = async {
-            while timeout(TUNING.upgrade.stopped_after, self.next_cut(|_| true)).await.is_ok() {}
+            while may_pin
+                && timeout(TUNING.upgrade.stopped_after, self.next_cut(|_| true)).await.is_ok()
+            {
+            }
         };
-        // Stopped workers take no fresh checkpoint, and delete none either.
+        // Stopped workers take no fresh checkpoint, and delete none either. An earlier release
+        // could not read a pin, so the check may lose its checkpoint unless that is drained.
         let (control, lease) = tokio::select! {
-            pinned = self.pin_checkpoint() => pinned.map(|it| (it.control, Some(it.lease)))?,
+            pinned = self.pin_checkpoint(), if may_pin => pinned.map(|it| (it.control, Some(it.lease)))?,
             () = stopped => (self.control.borrow().clone(), None),
         };
         let checkpoint = control.checkpoint().context("the log was replaced")?;

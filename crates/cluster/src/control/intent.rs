@@ -18,8 +18,10 @@ pub struct Intent {
 }
 
 impl Intent {
-    /// Identifies this intent when a worker reports that it is prepared.
+    /// Identifies this intent when a worker reports that it is prepared. It covers named fields, and
+    /// not the whole view, so releases that know different fields agree on it.
     pub fn fingerprint(&self) -> u64 {
-        xxh3_64(&postcard::to_stdvec(&self.view).expect("a vector takes any write"))
+        let named = (self.view.fingerprint(), &self.view.placement.owners);
+        xxh3_64(&postcard::to_stdvec(&named).expect("a vector takes any write"))
     }
 }

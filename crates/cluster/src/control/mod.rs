@@ -242,6 +242,11 @@ impl ControlLog {
         self.last_cut.as_ref().map(|(cut, _)| cut)
     }
 
+    /// Whether the last cut's workers would stop at any record that this release appends.
+    pub fn is_legacy(&self) -> bool {
+        self.last_cut().is_some_and(|cut| cut.is_legacy)
+    }
+
     /// The cluster's version of the application, which is that of the last cut.
     pub fn version(&self) -> Option<u64> {
         self.last_cut().map(|cut| cut.application)

@@ -2,6 +2,8 @@
 
 use epochwright_engine::{Epoch, Unreadable};
 
+use crate::UnreadableRecord;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Halt {
     #[error(
@@ -35,7 +37,10 @@ pub enum Halt {
     )]
     DivergedFromEarlierRelease { epoch: Epoch, last: Epoch },
 
-    #[error("{0}. Nothing has been written, so the previous version can go on")]
+    #[error(
+        "{0}. No stored state has changed, so the previous version can go on, if it is built with \
+         this release of Epochwright"
+    )]
     Unreadable(#[from] Unreadable),
 
     #[error(
@@ -49,6 +54,9 @@ pub enum Halt {
          start the worker again"
     )]
     ControlLog(String),
+
+    #[error("{error}. The record is at offset {offset}, and the log needs no repair")]
+    LaterRelease { offset: u64, error: UnreadableRecord },
 
     #[error(
         "shard {shard} of the input log cannot be read: {detail}. Check that nothing else trims \

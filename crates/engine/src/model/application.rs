@@ -152,6 +152,11 @@ pub fn is_source_version(hash: u64) -> bool {
     hash >> VERSION_BITS != 0
 }
 
+/// Whether this release or an earlier one made `hash` of `version`.
+pub(crate) fn is_hash_of(hash: u64, version: &str) -> bool {
+    [version_hash(version), xxh3_64(version.as_bytes())].contains(&hash)
+}
+
 /// The types that an application has, without those that it drops.
 pub(crate) fn live_types(application: &dyn Application) -> impl Iterator<Item = &TypeSchema> {
     application.schema().iter().filter(|declared| declared.is_live())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::application::{Application, FunctionId, version_hash};
+use super::application::{Application, FunctionId, is_hash_of, version_hash};
 use super::schema::{Claim, FieldSchema, Named, TypeSchema};
 use super::shape::Shape;
 
@@ -60,7 +60,7 @@ impl SchemaHistory {
     pub(crate) fn has_same_types(&self, application: &dyn Application) -> bool {
         let others = application.same_types_as().iter().map(String::as_str);
         self.last_version().is_some_and(|last| {
-            let is_last = |it| version_hash(it) == last || it == format!("{last:016x}");
+            let is_last = |it| is_hash_of(last, it) || it == format!("{last:016x}");
             others.chain([application.version()]).any(is_last)
         })
     }

@@ -317,7 +317,7 @@ impl Meaning {
             Self::Unrecorded { version, new } => new.check_unambiguous(value).map_err(|problem| {
                 format!(
                     "{what} could be misread ({problem}), since the build that stored it did not \
-                     record its type. Run the application unchanged on this release first. Or, if \
+                     record its type. In Python, run the code unchanged on this release first. Or, if \
                      every stored type is as it was, declare that with \
                      `.same_types_as(\"{version:016x}\")` in Rust, or \
                      `__same_types_as__ = \"{version:016x}\"` in Python"

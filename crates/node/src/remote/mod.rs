@@ -24,6 +24,10 @@ pub(crate) use self::lease::HeldLease;
 use crate::topics::Topic;
 use crate::tuning::TUNING;
 
+pub(crate) const EARLIER_RELEASE: &str = "an earlier release of Epochwright ran the cluster's last \
+    epoch, and could not read this command's records. Use that release's command, or drain and stop \
+    the cluster with that release and then start this one's nodes";
+
 #[derive(clap::Args)]
 pub(crate) struct ClusterArgs {
     /// The folder that `up` is running in
@@ -58,10 +62,14 @@ impl ClusterArgs {
         self,
         command: impl AsyncFnOnce(&Cluster) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.run_waiting(false, command)
+        self.run_waiting(false, async |cluster| {
+            anyhow::ensure!(!cluster.control.borrow().is_legacy(), EARLIER_RELEASE);
+            command(cluster).await
+        })
     }
 
-    /// With `awaits_start`, it waits without a limit for a cluster that is being deployed.
+    /// With `awaits_start`, it waits without a limit for a cluster that is being deployed. The command
+    /// must append nothing while the log [is legacy](ControlLog::is_legacy).
     pub(crate) fn run_waiting<T>(
         self,
         awaits_start: bool,

@@ -13,12 +13,21 @@
 //!   field then names that feature, and a reader that does not know the name stops.
 //! - **To add a kind of record,** or any other variant, just add it. A reader that does not know it
 //!   stops, because it cannot tell whether the record decides something.
+//! - **Never hash a value's new encoding,** since readers know different fields. Hash the stored bytes,
+//!   or fields by name.
+//! - **Some types also travel between nodes,** as `Member` does. That is postcard, so a new field there
+//!   changes the protocol, and must not have `skip_serializing_if`.
 //! - **To retire a field,** delete it. Never use its name again, and never change a field's type or
 //!   serde name. Variants and features must stay readable.
 //!
 //! A reader that stops has taken nothing from the record, so it never has another history than the
 //! others. A release that is rolled out to a running cluster must not write what stops older readers
 //! until they have gone.
+
+#![allow(unexpected_cfgs, reason = "the flag below is postbag's")]
+
+#[cfg(postbag_fast_compile)]
+compile_error!("remove `--cfg postbag_fast_compile`, with which control records would be misread");
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

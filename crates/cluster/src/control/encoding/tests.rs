@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use epochwright_engine::Secret;
 
 use super::*;
-use crate::{ControlLog, InputRecord, Member, next_view};
+use crate::{ControlLog, InputRecord, Member, View, next_view};
 
 /// The stored fields that have been deleted on purpose.
 const RETIRED: &[&str] = &["shrank_at"];
@@ -22,6 +22,8 @@ enum Later {
         #[serde(rename = "_0")]
         view: u64,
         advice: String,
+        #[serde(rename = "_1")]
+        epoch: u64,
     },
     Verdict(u64),
 }
@@ -31,7 +33,7 @@ fn later(features: &[&str], record: &Later) -> Vec<u8> {
 }
 
 fn later_cut(advice: &str) -> Vec<u8> {
-    later(&[], &Later::Cut { view: 1, advice: advice.into() })
+    later(&[], &Later::Cut { view: 1, advice: advice.into(), epoch: 7 })
 }
 
 #[test]
@@ -44,10 +46,22 @@ fn a_reader_that_skips_a_field_agrees_with_the_writer_on_the_hash() {
     assert_ne!(log.last_hash(), Cut::hash_of(&later_cut("b")));
 }
 
+/// Postbag divides a value into blocks of 64 KiB.
+#[test]
+fn an_unknown_field_of_any_size_is_skipped() {
+    for size in (0..200).chain(65_520..65_540).chain(131_055..131_075).chain([3 << 20]) {
+        let record = ControlRecord::decode(&later_cut(&"a".repeat(size)));
+        assert!(matches!(record, Ok(ControlRecord::Cut(Cut { view: 1, epoch: 7, .. }))), "{size}");
+    }
+}
+
 #[test]
 fn a_reader_stops_at_what_it_must_not_skip_and_names_it() {
     for (record, cause) in [
-        (later(&["bans"], &Later::Cut { view: 1, advice: "".into() }), "unknown feature `bans`"),
+        (
+            later(&["bans"], &Later::Cut { view: 1, advice: "".into(), epoch: 7 }),
+            "unknown feature `bans`",
+        ),
         (later(&[], &Later::Verdict(1)), "unknown variant `Verdict`"),
         (sealed(vec![200, 0]), "format 200"),
     ] {
@@ -110,6 +124,49 @@ fn an_old_checkpoint_keeps_its_number_of_machines() {
     let mut log = ControlLog::default();
     log.take_cut(0, &cut);
     assert_eq!(log.time().machines, 3);
+}
+
+#[test]
+fn a_new_cut_follows_an_old_one() {
+    let old = ControlRecord::decode(&sealed([vec![2, 1], old_cut(0)].concat())).unwrap();
+    let ControlRecord::Cut(cut) = &old else { panic!("no cut") };
+    let view = cut.checkpoint.clone().unwrap().view;
+    let mut log = ControlLog { view: Some(view.clone()), ..ControlLog::default() };
+    log.take_cut(0, cut);
+    let stored = |record: ControlRecord| ControlRecord::decode(&record.encode()).unwrap();
+    let next = |previous| stored(ControlRecord::Cut(Cut { view: 4, previous, ..Cut::default() }));
+    assert!(log.accept(0, &stored(ControlRecord::View(View { number: 4, ..view }))));
+    assert!(!log.accept(1, &old), "a late copy of the old cut");
+    assert!(!log.accept(2, &next(Cut::hash_of(&old.encode()))), "the hash of other bytes");
+    assert!(log.accept(3, &next(cut.hash())));
+}
+
+#[test]
+fn damage_is_noticed_and_never_causes_a_panic() {
+    let old = sealed([vec![2, 1], old_cut(1)].concat());
+    let new = ControlRecord::decode(&old).unwrap().encode();
+    for record in [old, new] {
+        let flipped = (0..8 * record.len()).map(|bit| {
+            let mut bytes = record.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        });
+        for bytes in flipped.chain((0..record.len()).map(|length| record[..length].to_vec())) {
+            assert_eq!(ControlRecord::decode(&bytes), Err(UnreadableRecord::Damaged));
+            // With a right checksum it may read as another record.
+            let _ = ControlRecord::decode(&sealed(bytes));
+        }
+    }
+}
+
+/// Its fields have defaults, so a part of a cut could pass for a whole one.
+#[test]
+fn a_record_that_ends_early_is_refused_despite_its_checksum() {
+    let old = sealed([vec![2, 1], old_cut(1)].concat());
+    let record = ControlRecord::decode(&old).unwrap().encode();
+    for length in 0..record.len() - 4 {
+        assert!(ControlRecord::decode(&sealed(record[..length].to_vec())).is_err(), "{length}");
+    }
 }
 
 /// The paths of the stored fields that a `T` does not have.

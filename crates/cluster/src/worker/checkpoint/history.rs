@@ -8,7 +8,9 @@ use epochwright_engine::Epoch;
 
 use crate::control::lease::Leases;
 use crate::worker::{Halt, TrimPoint};
-use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, View, ViewNumber};
+use crate::{
+    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, UnreadableRecord, View, ViewNumber,
+};
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -49,8 +51,10 @@ impl History {
             return Ok(Entry::Other);
         }
         self.next_offset += 1;
-        let record = ControlRecord::decode(bytes)
-            .map_err(|error| Halt::ControlLog(format!("{error}, at offset {offset}")))?;
+        let record = ControlRecord::decode(bytes).map_err(|error| match error {
+            UnreadableRecord::Damaged => Halt::ControlLog(format!("{error}, at offset {offset}")),
+            UnreadableRecord::Unknown(_) => Halt::LaterRelease { offset, error },
+        })?;
         // Several records are accepted at once only while catching up, when entries are ignored.
         let mut entry = Entry::Other;
         self.log.read(offset, &record, |_, accepted| entry = Self::keep(&mut self.cuts, accepted));
@@ -152,5 +156,18 @@ impl History {
             shards[usize::from(shard)] = offset.min(shards[usize::from(shard)]);
         }
         Some(TrimPoint { checkpoint, pinned: Vec::new(), control: self.log.trim_offset(), shards })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_damage_is_blamed_on_the_log() {
+        let advice = |bytes: &[u8]| History::default().read(0, bytes).err().unwrap().to_string();
+        let later = [&[200][..], &crc_fast::crc32_iso_hdlc(&[200]).to_le_bytes()].concat();
+        assert!(advice(&later).contains("needs no repair"));
+        assert!(advice(&[200, 0, 0, 0, 0]).contains("Repair the log"));
     }
 }
