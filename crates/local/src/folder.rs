@@ -28,12 +28,38 @@ pub(crate) struct DataLayout {
     pub replicated: Option<QuorumPorts>,
 }
 
-/// These ports cannot change, because Kafka's controllers and Ceph's monitors store each other's
+/// These ports cannot change, because the log's replicas and Ceph's monitors store each other's
 /// addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct QuorumPorts {
-    pub kafka: [u16; 3],
+    #[serde(flatten)]
+    pub log: LogPorts,
     pub monitors: [u16; 3],
+}
+
+/// The first port of each replica.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum LogPorts {
+    Kafka([u16; 3]),
+    Embedded([u16; 3]),
+}
+
+/// The log of a replicated cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+pub(crate) enum LogKind {
+    #[default]
+    Kafka,
+    Embedded,
+}
+
+impl LogPorts {
+    pub(crate) fn kind(self) -> LogKind {
+        match self {
+            Self::Kafka(_) => LogKind::Kafka,
+            Self::Embedded(_) => LogKind::Embedded,
+        }
+    }
 }
 
 impl Folder {
@@ -62,6 +88,7 @@ impl Folder {
         &self,
         partitions: Option<u32>,
         replicated: bool,
+        log: Option<LogKind>,
     ) -> anyhow::Result<Option<DataLayout>> {
         let Some(layout) = read_json::<DataLayout>(&self.path.join(LAYOUT_FILE))? else {
             return Ok(None);
@@ -77,6 +104,11 @@ impl Folder {
             !replicated || layout.replicated.is_some(),
             "the data in {dir} is in the embedded log and store; \
              leave out --replicated, or choose another --dir"
+        );
+        ensure!(
+            log.zip(layout.replicated).is_none_or(|(asked, ports)| asked == ports.log.kind()),
+            "the data in {dir} is in the other kind of log; leave out --replicated-log and \
+             EPOCHWRIGHT_REPLICATED_LOG, or choose another --dir"
         );
         Ok(Some(layout))
     }
@@ -134,4 +166,26 @@ pub fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<Option<T>> 
 pub fn write_json(file: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     epochwright_disk::replace(file, &serde_json::to_vec_pretty(value)?, epochwright_disk::PUBLIC)
         .with_context(|| format!("cannot write {}", file.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_keeps_its_kind_of_log() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(dir.path()).unwrap();
+        let kinds = [("kafka", LogKind::Kafka), ("embedded", LogKind::Embedded)];
+        for (name, kind) in kinds {
+            let ports = format!(r#"{{"{name}":[1,2,3],"monitors":[4,5,6]}}"#);
+            let layout = format!(r#"{{"partitions":8,"replicated":{ports}}}"#);
+            fs::write(dir.path().join(LAYOUT_FILE), layout).unwrap();
+            let layout = folder.read_layout(None, true, None).unwrap().unwrap();
+            assert_eq!(layout.replicated.unwrap().log.kind(), kind);
+            for (_, asked) in kinds {
+                assert_eq!(folder.read_layout(None, true, Some(asked)).is_ok(), asked == kind);
+            }
+        }
+    }
 }

@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use epochwright_link::{Credentials, SecurityArgs, TokenArgs, write_secret};
+use epochwright_link::{Credentials, Links, SecurityArgs, TokenArgs, write_secret};
 
 use crate::readiness::StatusClient;
 
@@ -14,6 +14,7 @@ pub(crate) struct Security {
     /// The certificate that clients must trust, if there is TLS.
     pub ca: Option<PathBuf>,
     pub status_client: StatusClient,
+    pub links: Links,
     insecure: Vec<String>,
     credentials: Vec<String>,
     tokens: Vec<String>,
@@ -47,6 +48,7 @@ impl Security {
         Ok(Self {
             status_client: StatusClient::new(ca.as_deref(), secrets.strongest())?,
             ca,
+            links: args.links()?,
             insecure: Vec::from_iter(args.insecure.insecure.then(|| "--insecure".to_owned())),
             credentials: folder.iter().flat_map(|folder| naming("--credentials", folder)).collect(),
             tokens,

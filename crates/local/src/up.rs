@@ -11,7 +11,7 @@ use epochwright_link::{SecurityArgs, TokenArgs};
 use tracing::{info, warn};
 
 use crate::autoscaler::{Autoscaler, WorkerRange};
-use crate::folder::{self, Folder};
+use crate::folder::{self, Folder, LogKind};
 use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
@@ -50,9 +50,12 @@ pub struct UpArgs {
     /// The first gateway's port; the other nodes get the free ports after it
     #[arg(long, default_value_t = 7400, value_parser = value_parser!(u16).range(1..))]
     pub(crate) port: u16,
-    /// For tests: have a launcher run Kafka and Ceph, three replicas each; fixed by the first run
+    /// For tests: run three replicas of the log, and have a launcher run three of Ceph; fixed by the first run
     #[arg(long)]
     pub(crate) replicated: bool,
+    /// With --replicated, which log to run; fixed by the first run [default: kafka]
+    #[arg(long, value_name = "KIND", env = "EPOCHWRIGHT_REPLICATED_LOG")]
+    pub(crate) replicated_log: Option<LogKind>,
     /// With --replicated, the program that installs and runs Kafka and Ceph [default: this one, if it can]
     #[arg(long, value_name = "PROGRAM", env = "EPOCHWRIGHT_LAUNCHER")]
     pub(crate) launcher: Option<PathBuf>,
@@ -69,7 +72,7 @@ pub struct UpArgs {
     #[arg(long)]
     pub(crate) no_restart: bool,
     /// How long a topic keeps an event; on Kafka, set each topic's delete.retention.ms [default: 1day]
-    #[arg(long, value_name = "TIME", conflicts_with = "replicated")]
+    #[arg(long, value_name = "TIME")]
     pub(crate) event_retention: Option<humantime::Duration>,
     /// For benchmarks: make each step take this much longer on average, as a network would
     #[arg(long, value_name = "TIME")]
@@ -148,7 +151,7 @@ fn run_once(
     Manifest::withdraw(dir)?;
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
     let restored = restore::waiting_partitions(dir, args.partitions)?;
-    let known = folder.read_layout(args.partitions, args.replicated)?;
+    let known = folder.read_layout(args.partitions, args.replicated, args.replicated_log)?;
     let partitions = restored.or(args.partitions);
     let mut topology = Topology::new(args, build, dir, program.clone(), known, partitions)?;
     folder.write_layout(&topology.layout)?;

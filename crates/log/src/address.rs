@@ -13,9 +13,10 @@ use crate::{Log, embedded};
 
 const DEFAULT_PREFIX: &str = "epochwright";
 
-/// `embedded://HOST:PORT`, or `kafka://HOST:PORT,HOST:PORT[/TOPIC-PREFIX][?security=FILE]`.
+/// `embedded://HOST:PORT,...`, or `kafka://HOST:PORT,HOST:PORT[/TOPIC-PREFIX][?security=FILE]`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogAddress {
+    /// The address of a lone server, or those of the replicas with commas between them.
     Embedded(String),
     Kafka {
         brokers: Vec<String>,
@@ -26,7 +27,7 @@ pub enum LogAddress {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("write embedded://HOST:PORT, or kafka://HOST:PORT,...[/TOPIC-PREFIX][?security=FILE]")]
+#[error("write embedded://HOST:PORT,..., or kafka://HOST:PORT,...[/TOPIC-PREFIX][?security=FILE]")]
 pub struct AddressError;
 
 impl FromStr for LogAddress {
@@ -34,7 +35,10 @@ impl FromStr for LogAddress {
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
         match text.split_once("://") {
-            Some(("embedded", server)) => Ok(LogAddress::Embedded(host_and_port(server)?)),
+            Some(("embedded", servers)) => {
+                servers.split(',').try_for_each(|server| host_and_port(server).map(drop))?;
+                Ok(LogAddress::Embedded(servers.to_owned()))
+            }
             Some(("kafka", rest)) => {
                 let (rest, security) = match rest.split_once("?security=") {
                     Some((rest, file)) => (rest, Some(file.into())),
@@ -53,7 +57,7 @@ impl FromStr for LogAddress {
     }
 }
 
-fn host_and_port(text: &str) -> Result<String, AddressError> {
+pub(crate) fn host_and_port(text: &str) -> Result<String, AddressError> {
     let (host, port) = text.rsplit_once(':').ok_or(AddressError)?;
     let valid = !host.is_empty() && !host.contains(',') && port.parse::<u16>().is_ok();
     valid.then(|| text.to_owned()).ok_or(AddressError)
@@ -134,6 +138,7 @@ mod tests {
     fn addresses_print_as_they_were_written() {
         for text in [
             "embedded://[::1]:7",
+            "embedded://a:1,b:2,c:3",
             "kafka://a:1,b:2",
             "kafka://a:1/sale.eu",
             "kafka://a:1?security=/a/b",
@@ -144,7 +149,7 @@ mod tests {
 
     #[test]
     fn malformed_addresses_are_refused() {
-        for text in ["a:1", "embedded://a", "embedded://a:1,b:2", "kafka://a:1,", "kafka://a:1/"] {
+        for text in ["a:1", "embedded://a", "embedded://a:1,b", "kafka://a:1,", "kafka://a:1/"] {
             assert!(text.parse::<LogAddress>().is_err(), "{text}");
         }
     }

@@ -9,6 +9,7 @@ pub mod embedded;
 mod feed;
 #[cfg(feature = "kafka")]
 mod kafka;
+mod replica_status;
 mod topics;
 mod tuning;
 
@@ -23,6 +24,7 @@ use futures::{future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
+pub use replica_status::{ReplicaState, ReplicaStatus};
 pub use topics::{
     DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,
     is_filler, records_at,
@@ -127,6 +129,11 @@ pub trait Log: Send + Sync {
 
     /// Deletes exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
+
+    /// What this client knows of each replica, if this is the embedded log and it has any.
+    fn replicas(&self) -> Vec<ReplicaStatus> {
+        Vec::new()
+    }
 
     /// The topics of events. They cost nothing until they are used.
     fn topics(&self) -> Arc<dyn Topics>;

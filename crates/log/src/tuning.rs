@@ -2,6 +2,7 @@
 //!
 //! The settings that are only passed to librdkafka are in `kafka/settings.rs`.
 
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 pub(crate) struct Tuning {
@@ -21,6 +22,7 @@ pub(crate) struct Tuning {
     /// How often that wait is logged. A normal start is quicker, and logs nothing.
     pub(crate) connect_warning_interval: Duration,
     pub(crate) embedded: EmbeddedTuning,
+    pub(crate) replica: ReplicaTuning,
     #[cfg(feature = "kafka")]
     pub(crate) kafka: KafkaTuning,
 }
@@ -47,6 +49,45 @@ pub(crate) struct EmbeddedTuning {
     pub(crate) idle_checks_per_retention: u32,
     /// A connection for publishing to a topic is closed after this long without use.
     pub(crate) idle_publisher: Duration,
+}
+
+/// The embedded log's replicas. journal/replicated-log.md has the measurements.
+pub(crate) struct ReplicaTuning {
+    /// How often an idle leader shows its followers that it lives.
+    pub(crate) heartbeat: Duration,
+    /// A follower stands for election after a silence of the end of this range, plus a time within it.
+    pub(crate) election_timeout: Range<Duration>,
+    /// How often the pause between failed elections doubles. The longest outlasts syncs of seconds.
+    pub(crate) max_election_doublings: u32,
+    /// A leader does not hand over before it has led this long.
+    pub(crate) min_tenure: Duration,
+    /// How often a replica reports to its clients when there is no election.
+    pub(crate) report_interval: Duration,
+    /// A client that has reached only followers for this long asks one of them to take over.
+    pub(crate) unreachable_leader: Duration,
+    /// A follower that lacks no more entries than this counts as up to date.
+    pub(crate) in_sync_entries: u64,
+    /// Starting a segment of the journal takes four syncs, so they are larger than a stream's.
+    pub(crate) segment_bytes: u64,
+    /// Bounds how many small entries a restart applies again.
+    pub(crate) segment_entries: u64,
+    /// How many full segments the journal keeps. The fewest serve a follower that is a little behind.
+    /// The most give the workers ten seconds at full load to trim records before they are copied.
+    pub(crate) closed_segments: RangeInclusive<usize>,
+    /// A segment is not kept for the sake of this few untrimmed bytes.
+    pub(crate) cheap_copy_bytes: usize,
+    /// How often segments are retired, and trims reach the channels' files.
+    pub(crate) tidy_interval: Duration,
+    /// How much of the journal is also in memory. Readers that keep up never touch the disk.
+    pub(crate) recent_bytes: usize,
+    /// A replica takes no more entries while this much waits for its disk. At half, a leader hands over.
+    pub(crate) max_unsynced_bytes: usize,
+    /// How many of the leader's requests a follower joins into one.
+    pub(crate) max_merged_requests: usize,
+    /// Bounds one step of copying a snapshot, which may have to open a large topic.
+    pub(crate) catch_up_timeout: Duration,
+    /// Bounds the wait until every running replica has emptied its journal.
+    pub(crate) erasure_timeout: Duration,
 }
 
 /// The Kafka client. journal/log.md has the measurements.
@@ -130,6 +171,25 @@ pub(crate) const TUNING: Tuning = Tuning {
         segment_bytes: 32 << 20,
         idle_checks_per_retention: 144,
         idle_publisher: Duration::from_secs(300),
+    },
+    replica: ReplicaTuning {
+        heartbeat: Duration::from_millis(20),
+        election_timeout: Duration::from_millis(55)..Duration::from_millis(90),
+        max_election_doublings: 6,
+        min_tenure: Duration::from_secs(5),
+        report_interval: Duration::from_millis(250),
+        unreachable_leader: Duration::from_secs(1),
+        in_sync_entries: 2000,
+        segment_bytes: 96 << 20,
+        segment_entries: 50_000,
+        closed_segments: 1..=12,
+        cheap_copy_bytes: 4 << 20,
+        tidy_interval: Duration::from_millis(200),
+        recent_bytes: 32 << 20,
+        max_unsynced_bytes: 256 << 20,
+        max_merged_requests: 64,
+        catch_up_timeout: Duration::from_secs(30),
+        erasure_timeout: Duration::from_secs(30),
     },
     #[cfg(feature = "kafka")]
     kafka: KafkaTuning {

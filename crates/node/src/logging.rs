@@ -35,10 +35,14 @@ pub(crate) fn start(application: Arc<dyn Application>, as_json: bool) {
 
 /// A function's line has passed the filter under its own target, so by default it passes again.
 fn filter() -> EnvFilter {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
-    let is_chosen =
-        filter.to_string().split(',').any(|it| it.split('=').next() == Some(FUNCTION_TARGET));
-    match filter.max_level_hint().filter(|_| !is_chosen) {
+    let mut filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
+    let chosen = filter.to_string();
+    let is_chosen = |target| chosen.split(',').any(|it| it.split('=').next() == Some(target));
+    // It reports each failed message to a dead replica, and the log has its own lines for what matters.
+    if !is_chosen("openraft") {
+        filter = filter.add_directive("openraft=off".parse().expect("a valid directive"));
+    }
+    match filter.max_level_hint().filter(|_| !is_chosen(FUNCTION_TARGET)) {
         Some(level) => filter.add_directive(
             format!("{FUNCTION_TARGET}={level}").parse().expect("a valid directive"),
         ),

@@ -1,10 +1,12 @@
-//! Checks whether each Kafka and Ceph replica of a running cluster has all the data.
+//! Checks whether each replica of a running cluster's log and store has all the data.
 
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
+use epochwright_link::{Credentials, Links};
 use epochwright_local::{Manifest, Role};
+use epochwright_log::embedded::are_replicas_healthy;
 use rdkafka::config::{ClientConfig, RDKafkaLogLevel};
 use rdkafka::producer::{BaseProducer, Producer};
 
@@ -13,13 +15,18 @@ use crate::kafka::all_vote;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Always true for the embedded log and store, which have no replicas.
+/// Always true for a log and a store that have no replicas.
 pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
     let option = |role, name: &str| {
         let mut words = manifest.with_role(role).next()?.command.iter();
         words.find(|word| *word == name).and_then(|_| words.next())
     };
-    let log = option(Role::Log, "--peers").is_none_or(|peers| kafka_caught_up(peers));
+    let log = option(Role::Log, "--peers").is_none_or(|peers| kafka_caught_up(peers))
+        && option(Role::Log, "--replicas").is_none_or(|replicas| {
+            let credentials = option(Role::Log, "--credentials").map(Credentials::in_folder);
+            let links = credentials.map_or(Ok(Links::default()), |it| Links::mutual(&it));
+            links.is_ok_and(|links| are_replicas_healthy(&links, replicas))
+        });
     let store = option(Role::Store, "--monitors").zip(option(Role::Store, "--tools"));
     log && store.is_none_or(|(monitors, tools)| {
         let monitors: Vec<SocketAddr> = monitors.split(',').flat_map(str::parse).collect();

@@ -12,7 +12,7 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 
 pub(crate) use self::worker_factory::WorkerFactory;
-use crate::folder::{self, DataLayout};
+use crate::folder::{self, DataLayout, LogKind};
 use crate::launcher::{Build, Launcher};
 use crate::manifest::{Process, Role};
 use crate::ports::Ports;
@@ -100,6 +100,9 @@ impl<'a> Topology<'a> {
         };
         let storage = match layout.replicated {
             Some(ports) => {
+                // Only a cluster on Kafka needs that feature.
+                let kafka = build.kafka || ports.log.kind() == LogKind::Embedded;
+                let build = Build { kafka, ..build };
                 builder.replicated(&Launcher::find(args.launcher.as_deref(), build)?, ports)?
             }
             None => builder.embedded()?,
@@ -127,13 +130,17 @@ impl TopologyBuilder<'_> {
     fn embedded(&mut self) -> anyhow::Result<Storage> {
         let name = "log-0";
         let listen = self.free_address(name, 1)?.to_string();
-        let retention = self.args.event_retention.map(|time| format!("--event-retention={time}"));
-        let mut words = vec!["log", "--listen", &listen];
-        words.extend(retention.as_deref());
-        self.add(name, Role::Log, &words, Some("--dir"));
+        self.add_log(name, &["--listen", &listen]);
         let store = folder::store(self.dir);
         epochwright_disk::create_folder(&store)?;
         Ok(Storage { log: format!("embedded://{listen}"), store: store.display().to_string() })
+    }
+
+    fn add_log(&mut self, name: &str, options: &[&str]) {
+        let retention = self.args.event_retention.map(|time| format!("--event-retention={time}"));
+        let mut words = [&["log"], options].concat();
+        words.extend(retention.as_deref());
+        self.add(name, Role::Log, &words, Some("--dir"));
     }
 
     fn coordinators(&mut self, layout: &DataLayout, storage: &Storage) -> anyhow::Result<String> {

@@ -1,12 +1,13 @@
-//! The Kafka and Ceph nodes of a topology.
+//! The replicas of a topology's log and store.
 
 use std::net::SocketAddr;
 
 use anyhow::ensure;
+use epochwright_log::embedded::are_replicas_healthy;
 use tracing::info;
 
 use super::{Storage, TopologyBuilder};
-use crate::folder::QuorumPorts;
+use crate::folder::{LogKind, LogPorts, QuorumPorts};
 use crate::launcher::{KAFKA_PORTS, Launcher, LauncherRequest, OSD_PORTS};
 use crate::manifest::Role;
 use crate::readiness::Check;
@@ -16,22 +17,29 @@ impl TopologyBuilder<'_> {
         let mut three = |width| -> anyhow::Result<_> {
             Ok([self.ports.take(width)?, self.ports.take(width)?, self.ports.take(width)?])
         };
-        Ok(QuorumPorts { kafka: three(KAFKA_PORTS)?, monitors: three(1)? })
+        let log = match self.args.replicated_log.unwrap_or_default() {
+            LogKind::Kafka => LogPorts::Kafka(three(KAFKA_PORTS)?),
+            LogKind::Embedded => LogPorts::Embedded(three(1)?),
+        };
+        Ok(QuorumPorts { log, monitors: three(1)? })
     }
 
     pub(super) fn reserve_quorum_ports(&mut self, ports: QuorumPorts) -> anyhow::Result<()> {
-        let kafka = ports.kafka.into_iter().flat_map(|first| first..first + KAFKA_PORTS);
-        let (first, last) = (ports.kafka[0], ports.monitors[2]);
-        for port in kafka.chain(ports.monitors) {
+        let (log, width) = match ports.log {
+            LogPorts::Kafka(ports) => (ports, KAFKA_PORTS),
+            LogPorts::Embedded(ports) => (ports, 1),
+        };
+        let (first, last) = (log[0], ports.monitors[2]);
+        for port in log.into_iter().flat_map(|first| first..first + width).chain(ports.monitors) {
             ensure!(
                 self.ports.reserve(port),
-                "port {port} is in use, and this cluster's Kafka and Ceph cannot move from \
+                "port {port} is in use, and this cluster's log and store cannot move from \
                  ports {first} to {last}; free it, or choose a --port outside those"
             );
         }
         if !self.ports.spans(first) {
             info!(
-                "Kafka and Ceph's monitors stay on the ports of the first run, {first} to {last}"
+                "the log and Ceph's monitors stay on the ports of the first run, {first} to {last}"
             );
         }
         Ok(())
@@ -42,16 +50,36 @@ impl TopologyBuilder<'_> {
         launcher: &Launcher,
         ports: QuorumPorts,
     ) -> anyhow::Result<Storage> {
+        ensure!(
+            self.args.event_retention.is_none() || ports.log.kind() != LogKind::Kafka,
+            "--event-retention cannot be used with Kafka; set each topic's delete.retention.ms"
+        );
         let (mut osds, mut gateways) = (Vec::new(), Vec::new());
         for index in 0..ports.monitors.len() {
             osds.push(self.free_address(&format!("store-{index}"), OSD_PORTS)?);
             gateways.push(self.free_address(&format!("store-gateway-{index}"), 1)?);
         }
         let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways)?;
-        let log = self.kafka(launcher, ports.kafka, &prepared.tools);
+        let log = match ports.log {
+            LogPorts::Kafka(ports) => self.kafka(launcher, ports, &prepared.tools),
+            LogPorts::Embedded(ports) => self.embedded_replicas(ports),
+        };
         let monitors = self.addresses("store-monitor", ports.monitors);
         self.ceph(launcher, [&monitors, &osds, &gateways], &prepared.tools);
         Ok(Storage { log, store: prepared.store })
+    }
+
+    fn embedded_replicas(&mut self, ports: [u16; 3]) -> String {
+        let addresses = self.addresses("log", ports);
+        let (replicas, links) = (list(&addresses), self.security.links.clone());
+        for (index, listen) in addresses.iter().enumerate() {
+            let options = ["--listen", &listen.to_string(), "--replicas", &replicas];
+            self.add_log(&format!("log-{index}"), &options);
+        }
+        let address = format!("embedded://{replicas}");
+        let are_healthy = move || are_replicas_healthy(&links, &replicas);
+        self.replica_checks.push(Check::new("all three log replicas", are_healthy));
+        address
     }
 
     fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3], tools: &str) -> String {

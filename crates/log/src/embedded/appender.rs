@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::folder::Identity;
 use super::wire::{self, Action, Incoming, Outgoing, Remote, Request};
@@ -73,11 +73,13 @@ async fn run(server: &Remote, identity: Identity, stream: Stream, mut queue: Que
             if Instant::now() >= waiter.deadline {
                 break Err(cause);
             }
+            let pause = server.pause();
             match wire::dial(server, &request).await {
                 Ok(connection) => break Ok(connection),
-                Err(error) => cause = error,
+                Err(error @ LogError::Unavailable(_)) => cause = error,
+                Err(error) => break Err(error),
             }
-            sleep(TUNING.embedded.reconnect_pause).await;
+            pause.await;
         };
         match connection {
             Ok((connection, run)) => {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,18 +12,18 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::appender::Appender;
 use super::folder::Identity;
-use super::frame;
 use super::stale_copy::SeenOffsets;
 use super::topics::TopicClient;
 use super::wire::{self, Action, Remote, Request};
+use super::{frame, leader_watch};
 use crate::address::AttemptError;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Record, Roll, Stream, Topics};
+use crate::{Log, LogError, Offset, Record, ReplicaStatus, Roll, Stream, Topics};
 
 struct Client {
     server: Remote,
@@ -33,9 +34,9 @@ struct Client {
 }
 
 pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, AttemptError> {
-    let server =
-        Remote { links: links.clone(), address: address.into(), seen: SeenOffsets::default() };
-    let identity: Identity = ask(&server, &Request::Identify)
+    let servers = leader_watch::start(links, &Vec::from_iter(address.split(',')));
+    let server = Remote { links: links.clone(), servers, seen: SeenOffsets::default() };
+    let (_, identity) = wire::greet::<Identity>(&server, &Request::Identify)
         .await
         .map_err(|e| AttemptError::Transient(e.to_string()))?;
     let runtime = Handle::current();
@@ -65,10 +66,9 @@ impl Log for Client {
         let (server, identity) = (self.server.clone(), self.identity);
         self.runtime.spawn(async move {
             while !feed.is_abandoned() {
+                let pause = server.pause();
                 match follow(&server, identity, &mut feed).await {
-                    Ok(()) | Err(LogError::Unavailable(_)) => {
-                        sleep(TUNING.embedded.reconnect_pause).await
-                    }
+                    Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
                     Err(error) => return feed.fail(error).await,
                 }
             }
@@ -84,12 +84,17 @@ impl Log for Client {
         ask(&self.server, &Request::Use(self.identity, stream, Action::Trim { first })).await
     }
 
+    fn replicas(&self) -> Vec<ReplicaStatus> {
+        self.server.servers.borrow().replicas.clone()
+    }
+
     fn topics(&self) -> Arc<dyn Topics> {
         self.topics.clone()
     }
 
     async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
-        let () = ask(&self.server, &Request::Use(self.identity, stream, Action::Roll)).await?;
+        let request = Request::Use(self.identity, stream, Action::Roll);
+        let () = ask_within(TUNING.replica.erasure_timeout, &self.server, &request).await?;
         Ok(Roll { deleted_after: TUNING.deletion_margin, ..Roll::default() })
     }
 }
@@ -98,11 +103,27 @@ pub(super) async fn ask<T: DeserializeOwned>(
     server: &Remote,
     request: &Request,
 ) -> Result<T, LogError> {
-    let exchange = async {
-        let ((mut incoming, _outgoing), _) = wire::dial(server, request).await?;
-        incoming.answer().await
+    ask_within(TUNING.timeout, server, request).await
+}
+
+/// Any such request can be repeated, and is, while replicas may be electing a leader.
+pub(super) async fn ask_within<T: DeserializeOwned>(
+    limit: Duration,
+    server: &Remote,
+    request: &Request,
+) -> Result<T, LogError> {
+    let attempts = async {
+        loop {
+            let pause = server.pause();
+            let exchange = async { wire::dial(server, request).await?.0.0.receive().await };
+            match exchange.await {
+                Err(LogError::Unavailable(_)) if !server.servers.borrow().replicas.is_empty() => {}
+                answer => return answer?,
+            }
+            pause.await;
+        }
     };
-    timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?
+    wire::within(limit, attempts).await
 }
 
 /// Feeds a reader from one connection, until the reader is dropped or the connection fails.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::log_path::LogPath;
 use super::stream_files::StreamFiles;
 use super::{frame, upgrade};
-use crate::Stream;
+use crate::{LogError, Stream};
 
 /// The format of every file in the folder. It is stored in a file of its own, whose layout never
 /// changes.
@@ -23,6 +23,16 @@ const UNBOUND_FORMAT: u8 = 1;
 
 /// That of a log during its upgrade, so that an earlier build does not take it for a damaged one.
 const HALF_BOUND_FORMAT: u8 = 101;
+
+/// That of a replica. Its files are the same, but its newest records are in one more stream, the
+/// journal, so no build may serve it as a lone log.
+const REPLICA_FORMAT: u8 = 3;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Lone,
+    Replica,
+}
 
 /// The values that are fixed when a log is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,13 +45,14 @@ pub(super) struct Identity {
 /// A log's folder, locked for as long as this value lives.
 pub(super) struct Folder {
     path: LogPath,
+    /// That of a replica's folder is not the log's, on which the replicas agree.
     pub(super) identity: Identity,
     _lock: Lock,
 }
 
 impl Folder {
     /// Opens the log in `path`, or creates one with `shards` shards.
-    pub(super) fn open(path: &Path, shards: u16) -> io::Result<Folder> {
+    pub(super) fn open(path: &Path, shards: u16, kind: Kind) -> io::Result<Folder> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let _lock = Lock::take(path)?;
         let path = LogPath::root(path);
@@ -49,15 +60,13 @@ impl Folder {
         // The identity is written last, so a creation that was interrupted is simply done again.
         let is_new = !identity_path.try_exists()?;
         let format_path = path.child("format");
-        let format = if is_new { load_or_save(&format_path, FORMAT) } else { load(&format_path) }?;
-        if ![UNBOUND_FORMAT, HALF_BOUND_FORMAT, FORMAT].contains(&format) {
-            let problem = format!("it has format {format}, and this version reads format {FORMAT}");
-            return Err(io::Error::new(ErrorKind::InvalidData, problem));
-        }
+        let newest = if kind == Kind::Lone { FORMAT } else { REPLICA_FORMAT };
+        let format = if is_new { load_or_save(&format_path, newest) } else { load(&format_path) }?;
+        check_format(format, kind).map_err(|it| io::Error::new(ErrorKind::Unsupported, it))?;
         let nonce_path = path.child("nonce");
         if is_new {
             let path = match format {
-                FORMAT => path.of_log(load_or_save(&nonce_path, rand::random())?),
+                FORMAT | REPLICA_FORMAT => path.of_log(load_or_save(&nonce_path, rand::random())?),
                 _ => path.clone(),
             };
             for stream in Stream::all(shards) {
@@ -70,7 +79,7 @@ impl Folder {
             // The last server may have died before it had synced the identity's name.
             sync_parent(&identity_path)?;
         }
-        if format != FORMAT {
+        if format != newest {
             upgrade_format(&path, format)?;
         }
         Ok(Folder { path: path.of_log(load(&nonce_path)?), identity: load(&identity_path)?, _lock })
@@ -80,9 +89,12 @@ impl Folder {
         StreamFiles::recover(self.path.child(&stream.to_string()))
     }
 
-    /// It holds the streams' ends at the last starts of the server.
-    pub(super) fn starts(&self) -> LogPath {
-        self.path.child("starts")
+    pub(super) fn root(&self) -> &Path {
+        &self.path
+    }
+
+    pub(super) fn file(&self, name: &str) -> LogPath {
+        self.path.child(name)
     }
 
     /// It has a note of each topic's end.
@@ -93,6 +105,26 @@ impl Folder {
     /// It has a folder for each topic.
     pub(super) fn topics(&self) -> LogPath {
         self.path.child("topics")
+    }
+}
+
+fn check_format(format: u8, kind: Kind) -> Result<(), String> {
+    let found = match format {
+        UNBOUND_FORMAT | HALF_BOUND_FORMAT | FORMAT => Kind::Lone,
+        REPLICA_FORMAT => Kind::Replica,
+        _ => {
+            return Err(format!(
+                "it has format {format}, and this version reads up to format {REPLICA_FORMAT}"
+            ));
+        }
+    };
+    match (found, kind) {
+        (Kind::Replica, Kind::Lone) => Err("it is one of three replicas; add --replicas".into()),
+        (Kind::Lone, Kind::Replica) => {
+            Err("it is a log without replicas; leave out --replicas, or choose an empty folder"
+                .into())
+        }
+        _ => Ok(()),
     }
 }
 
@@ -113,9 +145,15 @@ fn upgrade_format(root: &LogPath, format: u8) -> io::Result<()> {
     save(&root.child("format"), &FORMAT)
 }
 
-struct Lock(File);
+pub(super) struct Lock(File);
 
 impl Lock {
+    /// Waits for the threads of this process that still hold the folder.
+    pub(super) fn await_release(path: &Path) -> io::Result<Lock> {
+        let file = File::open(path)?;
+        file.lock().map(|()| Lock(file))
+    }
+
     fn take(path: &Path) -> io::Result<Lock> {
         let file = File::open(path)?;
         file.try_lock().map_err(|error| match error {
@@ -142,12 +180,23 @@ pub(super) fn save(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
 
 /// The first half of [`save`]. It leaves the file at `path` as it is, even if it fails.
 pub(super) fn save_draft(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
+    let mut file = File::create(path.with_extension("draft"))?;
+    file.write_all(&encode(path, value)?)?;
+    file.sync_all()
+}
+
+/// Like [`save`], for a file that exists and fits in a sector. It takes one sync, and no new space.
+pub(super) fn overwrite(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    file.write_all_at(&encode(path, value)?, 0)?;
+    file.sync_data()
+}
+
+fn encode(path: &LogPath, value: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut contents = Vec::new();
     frame::encode(0, &postcard::to_stdvec(value).map_err(io::Error::other)?, &mut contents);
     path.toggle_binding(&mut contents);
-    let mut file = File::create(path.with_extension("draft"))?;
-    file.write_all(&contents)?;
-    file.sync_all()
+    Ok(contents)
 }
 
 /// The second half. If it fails, a restart may find either the old file or the new one.
@@ -164,13 +213,23 @@ pub(super) fn load<T: DeserializeOwned>(path: &LogPath) -> io::Result<T> {
         .ok_or_else(|| damage(path, "its checksum is wrong, or is that of another file or log"))
 }
 
-fn load_or_save<T: Serialize + DeserializeOwned>(path: &LogPath, value: T) -> io::Result<T> {
+pub(super) fn load_or_save<T: Serialize + DeserializeOwned>(
+    path: &LogPath,
+    value: T,
+) -> io::Result<T> {
     if path.try_exists()? { load(path) } else { save(path, &value).map(|()| value) }
 }
 
 /// Makes the name `path` durable, which syncing the file itself does not.
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}
+
+pub(super) fn to_log_error(error: io::Error) -> LogError {
+    match error.kind() {
+        ErrorKind::InvalidData => LogError::Corrupt(error.to_string()),
+        _ => LogError::unavailable(error),
+    }
 }
 
 pub(super) fn damage(path: &Path, what: impl std::fmt::Display) -> io::Error {

@@ -24,3 +24,20 @@ pub(super) fn decode(frames: &mut Bytes) -> Option<Record> {
     (crc_fast::crc32_iso_hdlc(frames.get(4..end)?) == checksum)
         .then(|| Record { offset, bytes: frames.split_to(end).split_off(HEADER_BYTES) })
 }
+
+/// The frames of consecutive records.
+pub(super) fn encode_all<'a>(
+    start: Offset,
+    records: impl Iterator<Item = &'a Bytes> + Clone,
+) -> Vec<u8> {
+    let mut frames = Vec::with_capacity(records.clone().map(|it| HEADER_BYTES + it.len()).sum());
+    (start..).zip(records).for_each(|(offset, record)| encode(offset, record, &mut frames));
+    frames
+}
+
+/// The records of these frames, if all are whole, and their offsets count from `start`.
+pub(super) fn decode_all(mut frames: Bytes, start: Offset) -> Option<Vec<Record>> {
+    let next =
+        |offset| (!frames.is_empty()).then(|| decode(&mut frames).filter(|it| it.offset == offset));
+    (start..).map_while(next).collect()
+}

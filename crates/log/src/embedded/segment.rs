@@ -120,14 +120,20 @@ impl Segment {
         self.positions[self.positions.len() - 1]
     }
 
+    /// Forgets the records from `end` on. They stay in the file.
+    pub(super) fn forget_from(&mut self, end: Offset) {
+        self.positions.truncate((end - self.base) as usize + 1);
+    }
+
     /// Accounts for one more record in the file.
     pub(super) fn push(&mut self, record_bytes: usize) {
         self.positions.push(self.size() + (frame::HEADER_BYTES + record_bytes) as u64);
     }
 
-    /// The byte range of a batch of records that starts at `from`, and the offset after that batch.
-    pub(super) fn batch(&self, from: Offset) -> (Range<u64>, Offset) {
-        let positions = &self.positions[(from - self.base) as usize..];
+    /// The byte range of a batch of records from the start of `wanted`, and the offset after it.
+    pub(super) fn batch(&self, wanted: Range<Offset>) -> (Range<u64>, Offset) {
+        let (from, end) = (wanted.start, wanted.end.min(self.end()));
+        let positions = &self.positions[(from - self.base) as usize..=(end - self.base) as usize];
         let limit = positions[0] + TUNING.read_batch_bytes as u64;
         let count = positions.partition_point(|&start| start < limit).min(positions.len() - 1);
         (positions[0]..positions[count], from + count as u64)

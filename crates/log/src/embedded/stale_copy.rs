@@ -1,6 +1,6 @@
 //! Detects that the log's folder was replaced by an older copy.
 //!
-//! There is no second replica to compare with, but the clients remember. Whenever a client
+//! There may be no replica to compare with that is any newer, but the clients remember. Whenever a client
 //! connects, it reports how far it has seen every stream, and in which [`Run`] of the server. If the
 //! next run began with less than that, the log has lost records and reuses their offsets. So it refuses
 //! all requests from then on. Its present ends would not show that, since it may have grown back.
@@ -22,12 +22,12 @@ use super::log_path::LogPath;
 use crate::tuning::TUNING;
 use crate::{LogError, Offset, Stream};
 
-/// The life of one server process.
+/// The life of one lone server, or one leader's time in office.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Run {
-    /// It counts the starts. An old copy uses numbers again.
-    number: u64,
-    nonce: u64,
+    /// It grows with each start. An old copy uses numbers again.
+    pub(super) number: u64,
+    pub(super) nonce: u64,
 }
 
 /// The end of each stream as far as a client has seen it, and the run in which it saw that.
@@ -49,7 +49,7 @@ impl SeenOffsets {
     }
 }
 
-type Start = (Run, BTreeMap<Stream, Offset>);
+pub(super) type Start = (Run, BTreeMap<Stream, Offset>);
 
 /// The ends of the streams at the start of each run.
 pub(super) struct Starts {
@@ -72,6 +72,11 @@ impl Starts {
             present.0.number = u64::MAX;
         }
         Starts { earlier, present }
+    }
+
+    /// The last of `starts` is the present one.
+    pub(super) fn of(mut starts: Vec<Start>) -> Option<Starts> {
+        starts.pop().map(|present| Starts { earlier: starts, present })
     }
 
     pub(super) fn present(&self) -> Run {

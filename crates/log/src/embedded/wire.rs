@@ -1,19 +1,22 @@
 //! The protocol between client and server. A connection carries one [`Request`] and the messages
-//! that follow from it, so a slow reader or a busy stream delays nothing else. The server begins by
-//! naming its [`Run`].
+//! that follow from it, so a slow reader or a busy stream delays nothing else. To a request that
+//! uses the log, the server first answers with its [`Run`].
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
 use epochwright_link::{Link, Links};
-use futures::{SinkExt, StreamExt};
+use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{ReadHalf, WriteHalf};
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::watch;
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::sync::CancellationToken;
 
 use super::folder::Identity;
+use super::leader_watch::Servers;
+use super::replica::Hello;
 use super::stale_copy::{Ends, Run, SeenOffsets};
 use super::topics::TopicRequest;
 use crate::tuning::TUNING;
@@ -27,6 +30,12 @@ pub(super) enum Request {
     Use(Identity, Stream, Action),
     /// Refused in the same way.
     Topics(Identity, TopicRequest),
+    /// Answered by any replica with reports, without end.
+    Watch,
+    /// Asks a follower to become the leader. Answered with `()`.
+    TakeOver,
+    /// From another replica.
+    Peer(Hello),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,46 +54,117 @@ pub(super) enum Action {
 
 pub(super) type Bounds = Range<Offset>;
 
-pub(super) struct Incoming(FramedRead<ReadHalf<Link>, LengthDelimitedCodec>);
+pub(super) type Connection = (Incoming, Outgoing);
 
-pub(super) struct Outgoing(FramedWrite<WriteHalf<Link>, LengthDelimitedCodec>);
-
-pub(super) fn split(link: Link) -> (Incoming, Outgoing) {
-    let codec = LengthDelimitedCodec::builder().max_frame_length(2 * MAX_RECORD_BYTES).new_codec();
-    let (read, write) = tokio::io::split(link);
-    (Incoming(FramedRead::new(read, codec.clone())), Outgoing(FramedWrite::new(write, codec)))
+pub(super) struct Incoming {
+    messages: FramedRead<ReadHalf<Link>, LengthDelimitedCodec>,
+    end: CancellationToken,
 }
 
-/// A server's address, and what is needed to connect to it.
+pub(super) struct Outgoing {
+    link: WriteHalf<Link>,
+    end: CancellationToken,
+}
+
+pub(super) fn split(link: Link) -> Connection {
+    let codec = LengthDelimitedCodec::builder().max_frame_length(2 * MAX_RECORD_BYTES).new_codec();
+    let ((read, link), end) = (tokio::io::split(link), CancellationToken::new());
+    (Incoming { messages: FramedRead::new(read, codec), end: end.clone() }, Outgoing { link, end })
+}
+
+/// Once `end` is cancelled, the connection sends and receives nothing more.
+pub(super) fn end_with((incoming, outgoing): &mut Connection, end: CancellationToken) {
+    // Each has its own token, so that connections do not contend for one lock.
+    (incoming.end, outgoing.end) = (end.child_token(), end.child_token());
+}
+
+fn superseded() -> LogError {
+    LogError::unavailable("another replica has taken over")
+}
+
+pub(super) async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = Result<T, LogError>>,
+) -> Result<T, LogError> {
+    tokio::time::timeout(limit, work)
+        .await
+        .map_err(|_| LogError::unavailable("it does not answer"))?
+}
+
+/// A log's servers, and what is needed to connect to them.
 #[derive(Clone)]
 pub(super) struct Remote {
     pub(super) links: Links,
-    pub(super) address: Arc<str>,
+    pub(super) servers: watch::Receiver<Servers>,
     pub(super) seen: SeenOffsets,
 }
 
-/// Opens a connection, and sends `request` and the stream ends that this client has seen. Also returns
-/// the run that answers.
-pub(super) async fn dial(
-    Remote { links, address: server, seen }: &Remote,
+/// Opens a connection that ends with `end`, and sends `request` and the stream ends that were `seen`.
+pub(super) async fn open(
+    links: &Links,
+    server: &str,
+    end: CancellationToken,
     request: &Request,
-) -> Result<((Incoming, Outgoing), Run), LogError> {
-    let open = async {
-        let link = links.dial(server).await;
-        let (mut incoming, mut outgoing) =
-            split(link.map_err(|error| LogError::unavailable(format!("{server}: {error}")))?);
-        outgoing.send(&(request, seen.ends())).await?;
-        let run = incoming.receive().await?;
-        Ok(((incoming, outgoing), run))
+    seen: &Ends,
+) -> Result<Connection, LogError> {
+    let link = end.run_until_cancelled(links.dial(server)).await.ok_or_else(superseded)?;
+    let mut connection =
+        split(link.map_err(|error| LogError::unavailable(format!("{server}: {error}")))?);
+    end_with(&mut connection, end);
+    connection.1.send(&(request, seen)).await.map(|()| connection)
+}
+
+/// Opens a connection to the leader. Also returns its first answer.
+pub(super) async fn greet<T: DeserializeOwned>(
+    Remote { links, servers, seen }: &Remote,
+    request: &Request,
+) -> Result<(Connection, T), LogError> {
+    let mut servers = servers.clone();
+    let known = servers.wait_for(|servers| servers.leader.is_some());
+    let known = tokio::time::timeout(TUNING.embedded.heartbeat, known)
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .and_then(|servers| Some((servers.leader.clone()?, servers.deposed.clone())));
+    let (server, deposed) =
+        known.ok_or(LogError::unavailable("no replica that answers knows of a leader"))?;
+    let greeting = async {
+        let mut connection = open(links, &server, deposed, request, &seen.ends()).await?;
+        connection.0.answer().await.map(|answer| (connection, answer))
     };
-    tokio::time::timeout(TUNING.embedded.heartbeat, open)
+    tokio::time::timeout(TUNING.embedded.heartbeat, greeting)
         .await
         .map_err(|_| LogError::unavailable(format!("{server} does not answer")))?
 }
 
+/// Opens a connection that uses the log. Also returns the run that answers.
+pub(super) async fn dial(
+    remote: &Remote,
+    request: &Request,
+) -> Result<(Connection, Run), LogError> {
+    greet(remote, request).await
+}
+
+impl Remote {
+    /// The pause after an attempt that is about to be made. It ends early once there is a new leader.
+    pub(super) fn pause(&self) -> impl Future<Output = ()> + use<> {
+        let deposed = self.servers.borrow().deposed.clone();
+        async move {
+            let _ =
+                tokio::time::timeout(TUNING.embedded.reconnect_pause, deposed.cancelled()).await;
+        }
+    }
+}
+
 impl Incoming {
+    pub(super) fn has_ended(&self) -> bool {
+        self.end.is_cancelled()
+    }
+
     pub(super) async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, LogError> {
-        let message = self.0.next().await.ok_or(LogError::unavailable("the connection closed"))?;
+        let message = self.end.run_until_cancelled(self.messages.next()).await;
+        let message = message.filter(|_| !self.has_ended()).ok_or_else(superseded)?;
+        let message = message.ok_or_else(|| LogError::unavailable("the connection closed"))?;
         postcard::from_bytes(&message.map_err(LogError::unavailable)?)
             .map_err(LogError::unavailable)
     }
@@ -96,9 +176,21 @@ impl Incoming {
 }
 
 impl Outgoing {
-    pub(super) async fn send(&mut self, message: &impl Serialize) -> Result<(), LogError> {
-        let message = postcard::to_stdvec(message).map_err(LogError::unavailable)?;
-        self.0.send(Bytes::from(message)).await.map_err(LogError::unavailable)
+    pub(super) async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), LogError> {
+        let size =
+            postcard::experimental::serialized_size(message).map_err(LogError::unavailable)?;
+        let mut bytes = Vec::with_capacity(size_of::<u32>() + size);
+        bytes.extend((size as u32).to_be_bytes());
+        let bytes = postcard::to_io(message, bytes).map_err(LogError::unavailable)?;
+        let write = async {
+            self.link.write_all(&bytes).await?;
+            self.link.flush().await
+        };
+        self.end
+            .run_until_cancelled(write)
+            .await
+            .ok_or_else(superseded)?
+            .map_err(LogError::unavailable)
     }
 
     pub(super) async fn answer<T: Serialize>(

@@ -6,10 +6,12 @@ use std::thread;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
 
-use super::folder::Folder;
+use super::folder::{Folder, to_log_error};
 use super::log_path::LogPath;
 use super::stream_files::{Confirmed, StreamFiles};
+use super::wire::Bounds;
 use crate::tuning::TUNING;
 use crate::{LogError, Offset};
 
@@ -18,6 +20,8 @@ type Outcome<T> = oneshot::Sender<Result<T, LogError>>;
 enum Job {
     /// Records that are stored together or not at all. The outcome is the offset of the first.
     Append(Vec<Bytes>, Outcome<Offset>, OwnedSemaphorePermit),
+    /// The arguments of [`StreamFiles::copy_in`].
+    CopyIn(Offset, Offset, Vec<Bytes>, Outcome<()>),
     Trim(Offset, Outcome<Vec<LogPath>>),
     EraseTrimmed(Outcome<Vec<LogPath>>),
     Roll(Outcome<()>),
@@ -28,6 +32,8 @@ pub(super) struct Writer {
     jobs: mpsc::Sender<Job>,
     permits: Arc<Semaphore>,
     pub(super) confirmed: watch::Receiver<Confirmed>,
+    /// Held during an erasure, so that none is answered while another is still deleting its files.
+    erasing: tokio::sync::Mutex<()>,
 }
 
 impl Writer {
@@ -35,18 +41,40 @@ impl Writer {
         folder: Arc<Folder>,
         stream: String,
         files: StreamFiles,
-    ) -> io::Result<(Writer, thread::JoinHandle<()>)> {
+    ) -> io::Result<Arc<Writer>> {
         let confirmed = files.subscribe();
         let (jobs, queue) = mpsc::channel(TUNING.embedded.max_group);
-        let thread = thread::Builder::new().name(format!("log-{stream}")).spawn(move || {
+        thread::Builder::new().name(format!("log-{stream}")).spawn(move || {
             work(&stream, files, queue);
             // The folder stays locked until the last write has finished.
             drop(folder);
         })?;
-        Ok((
-            Writer { jobs, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)), confirmed },
-            thread,
-        ))
+        let permits = Arc::new(Semaphore::new(TUNING.max_pending_bytes));
+        Ok(Arc::new(Writer { jobs, permits, confirmed, erasing: Default::default() }))
+    }
+
+    pub(super) fn bounds(&self) -> Bounds {
+        self.confirmed.borrow().bounds()
+    }
+
+    /// Waits for the record at `from`. Returns a batch of frames, and the offset after it.
+    pub(super) async fn read(&self, from: Offset) -> Result<(Bytes, Offset), LogError> {
+        let mut confirmed = self.confirmed.clone();
+        let news = confirmed.wait_for(|confirmed| confirmed.bounds().end > from);
+        let read = news.await.map_err(LogError::unavailable)?.plan_read(from..Offset::MAX)?;
+        let read = spawn_blocking(read).await.map_err(LogError::unavailable)?;
+        read.map_err(|error| LogError::Corrupt(format!("cannot read offset {from}: {error}")))
+    }
+
+    pub(super) async fn copy_in(
+        &self,
+        first: Offset,
+        start: Offset,
+        records: Vec<Bytes>,
+    ) -> Result<(), LogError> {
+        let (outcome, receiver) = oneshot::channel();
+        let _ = self.jobs.send(Job::CopyIn(first, start, records, outcome)).await;
+        receiver.await.map_err(LogError::unavailable)?
     }
 
     /// Waits until the queue has space, and returns a future for the append's outcome.
@@ -74,6 +102,7 @@ impl Writer {
 
     /// Trims, and leaves none of the trimmed records on the disk.
     pub(super) async fn erase(&self, first: Offset) -> Result<(), LogError> {
+        let _turn = self.erasing.lock().await;
         // On a full disk only the trim succeeds, and it is what frees space.
         self.trim(first).await?;
         self.retire(Job::EraseTrimmed).await
@@ -103,6 +132,10 @@ fn work(stream: &str, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) {
                 Job::Append(more, outcome, permits) => {
                     waiters.push((records.len() as u64, outcome, permits));
                     records.extend(more);
+                }
+                Job::CopyIn(first, start, records, outcome) => {
+                    let _ =
+                        outcome.send(files.copy_in(first, start, &records).map_err(to_log_error));
                 }
                 Job::EraseTrimmed(outcome) => {
                     let _ = outcome.send(files.erase_trimmed().map_err(LogError::unavailable));

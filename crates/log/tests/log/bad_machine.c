@@ -3,15 +3,22 @@
 // clock:       the wall clock is a year ahead.
 // folder-sync: a folder's fsync fails, if a file has been renamed since the last one.
 // data-sync:   fdatasync kills the process.
+// sync-error:  fdatasync fails.
+// slow-sync:   fdatasync takes 300 ms.
+// full:        pwrite fails.
+// write-cache: a pwrite to a file that has contents takes effect only with the file's next sync, so
+//              that a kill loses what a power cut would.
 //
 // The file `writes` gets the offset and the length of every pwrite.
 
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -28,6 +35,38 @@ static int open_fault(const char *name, int flags) {
 static int has(const char *name) {
     int file = open_fault(name, O_RDONLY);
     return file >= 0 && !close(file);
+}
+
+static struct cached { struct cached *next; int file; off64_t offset; size_t length; char bytes[]; } *cache;
+static pthread_mutex_t cache_lock = PTHREAD_MUTEX_INITIALIZER;
+
+static void hold(int file, const void *bytes, size_t length, off64_t offset) {
+    struct cached *write = malloc(sizeof *write + length), **last = &cache;
+    *write = (struct cached){NULL, file, offset, length};
+    memcpy(write->bytes, bytes, length);
+    pthread_mutex_lock(&cache_lock);
+    while (*last) last = &(*last)->next;
+    *last = write;
+    pthread_mutex_unlock(&cache_lock);
+}
+
+static void release(int file) {
+    pthread_mutex_lock(&cache_lock);
+    for (struct cached **link = &cache, *write; (write = *link);) {
+        if (write->file != file) {
+            link = &write->next;
+            continue;
+        }
+        syscall(SYS_pwrite64, file, write->bytes, write->length, write->offset);
+        *link = write->next;
+        free(write);
+    }
+    pthread_mutex_unlock(&cache_lock);
+}
+
+int close(int file) {
+    release(file);
+    return syscall(SYS_close, file);
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -47,16 +86,25 @@ int fsync(int file) {
         has_renamed = 0;
         if (has("folder-sync")) return errno = EIO, -1;
     }
+    release(file);
     return syscall(SYS_fsync, file);
 }
 
 int fdatasync(int file) {
     if (has("data-sync")) raise(SIGKILL);
+    if (has("sync-error")) return errno = EIO, -1;
+    if (has("slow-sync")) usleep(300000);
+    release(file);
     return syscall(SYS_fdatasync, file);
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     int writes = open_fault("writes", O_WRONLY | O_APPEND);
     if (writes >= 0) dprintf(writes, "%ld %zu\n", (long)offset, length), close(writes);
+    if (has("full")) return errno = ENOSPC, -1;
+    struct stat status;
+    if (has("write-cache") && !fstat(file, &status) && status.st_size) {
+        return hold(file, bytes, length, offset), length;
+    }
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }

@@ -1,7 +1,7 @@
 //! The embedded log's server on a machine whose syncs fail, or whose clock is wrong.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,9 +24,7 @@ struct Machine {
 impl Machine {
     fn new() -> Self {
         let machine = Self { dir: tempdir().unwrap(), listen: free_address(), server: None };
-        let mut compiler = std::process::Command::new("cc");
-        compiler.args(["-shared", "-fPIC", "tests/log/bad_machine.c", "-o"]);
-        assert!(compiler.arg(machine.path("faults.so")).status().unwrap().success());
+        build_faults(&machine.path("faults.so"));
         machine
     }
 
@@ -70,7 +68,13 @@ impl Machine {
     }
 }
 
-async fn eventually(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
+pub(crate) fn build_faults(library: &Path) {
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "tests/log/bad_machine.c", "-o"]);
+    assert!(compiler.arg(library).status().unwrap().success());
+}
+
+pub(crate) async fn eventually(what: &str, mut is_so: impl AsyncFnMut() -> bool) {
     let waiting = async {
         while !is_so().await {
             sleep(Duration::from_millis(20)).await;

@@ -10,6 +10,8 @@ mod kafka_erasure;
 mod kafka_security;
 mod kafka_topics;
 mod reader_memory;
+mod replicas;
+mod replicated;
 mod topics;
 mod traffic;
 

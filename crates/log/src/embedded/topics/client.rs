@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::TopicRequest;
-use crate::embedded::client::ask;
+use crate::embedded::client::{ask, ask_within};
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::wire::{self, Bounds, Incoming, Outgoing, Remote, Request};
@@ -47,7 +47,7 @@ impl Topics for TopicClient {
     }
 
     async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
-        let idle = self.idle.lock().remove(topic);
+        let idle = self.idle.lock().remove(topic).filter(|(incoming, ..)| !incoming.has_ended());
         let exchange = async {
             let request = self.request(TopicRequest::Publish(topic.into()));
             let (mut incoming, mut outgoing) = match idle {
@@ -103,7 +103,8 @@ impl Topics for TopicClient {
     }
 
     async fn await_erasure(&self, _: &str) -> Result<(), LogError> {
-        Ok(())
+        ask_within(TUNING.replica.erasure_timeout, &self.server, &self.request(TopicRequest::Erase))
+            .await
     }
 }
 

@@ -5,12 +5,12 @@
 //! nobody uses, so that threads and open files do not grow with the number of topics ever used.
 
 mod client;
-mod server;
+mod files;
 
 use serde::{Deserialize, Serialize};
 
 pub(super) use client::TopicClient;
-pub(super) use server::{Threads, TopicServer};
+pub(super) use files::TopicFiles;
 
 use crate::Offset;
 
@@ -24,10 +24,12 @@ pub(super) enum TopicRequest {
     Read(String, Offset),
     /// Answered with its bounds, if it exists.
     Bounds(String),
-    /// Answered with `()`, once the records are off the disk.
+    /// Answered with `()`.
     Trim(String, Offset),
     /// Answered with a number, if it exists.
     Incarnation(String),
     /// Answered with a duration, which is the same for all topics.
     Retention,
+    /// Answered with `()`, once all trimmed records are off the disks.
+    Erase,
 }

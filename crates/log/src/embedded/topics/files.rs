@@ -1,38 +1,29 @@
-//! The server's side of topics: opening them, answering requests, and closing them.
+//! The files of a folder's topics: opening them when they are needed, and closing them.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::TopicRequest;
 use crate::LogError;
 use crate::embedded::end_note::EndNote;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::log_path::LogPath;
 use crate::embedded::segment::Segment;
-use crate::embedded::server::send_records;
 use crate::embedded::stream_files::StreamFiles;
-use crate::embedded::wire::{Bounds, Incoming, Outgoing};
+use crate::embedded::wire::Bounds;
 use crate::embedded::writer::Writer;
 use crate::tuning::TUNING;
 
-pub(in crate::embedded) type Threads = Arc<Mutex<Vec<thread::JoinHandle<()>>>>;
-
-pub(in crate::embedded) struct TopicServer {
+pub(in crate::embedded) struct TopicFiles {
     folder: Arc<Folder>,
     slots: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Slot>>>>,
-    /// Those of all writers, for the server to join when it stops.
-    threads: Threads,
-    /// The operator's setting, which the cluster asks for and applies.
     retention: Duration,
-    /// Held during a trim, so that none is answered while another is still deleting its files.
-    erasing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -43,53 +34,19 @@ struct Slot {
     was_used: bool,
 }
 
-impl TopicServer {
-    pub(in crate::embedded) fn new(
-        folder: Arc<Folder>,
-        threads: Threads,
-        retention: Duration,
-    ) -> Self {
-        Self { folder, slots: Mutex::default(), threads, retention, erasing: Default::default() }
+impl TopicFiles {
+    pub(in crate::embedded) fn new(folder: Arc<Folder>, retention: Duration) -> Self {
+        Self { folder, slots: Mutex::default(), retention }
     }
 
-    /// Serves one connection. An error is for the client, if it is still there.
-    pub(in crate::embedded) async fn serve(
+    pub(in crate::embedded) async fn incarnation(
         &self,
-        request: TopicRequest,
-        mut incoming: Incoming,
-        outgoing: &mut Outgoing,
-    ) -> Result<(), LogError> {
-        let missing = || LogError::unavailable("there is no such topic");
-        match request {
-            TopicRequest::Names => {
-                outgoing.answer(self.names().map_err(LogError::unavailable)).await
-            }
-            TopicRequest::Publish(topic) => loop {
-                let records: Vec<_> = incoming.receive().await?;
-                let writer = self.open(&topic).await?;
-                let count = records.len() as u64;
-                let start = writer.enqueue(records).await.await?;
-                outgoing.answer(Ok(start + count)).await?;
-            },
-            TopicRequest::Read(topic, from) => {
-                let writer = self.existing(&topic).await?.ok_or_else(missing)?;
-                send_records(&writer, from, outgoing).await
-            }
-            TopicRequest::Bounds(topic) => outgoing.answer(self.bounds(&topic).await).await,
-            TopicRequest::Trim(topic, first) => {
-                let writer = self.existing(&topic).await?.ok_or_else(missing)?;
-                let _turn = self.erasing.lock().await;
-                outgoing.answer(writer.erase(first).await).await
-            }
-            TopicRequest::Retention => outgoing.answer(Ok(self.retention)).await,
-            TopicRequest::Incarnation(topic) => {
-                let exists = self.bounds(&topic).await?.is_some();
-                let file = self.path(&topic)?.child("incarnation");
-                let load = move || exists.then(|| folder::load::<u64>(&file)).transpose();
-                let incarnation = spawn_blocking(load).await.map_err(LogError::unavailable)?;
-                outgoing.answer(incarnation.map_err(LogError::unavailable)).await
-            }
-        }
+        topic: &str,
+    ) -> Result<Option<u64>, LogError> {
+        let exists = self.bounds(topic).await?.is_some();
+        let file = self.path(topic).child("incarnation");
+        let load = move || exists.then(|| folder::load::<u64>(&file)).transpose();
+        spawn_blocking(load).await.map_err(LogError::unavailable)?.map_err(LogError::unavailable)
     }
 
     /// Opening a topic reads all of it, so one with a longer retention stays open for longer.
@@ -104,13 +61,16 @@ impl TopicServer {
     }
 
     /// Those of a topic that exists. The cluster keeps asking, so this does not count as a use.
-    async fn bounds(&self, topic: &str) -> Result<Option<Bounds>, LogError> {
-        if !self.path(topic)?.try_exists().map_err(LogError::unavailable)? {
+    pub(in crate::embedded) async fn bounds(
+        &self,
+        topic: &str,
+    ) -> Result<Option<Bounds>, LogError> {
+        if !self.path(topic).try_exists().map_err(LogError::unavailable)? {
             return Ok(None);
         }
         Ok(Some(match &mut *self.slot(topic).lock().await {
             Slot { closed_with: Some(bounds), .. } => bounds.clone(),
-            slot => self.writer(topic, slot).await?.confirmed.borrow().bounds(),
+            slot => self.writer(topic, slot).await?.bounds(),
         }))
     }
 
@@ -126,10 +86,9 @@ impl TopicServer {
             while confirmed.changed().await.is_ok() {}
             slot.closed_with = Some(confirmed.borrow().bounds());
         }
-        self.threads.lock().retain(|thread| !thread.is_finished());
     }
 
-    fn names(&self) -> io::Result<Vec<String>> {
+    pub(in crate::embedded) fn names(&self) -> io::Result<Vec<String>> {
         let entries = match fs::read_dir(self.folder.topics()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
@@ -137,18 +96,8 @@ impl TopicServer {
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn path(&self, topic: &str) -> Result<LogPath, LogError> {
-        let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-        let is_name = topic.starts_with(char::is_alphanumeric) && topic.bytes().all(is_legal);
-        let path = is_name.then(|| self.folder.topics().child(topic));
-        path.ok_or_else(|| LogError::unavailable("that is not a topic's name"))
-    }
-
-    async fn existing(&self, topic: &str) -> Result<Option<Arc<Writer>>, LogError> {
-        match self.path(topic)?.try_exists().map_err(LogError::unavailable)? {
-            true => self.open(topic).await.map(Some),
-            false => Ok(None),
-        }
+    fn path(&self, topic: &str) -> LogPath {
+        self.folder.topics().child(topic)
     }
 
     fn slot(&self, topic: &str) -> Arc<tokio::sync::Mutex<Slot>> {
@@ -156,8 +105,7 @@ impl TopicServer {
     }
 
     /// Opens the topic for a client, and creates it if it is new.
-    async fn open(&self, topic: &str) -> Result<Arc<Writer>, LogError> {
-        self.path(topic)?;
+    pub(in crate::embedded) async fn open(&self, topic: &str) -> Result<Arc<Writer>, LogError> {
         let slot = self.slot(topic);
         let mut slot = slot.lock().await;
         slot.was_used = true;
@@ -168,8 +116,7 @@ impl TopicServer {
         if let Some(writer) = &slot.writer {
             return Ok(writer.clone());
         }
-        let (path, folder, threads) =
-            (self.path(topic)?, self.folder.clone(), self.threads.clone());
+        let (path, folder) = (self.path(topic), self.folder.clone());
         let (name, end_note) = (format!("topic-{topic}"), folder.topic_ends().child(topic));
         let start = move || {
             // This comes first, so that no crash leaves a new stream with an old number.
@@ -181,15 +128,10 @@ impl TopicServer {
             StreamFiles::create(&path)?;
             path.ancestors().take(2).try_for_each(folder::sync_parent)?;
             let files = StreamFiles::recover(path)?.with_end_note(end_note)?;
-            let (writer, thread) = Writer::start(folder, name, files)?;
-            threads.lock().push(thread);
-            io::Result::Ok(Arc::new(writer))
+            Writer::start(folder, name, files)
         };
         let opened = spawn_blocking(start).await.map_err(LogError::unavailable)?;
-        let writer = opened.map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidData => LogError::Corrupt(error.to_string()),
-            _ => LogError::unavailable(error),
-        })?;
+        let writer = opened.map_err(folder::to_log_error)?;
         slot.closed_with = None;
         Ok(slot.writer.insert(writer).clone())
     }

@@ -1,0 +1,164 @@
+//! What a replica does beside Raft for as long as it runs.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::leader::{Leader, not_leading};
+use super::peers::PeerRequest;
+use super::{Raft, Replica};
+use crate::LogError;
+use crate::tuning::TUNING;
+
+impl Replica {
+    /// Returns when the replica has to be opened again.
+    pub(in crate::embedded) async fn run(self: &Arc<Self>) {
+        let work = async {
+            let raft = self.join().await?;
+            tokio::try_join!(
+                self.catch_up(),
+                self.follow_votes(raft),
+                self.pace_elections(raft),
+                self.keep_tidy(raft)
+            )
+        };
+        tokio::select! {
+            Err(error) = work => tracing::error!("the replica starts again: {error:#}"),
+            () = self.await_rebuild() => return,
+        }
+        if self.health.damaged.is_cancelled() {
+            self.await_rebuild().await;
+        }
+    }
+
+    /// A damaged replica keeps what it has until both others are there to copy from.
+    async fn await_rebuild(&self) {
+        self.health.damaged.cancelled().await;
+        // If two are damaged at once, the later one sees that the earlier is rebuilding.
+        loop {
+            sleep(TUNING.embedded.heartbeat.mul_f64(rand::random())).await;
+            if self.ask_both().await.is_ok_and(|peers| peers.iter().all(|peer| !peer.is_empty())) {
+                return self.is_rebuilding.store(true, Ordering::SeqCst);
+            }
+        }
+    }
+
+    /// Tells clients who leads, and serves them while this replica does.
+    async fn follow_votes(self: &Arc<Self>, raft: &Raft) -> anyhow::Result<Infallible> {
+        let mut metrics = raft.server_metrics();
+        loop {
+            let (vote, leads) = {
+                let metrics = metrics.borrow_and_update();
+                (metrics.vote, metrics.state.is_leader())
+            };
+            if vote.committed {
+                self.elected
+                    .send_replace(Some((vote.leader_id.term, vote.leader_id.node_id as usize)));
+            }
+            let lead = async {
+                while leads && self.leader.borrow().is_none() {
+                    match Leader::begin(self.clone()).await {
+                        Ok(leader) => {
+                            tracing::info!(
+                                term = vote.leader_id.term,
+                                "this replica leads the log"
+                            );
+                            self.leader.send_replace(Some(Arc::new(leader)));
+                        }
+                        Err(_) => sleep(TUNING.replica.heartbeat).await,
+                    }
+                }
+                std::future::pending::<Infallible>().await
+            };
+            let change =
+                metrics.wait_until(|now| (now.vote, now.state.is_leader()) != (vote, leads));
+            tokio::select! { changed = change => drop(changed?), never = lead => match never {} }
+            self.resign();
+        }
+    }
+
+    pub(super) fn resign(&self) {
+        if let Some(leader) = self.leader.send_replace(None) {
+            tracing::info!("this replica no longer leads the log");
+            leader.deposed.cancel();
+        }
+    }
+
+    /// Lets this replica stand for election only if it is fit to lead. Each election that fails
+    /// doubles the wait for the next, or slow disks would never store a vote in time.
+    async fn pace_elections(&self, raft: &Raft) -> anyhow::Result<Infallible> {
+        let mut metrics = raft.server_metrics();
+        let (mut known, mut failures) = (metrics.borrow_watched().vote, 0);
+        let mut not_before = Instant::now();
+        loop {
+            // Raft reports a vote only once it is synced, which is too late here.
+            let vote = self.archive.journal.newest().0.unwrap_or(known);
+            if vote.committed {
+                (failures, not_before) = (0, Instant::now());
+            } else if vote != known {
+                let pause = TUNING.replica.election_timeout.end * (1 << failures);
+                not_before = Instant::now() + pause.mul_f64(rand::random_range(1.0..2.0));
+                failures = TUNING.replica.max_election_doublings.min(failures + 1);
+            }
+            known = vote;
+            raft.runtime_config().elect(self.bar.lock().is_none() && Instant::now() >= not_before);
+            if !self.may_lead()
+                && let Some(successor) = self.best_follower(raft)
+            {
+                let _ = self.make_way_for(successor).await;
+            }
+            if let Ok(changed) = timeout(TUNING.replica.heartbeat, metrics.changed()).await {
+                changed?;
+            }
+        }
+    }
+
+    fn best_follower(&self, raft: &Raft) -> Option<usize> {
+        let matched = raft.metrics().borrow_watched().replication.clone()?;
+        self.peers.others().into_iter().max_by_key(|&peer| matched.get(&(peer as u64)).copied())
+    }
+
+    /// Hands the lead to a follower that is up to date. A new leader does not, so that the lead
+    /// cannot go round in circles.
+    pub(super) async fn make_way_for(&self, successor: usize) -> Result<(), LogError> {
+        let (raft, since) =
+            (self.raft()?, self.leader.borrow().as_ref().ok_or_else(not_leading)?.since);
+        if since.elapsed() >= TUNING.replica.min_tenure && self.is_in_sync(successor) {
+            tracing::warn!(successor, "handing the lead to another replica");
+            raft.trigger()
+                .transfer_leader(successor as u64)
+                .await
+                .map_err(LogError::unavailable)?;
+        }
+        Ok(())
+    }
+
+    /// For a client that reaches this replica, but not the leader.
+    pub(in crate::embedded) async fn take_over(&self) -> Result<(), LogError> {
+        let leader = self.elected.borrow().filter(|_| self.may_lead()).ok_or_else(not_leading)?.1;
+        self.peers
+            .ask(leader, &PeerRequest::Relieve(self.peers.own))
+            .await
+            .map_err(LogError::unavailable)
+    }
+
+    async fn keep_tidy(&self, raft: &Raft) -> anyhow::Result<Infallible> {
+        let mut was_failing = false;
+        loop {
+            let tidied = self.archive.tidy().await.map_err(|error| self.health.absorb(error));
+            match &tidied {
+                Ok(true) => raft.trigger().snapshot().await?,
+                Err(error) if !was_failing => tracing::warn!(%error, "cannot shorten the journal"),
+                _ => {}
+            }
+            was_failing = tidied.is_err();
+            if !was_failing && let Ok(erased) = self.archive.journal.delete_purged().await {
+                self.erased_before.store(erased, Ordering::SeqCst);
+            }
+            sleep(TUNING.replica.tidy_interval).await;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Answers a peer's messages.
+
+use std::pin::pin;
+
+use futures::{StreamExt, stream};
+use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, VoteResponse};
+
+use super::archive::snapshot_of;
+use super::catch_up::{self, Step};
+use super::command::Types;
+use super::guard::are_different_logs;
+use super::peers::{Hello, PeerRequest, Refusal};
+use super::{Raft, Replica};
+use crate::LogError;
+use crate::embedded::wire::{self, Connection};
+use crate::tuning::TUNING;
+
+impl Replica {
+    /// An error only explains why the connection ended.
+    pub(in crate::embedded) async fn serve_peer(
+        &self,
+        hello: Hello,
+        mut connection: Connection,
+    ) -> Result<(), LogError> {
+        match self.peers.admit(&hello) {
+            Ok(token) => wire::end_with(&mut connection, token),
+            Err(refusal) => return connection.1.send(&Some(refusal)).await,
+        }
+        connection.1.send(&None::<Refusal>).await?;
+        loop {
+            let (request, outgoing) = (connection.0.receive().await?, &mut connection.1);
+            let raft = match are_different_logs(self.identity(), hello.identity) {
+                true => Err(LogError::unavailable("that is a replica of another log")),
+                false => self.raft(),
+            };
+            match request {
+                PeerRequest::Standing => {
+                    outgoing.send(&(self.standing(), self.peers.seats())).await?
+                }
+                PeerRequest::Erased => outgoing.send(&self.erased_before()).await?,
+                PeerRequest::Relieve(successor) => {
+                    outgoing.send(&self.make_way_for(successor).await?).await?
+                }
+                PeerRequest::PreVote(request) | PeerRequest::Vote(request)
+                    if !self.may_help(&request) =>
+                {
+                    let (vote, last) = self.archive.journal.newest();
+                    let vote = vote.ok_or(LogError::unavailable("this replica has no vote"))?;
+                    outgoing.send(&VoteResponse::<Types>::new(vote, last, false)).await?
+                }
+                PeerRequest::PreVote(request) => {
+                    outgoing
+                        .send(&raft?.pre_vote(request).await.map_err(LogError::unavailable)?)
+                        .await?
+                }
+                PeerRequest::Vote(request) => {
+                    outgoing
+                        .send(&raft?.vote(request).await.map_err(LogError::unavailable)?)
+                        .await?
+                }
+                PeerRequest::Heartbeat(request) => {
+                    let answer =
+                        raft?.append_entries(request).await.map_err(LogError::unavailable)?;
+                    outgoing.send::<StreamAppendResult<Types>>(&answer.map_err(Into::into)).await?
+                }
+                PeerRequest::Transfer(_) if !self.may_lead() => return Ok(()),
+                PeerRequest::Transfer(request) => {
+                    let answer = raft?.handle_transfer_leader(request).await;
+                    outgoing.send(&answer.map_err(LogError::unavailable)?).await?
+                }
+                PeerRequest::Appends => return take_appends(raft?, connection).await,
+                PeerRequest::Snapshot(vote, mut summary) => {
+                    let raft = raft?;
+                    let fetched =
+                        catch_up::fetch(&self.archive.store, &mut summary, &mut connection);
+                    fetched.await.map_err(|error| self.health.absorb(error))?;
+                    let answer = raft.install_full_snapshot(vote, snapshot_of(summary)).await;
+                    connection
+                        .1
+                        .send(&Step::Done(answer.map_err(LogError::unavailable)?.vote))
+                        .await?
+                }
+            }
+        }
+    }
+
+    fn may_help(&self, request: &VoteRequest<Types>) -> bool {
+        self.bar.lock().is_none_or(|bar| bar.is_met_by(request.last_log_id))
+    }
+}
+
+async fn take_appends(raft: &Raft, (incoming, mut outgoing): Connection) -> Result<(), LogError> {
+    let requests = stream::unfold(incoming, |mut incoming| async {
+        let request: Option<AppendEntriesRequest<Types>> = incoming.receive().await.ok()?;
+        Some((request?, incoming))
+    });
+    let merged = requests.ready_chunks(TUNING.replica.max_merged_requests).map(merge);
+    let mut answers = pin!(
+        raft.stream_append(merged.flat_map(stream::iter))
+            .ready_chunks(TUNING.replica.max_merged_requests)
+    );
+    // An acknowledgement covers all before it, and a refusal is the last answer.
+    while let Some(answer) = answers.next().await.and_then(|mut ready| ready.pop()) {
+        let answer: StreamAppendResult<Types> =
+            answer.map_err(LogError::unavailable)?.map_err(Into::into);
+        outgoing.send(&Some(answer)).await?;
+    }
+    outgoing.send(&None::<()>).await
+}
+
+/// Raft lets only 64 requests wait for a sync, so those that have queued up are joined.
+fn merge(requests: Vec<AppendEntriesRequest<Types>>) -> Vec<AppendEntriesRequest<Types>> {
+    let mut merged: Vec<AppendEntriesRequest<Types>> = Vec::new();
+    for request in requests {
+        match merged.last_mut() {
+            Some(last)
+                if last.vote == request.vote && last.last_log_id() == request.prev_log_id =>
+            {
+                last.entries.extend(request.entries);
+                last.leader_commit = request.leader_commit;
+            }
+            _ => merged.push(request),
+        }
+    }
+    merged
+}

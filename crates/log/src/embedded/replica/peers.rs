@@ -1,0 +1,162 @@
+//! Connections between replicas: who may open one, and what is said on it.
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+
+use super::archive::Archive;
+use super::command::{Types, Vote};
+use super::ledger::Summary;
+use super::seats::{REPLICAS, Seat, Seats};
+use crate::LogError;
+use crate::embedded::folder::{self, Identity};
+use crate::embedded::wire::{self, Connection, Request, within};
+use crate::tuning::TUNING;
+use epochwright_link::Links;
+
+/// Opens a connection between replicas. It is answered with a [`Refusal`], or with none.
+#[derive(Serialize, Deserialize)]
+pub(in crate::embedded) struct Hello {
+    from: usize,
+    to: usize,
+    seat: Seat,
+    shards: u16,
+    pub(super) identity: Option<Identity>,
+}
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("this replica has been replaced by the one at {}; stop it", .0.address)]
+    Replaced(Seat),
+    #[error(
+        "the replicas disagree about their numbers; give all the same --replicas, in one order"
+    )]
+    WrongNumber,
+    #[error("it has {0} shards; start this replica with an empty folder and --shards {0}")]
+    WrongShards(u16),
+    #[error(transparent)]
+    Failed(#[from] LogError),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum PeerRequest {
+    /// Answered with a standing, and the holders of the seats.
+    Standing,
+    /// Answered with the index before which no entry is on the disk.
+    Erased,
+    /// Asks the leader to hand over to this replica. Answered with `()`.
+    Relieve(usize),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Heartbeat(AppendEntriesRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
+    /// From now on the connection carries only pipelined appends.
+    Appends,
+    /// The steps of [catching up](super::catch_up) follow.
+    Snapshot(Vote, Summary),
+}
+
+pub(super) struct Peers {
+    pub(super) own: usize,
+    links: Links,
+    archive: Arc<Archive>,
+    /// Each token ends the connections with a seat's holder, once it is replaced.
+    seats: Mutex<(Seats, [CancellationToken; REPLICAS])>,
+}
+
+impl Peers {
+    pub(super) fn open(
+        links: Links,
+        archive: Arc<Archive>,
+        own: usize,
+        addresses: [String; REPLICAS],
+    ) -> io::Result<Peers> {
+        let file = archive.store.folder.file("seats");
+        let seats = folder::load_or_save(&file, Seats::new(addresses.clone()))?;
+        let peers = Peers { own, links, archive, seats: Mutex::new((seats, Default::default())) };
+        peers.update(|seats| seats.configure(own, addresses))?;
+        Ok(peers)
+    }
+
+    pub(super) fn others(&self) -> [usize; 2] {
+        [1, 2].map(|step| (self.own + step) % REPLICAS)
+    }
+
+    pub(super) fn seats(&self) -> [Seat; REPLICAS] {
+        self.seats.lock().0.held.clone()
+    }
+
+    /// Changes the seats durably. That blocks, but happens only when a replica has moved.
+    pub(super) fn update<T>(&self, change: impl FnOnce(&mut Seats) -> T) -> io::Result<T> {
+        let (seats, tokens) = &mut *self.seats.lock();
+        let mut changed = seats.clone();
+        let outcome = change(&mut changed);
+        if changed != *seats {
+            folder::save(&self.archive.store.folder.file("seats"), &changed)?;
+            for (replica, (old, new)) in seats.held.iter().zip(&changed.held).enumerate() {
+                if old.address != new.address {
+                    tracing::info!(replica, address = new.address, "a replica has a new address");
+                    std::mem::take(&mut tokens[replica]).cancel();
+                }
+            }
+            *seats = changed;
+        }
+        Ok(outcome)
+    }
+
+    /// Returns the token that ends the caller's connection.
+    pub(super) fn admit(&self, hello: &Hello) -> Result<CancellationToken, Refusal> {
+        let shards = self.archive.store.folder.identity.shards;
+        if hello.to != self.own || !self.others().contains(&hello.from) {
+            return Err(Refusal::WrongNumber);
+        }
+        if hello.shards != shards {
+            return Err(Refusal::WrongShards(shards));
+        }
+        self.update(|seats| seats.learn(hello.from, &hello.seat)).map_err(LogError::unavailable)?;
+        let (seats, tokens) = &*self.seats.lock();
+        match &seats.held[hello.from] {
+            holder if holder.address == hello.seat.address => Ok(tokens[hello.from].clone()),
+            holder => Err(Refusal::Replaced(holder.clone())),
+        }
+    }
+
+    pub(super) async fn dial(&self, to: usize) -> Result<Connection, Refusal> {
+        let (address, seat, token) = {
+            let (seats, tokens) = &*self.seats.lock();
+            (seats.held[to].address.clone(), seats.held[self.own].clone(), tokens[to].clone())
+        };
+        let identity = self.archive.ledger.lock().head.identity;
+        let shards = self.archive.store.folder.identity.shards;
+        let hello = Request::Peer(Hello { from: self.own, to, seat, shards, identity });
+        let open = async {
+            let mut connection =
+                wire::open(&self.links, &address, token, &hello, &Default::default()).await?;
+            Ok((connection.0.receive::<Option<Refusal>>().await?, connection))
+        };
+        let (refusal, connection) = within(TUNING.embedded.heartbeat, open).await?;
+        refusal.map_or(Ok(connection), Err)
+    }
+
+    pub(super) async fn ask<T: DeserializeOwned>(
+        &self,
+        to: usize,
+        request: &PeerRequest,
+    ) -> Result<T, Refusal> {
+        let mut connection = self.dial(to).await?;
+        Ok(within(TUNING.embedded.heartbeat, exchange(&mut connection, request)).await?)
+    }
+}
+
+pub(super) async fn exchange<T: DeserializeOwned>(
+    (incoming, outgoing): &mut Connection,
+    request: &PeerRequest,
+) -> Result<T, LogError> {
+    outgoing.send(request).await?;
+    incoming.receive().await
+}

@@ -1,0 +1,58 @@
+//! Which process holds each of the three seats. These rules have no IO.
+//!
+//! Raft's members are always 0, 1 and 2. A replacement takes over its predecessor's number, and is
+//! then a replica that has lost its disk. The predecessor must never count again, or two majorities
+//! could exist. So a seat at a new address has a higher generation, and a peer that has learnt of it
+//! refuses the old address. The replacement needs the answers of both peers before it takes part,
+//! so by then both do.
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) const REPLICAS: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Seat {
+    pub(super) generation: u64,
+    pub(super) address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Seats {
+    /// The addresses on the last command line.
+    configured: [String; REPLICAS],
+    pub(super) held: [Seat; REPLICAS],
+}
+
+impl Seats {
+    pub(super) fn new(configured: [String; REPLICAS]) -> Seats {
+        Seats {
+            held: configured.clone().map(|address| Seat { generation: 0, address }),
+            configured,
+        }
+    }
+
+    /// An address on the command line overrides one that was learnt only if it has been edited.
+    pub(super) fn configure(&mut self, own: usize, configured: [String; REPLICAS]) {
+        for (number, (seat, address)) in self.held.iter_mut().zip(&configured).enumerate() {
+            if *address != self.configured[number] && *address != seat.address {
+                seat.address.clone_from(address);
+                seat.generation += u64::from(number == own);
+            }
+        }
+        self.configured = configured;
+    }
+
+    /// Returns whether `claim` now holds the seat.
+    pub(super) fn learn(&mut self, number: usize, claim: &Seat) -> bool {
+        if claim.generation > self.held[number].generation {
+            self.held[number] = claim.clone();
+        }
+        self.held[number].address == claim.address
+    }
+
+    /// Claims this replica's seat from the `holder` that a peer knows.
+    pub(super) fn succeed(&mut self, own: usize, holder: &Seat) {
+        let seat = &mut self.held[own];
+        seat.generation = seat.generation.max(holder.generation + 1);
+    }
+}
