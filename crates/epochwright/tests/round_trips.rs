@@ -113,6 +113,13 @@ pub enum Misnamed {
     Second,
 }
 
+/// It refuses the tag that it writes.
+#[value]
+#[serde(tag = "kind", deny_unknown_fields)]
+pub struct Labelled {
+    part: u8,
+}
+
 generated! {
     for (): |seed| [()];
     for u8: |seed| [0, 7, 255];
@@ -139,6 +146,7 @@ generated! {
     <T> for Foreign<T>: |seed| [Self(Undeclared(any(seed)))];
     <T> for Newtype<T>: |seed| [Self(any(seed))];
     <T> for Box<T>: |seed| [Self::new(any(seed))];
+    for Labelled: |seed| [Self { part: any(seed) }];
     for Unit: |seed| [Self];
     for Hollow: |seed| [Self::Tuple(), Self::Named {}, Self::Array([])];
     for Misnamed: |seed| [Self::First, Self::Second];
@@ -243,6 +251,7 @@ fn a_value_that_would_change_is_refused() {
         Foreign<Cached<u8>>,
         Option<Box<Newtype<Option<u8>>>>,
         Misnamed,
+        Option<Labelled>,
     ] {
         assert!((1..80).contains(&refusals), "{name}: {refusals}");
     }

@@ -157,10 +157,12 @@ fn body(serde: &ast::Container, style: ast::Style, fields: &[ast::Field]) -> Tok
     };
     let members = fields.iter().map(|field| member(serde, field));
     let denies_unknown = serde.attrs.deny_unknown_fields();
+    let has_tag = matches!(serde.attrs.tag(), TagType::Internal { .. });
     quote!(__value::Body {
         style: __value::Style::#style,
         members: ::std::vec![#(#members),*],
         denies_unknown: #denies_unknown,
+        has_tag: #has_tag,
     })
 }
 

@@ -301,6 +301,11 @@ impl Meaning {
             Self::Compared { old, new, is_return, other_version } => {
                 let checked = old.check(new, value, *is_return, other_version.is_none());
                 checked.map_err(|problem| match other_version {
+                    Some(version) if problem.starts_with(Shape::OPAQUE) && old.is_inferred_unlike(new) => format!(
+                        "{what} cannot be compared ({problem}). Leave changes of stored types to a \
+                         later upgrade, apart from `#[value]` and `Opaque`, and declare that with \
+                         `.same_types_as(\"{version:016x}\")`"
+                    ),
                     Some(version) if problem.starts_with(Shape::OPAQUE) => format!(
                         "{what} cannot be compared ({problem}). If that type still reads every \
                          stored value as it did, declare that with \

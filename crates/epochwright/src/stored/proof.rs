@@ -68,7 +68,8 @@ fn keeps_parts(kind: &Kind) -> bool {
 }
 
 fn keeps_members(body: &Body) -> bool {
-    body.members.iter().all(|it| it.presence == Presence::Always)
+    !body.has_tag
+        && body.members.iter().all(|it| it.presence == Presence::Always)
         && (body.style != Style::Named || are_unambiguous(body.members.iter().map(|it| &it.names)))
 }
 

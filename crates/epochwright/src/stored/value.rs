@@ -91,6 +91,8 @@ pub struct Body {
     pub style: Style,
     pub members: Vec<Member>,
     pub denies_unknown: bool,
+    /// Serde writes a tag among the members. That of a struct is never read.
+    pub has_tag: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -192,7 +194,7 @@ impl Body {
             presence: Presence::Always,
             default: None,
         });
-        Self { style, members: members.collect(), denies_unknown: false }
+        Self { style, members: members.collect(), denies_unknown: false, has_tag: false }
     }
 
     pub(super) fn stored(&self) -> impl Iterator<Item = &Member> {

@@ -941,6 +941,10 @@ impl epochwright_engine::Application for WithShape {
         self.0.version()
     }
 
+    fn same_types_as(&self) -> &[String] {
+        epochwright_engine::Application::same_types_as(&self.0)
+    }
+
     fn functions(&self) -> &[epochwright_engine::Function] {
         self.0.functions()
     }

@@ -21,11 +21,19 @@ impl Shape {
         trusted: bool,
     ) -> Result<(), String> {
         let is_arguments = matches!(stored, Encoded::Arguments(_));
-        if self.0.is_empty() && !is_arguments {
+        let was_inferred = self.is_inferred_unlike(new);
+        if self.0.is_empty() && !is_arguments && !was_inferred {
             return Ok(());
         }
-        let was_inferred = self.is_inferred_unlike(new);
-        let shapes = Shapes { old: self, new, is_return, trusted, is_arguments, was_inferred };
+        let shapes = Shapes {
+            old: self,
+            new,
+            is_return,
+            trusted,
+            is_arguments,
+            was_inferred,
+            is_observed: false,
+        };
         shapes.check(&stored.parse()?, Some(0), Some(0))
     }
 
@@ -94,6 +102,8 @@ struct Shapes<'a> {
     is_arguments: bool,
     /// See [`Shape::is_inferred_unlike`].
     was_inferred: bool,
+    /// The old shape is the [observed](Node::observed) one inside another.
+    is_observed: bool,
 }
 
 impl Shapes<'_> {
@@ -101,17 +111,27 @@ impl Shapes<'_> {
         if let Some(observed) =
             self.old.node(old).map(|it| &it.observed).filter(|it| !it.0.is_empty())
         {
-            Shapes { old: observed, ..*self }.check(stored, Some(0), new)?;
+            Shapes { old: observed, is_observed: true, ..*self }.check(stored, Some(0), new)?;
         }
         let unknown = Node::default();
-        let old = self.old.node(old).or(self.is_arguments.then_some(&unknown));
+        let old =
+            self.old.node(old).or((self.is_arguments || self.was_inferred).then_some(&unknown));
         let Some(old) = old else { return Ok(()) };
         let new = self.new.node(new).unwrap_or(&unknown);
         if old.hides(stored) || new.hides(stored) {
-            // A type of commit cd38d0cb had to be wrapped if it could not be declared.
-            let is_wrapped = self.was_inferred && !old.hides(stored);
-            return if self.trusted || is_wrapped { Ok(()) } else { Err(Shape::OPAQUE.into()) };
+            return if self.trusted { Ok(()) } else { Err(Shape::OPAQUE.into()) };
         }
+        self.check_parts(stored, old, new)?;
+        if self.was_inferred
+            && !self.trusted
+            && let Some(gap) = old.gap(new, stored, self.is_observed)
+        {
+            return Err(format!("{}: the last one did not record {gap}", Shape::OPAQUE));
+        }
+        Ok(())
+    }
+
+    fn check_parts(&self, stored: &Value, old: &Node, new: &Node) -> Result<(), String> {
         let mut unstored = old.unstored.iter().zip(&new.unstored);
         if !stored.is_nil() && !unstored.all(|(was, is)| keeps_default(is, was)) {
             return Err("a part of it is not stored, and would change with its default".into());
@@ -469,7 +489,7 @@ impl Tag {
     }
 
     /// The name of this variant that `stored` has, if any.
-    fn name_in<'a>(&self, stored: &'a Value) -> Option<&'a str> {
+    pub(super) fn name_in<'a>(&self, stored: &'a Value) -> Option<&'a str> {
         let if_read = |name: &'a Value| name.as_str().filter(|name| self.reads(name));
         match (&self.key, stored) {
             (Some(key), _) => if_read(member_of(stored, key)?),

@@ -11,6 +11,7 @@
 //! only if it needs none, or if the new version [has the same types](crate::Application::same_types_as).
 
 mod comparison;
+mod inferred;
 pub mod nodes;
 mod unrecorded;
 
@@ -112,8 +113,8 @@ impl Shape {
     /// That of a type whose stored bytes say all that there is.
     pub const PLAIN: &str = "[]";
 
-    /// Why a value in an opaque part is refused.
-    pub(crate) const OPAQUE: &str = "a type does not declare what its values mean";
+    /// Why a value is refused in a part that one of the two shapes does not describe.
+    pub(crate) const OPAQUE: &str = "a version does not declare what its values mean";
 
     /// The empty text says nothing about its type.
     pub fn parse(text: &str) -> Result<Self, String> {
@@ -139,13 +140,6 @@ impl Shape {
         let mut nodes = serde_json::to_value(self).expect("JSON has every part of a node");
         shorten(&mut nodes);
         nodes.to_string()
-    }
-
-    /// Whether this is a shape that commit cd38d0cb inferred, and `new` a declared one. They may then
-    /// describe the same type with more detail or less.
-    pub(crate) fn is_inferred_unlike(&self, new: &Self) -> bool {
-        let is_declared = |shape: &Self| shape.0.first().is_some_and(|it| it.is_declared);
-        !is_declared(self) && is_declared(new)
     }
 
     /// Whether a type of the same shape may still take a value for something else.

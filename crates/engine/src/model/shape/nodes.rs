@@ -1,5 +1,7 @@
 //! The parts of a [`Shape`], as checkpoints hold them. A part that a release does not know is ignored.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::Shape;
@@ -52,6 +54,11 @@ pub struct Node {
     pub is_declared: bool,
     /// Only in a shape of commit cd38d0cb: what it had inferred about a Rust type without `#[value]`.
     pub observed: Shape,
+    /// Likewise: the `Debug` text of each member that no stored value changed.
+    #[serde(skip_serializing)]
+    pub constants: BTreeMap<String, String>,
+    /// Likewise: a hash of the type's source, and whether that was all that it knew of some part.
+    pub definition: Option<(u64, bool)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

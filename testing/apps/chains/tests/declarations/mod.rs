@@ -27,10 +27,22 @@ fn check(
     stored: BTreeMap<Vec<u8>, Vec<u8>>,
     [old, new]: [&str; 2],
 ) -> Result<(), String> {
-    let history = SchemaHistory::default().with(&WithShape(any().with_version("1"), old.into()));
-    let check =
-        SchemaCheck::new(Arc::new(WithShape(any().with_version("2"), new.into())), &history);
-    stored.iter().try_for_each(|(key, value)| check.check(key, value)).map_err(|it| it.to_string())
+    let first = any().with_version("1");
+    let version = epochwright_engine::Application::version(&first).to_owned();
+    let history = SchemaHistory::default().with(&WithShape(first, old.into()));
+    let check = |next: Application| {
+        let check =
+            SchemaCheck::new(Arc::new(WithShape(next.with_version("2"), new.into())), &history);
+        stored
+            .iter()
+            .try_for_each(|(key, value)| check.check(key, value))
+            .map_err(|it| it.to_string())
+    };
+    let result = check(any());
+    if result.as_ref().is_err_and(|advice| advice.contains("same_types_as")) {
+        check(any().same_types_as(&version)).expect("the advice works");
+    }
+    result
 }
 
 fn compare(value: &[u8], old: &str, new: &str) -> Result<(), String> {
@@ -138,33 +150,53 @@ fn a_changed_number_or_default_is_found_wherever_it_is() {
 }
 
 #[test]
-fn a_type_that_is_only_marked_or_wrapped_opens_the_data_of_an_earlier_release() {
-    let mut refusals = Vec::new();
-    for case in corpus() {
+fn a_type_that_is_only_marked_opens_the_data_of_an_earlier_release() {
+    let mut in_need_of_a_declaration = Vec::new();
+    for (line, case) in (1..).zip(corpus()) {
         assert_eq!(case.recorded["stored"], serde_json::json!(case.stored));
-        for old in case.earlier_shapes() {
-            for new in [&case.shapes, &shapes::<Opaque<u8>>()] {
-                let errors = case.compare(&old, new).into_iter().filter_map(Result::err);
-                // That release asked for a declaration too.
-                let is_due =
-                    |it: &String| old[0].contains("is_opaque") && it.contains("be compared");
-                refusals.extend(errors.filter(|it| !is_due(it)).map(|it| (case.json.clone(), it)));
-            }
+        let results = case.earlier_shapes().flat_map(|old| case.compare(&old, &case.shapes));
+        for error in results.filter_map(Result::err) {
+            assert!(error.contains("be compared") && error.contains("same_types_as"), "{error}");
+            in_need_of_a_declaration.push(line);
         }
     }
-    assert!(refusals.is_empty(), "{refusals:#?}");
+    in_need_of_a_declaration.dedup();
+    assert_eq!(in_need_of_a_declaration, [0]);
 }
 
 #[test]
-fn a_change_is_found_against_the_shapes_of_an_earlier_release() {
+fn no_change_passes_in_the_upgrade_that_marks_or_wraps_a_type() {
     for case in corpus() {
-        let Some(new) = &case.changed else { continue };
-        // That release missed some parts, and had only the `Debug` text of others.
-        let has_part =
-            |old: &[String; 2]| old[0].contains("Paid") || old[0].contains(r#""default":[0]"#);
-        for old in case.earlier_shapes().filter(has_part) {
-            assert!(case.compare(&old, new).iter().all(Result::is_err), "{}", old[0]);
+        let wrapped = shapes::<Opaque<u8>>();
+        for new in case.changed.iter().chain([&wrapped]) {
+            for old in case.earlier_shapes() {
+                assert!(case.compare(&old, new).iter().all(Result::is_err), "{}", old[0]);
+            }
         }
+    }
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_type_that_lacked_debug_needs_a_declaration_unless_its_bytes_say_all() {
+    #[value] struct Plain { a: u8 }
+    #[value] struct Renaming { #[serde(rename = "a")] seat: u8 }
+    #[value] struct Skipping { a: u8, #[serde(skip)] fee: u8 }
+    #[value] #[serde(rename_all = "lowercase")] enum Spelled { A }
+    #[value] enum Coded { #[serde(rename = "a")] Paid }
+
+    let record = r#"[{"observed":[{"records":[{"members":[{"name":"a","node":1}]}]},{}]}]"#;
+    let with_source = record.replacen('{', r#"{"definition":[7,true],"#, 1);
+    let variant = r#"[{"observed":[{"tags":[{"code":"a"}]}]}]"#;
+    compare(b"\x81\xa1a\x01", record, &shape::<Plain>()).unwrap();
+    compare(b"\xa1a", variant, &shape::<Spelled>()).unwrap();
+    for (result, gap) in [
+        (compare(b"\x81\xa1a\x01", record, &shape::<Renaming>()), "name of `seat`"),
+        (compare(b"\x81\xa1a\x01", record, &shape::<Skipping>()), "a skipped member"),
+        (compare(b"\x81\xa1a\x01", &with_source, &shape::<Plain>()), "every part"),
+        (compare(b"\xa1a", variant, &shape::<Coded>()), "name of `Paid`"),
+    ] {
+        assert!(result.expect_err(gap).contains(gap), "{gap}");
     }
 }
 
