@@ -34,12 +34,16 @@ A changed text or hash may be harmless, so `same_types_as` overrides it. Refusin
 The tests are `a_plain_type_keeps_the_default_of_a_skipped_member` and those after it, and the one in `definitions.rs`. No format changes. Earlier builds ignore the new parts of a shape, and have recorded none, so these are compared from the second upgrade on.
 Shapes grow by about 30 bytes for each named part. The macro parses the source of the application and of its dependencies from paths, which took about 2 s for 100,000 lines on a busy machine, with some optimization.
 
-**Still open.** Nothing shows these:
+**What those fixes left open.**
 
-- A type without `Debug` whose source the macro cannot read, because it comes from a registry or from another macro. `a_type_without_debug_or_source_keeps_the_default_of_a_skipped_member` is expected to fail. Two such types can behave alike in every test from outside, so only refusing them all would help.
-- A member that a hand-written `Debug` leaves out (`a_type_whose_text_omits_a_skipped_member_keeps_its_default`, expected to fail).
-- A change in the same upgrade in which a type without `Debug` gains `#[value]`, or in which a `#[value]` becomes the old type of a conversion and loses `Serialize`. `a_type_without_debug_keeps_its_defaults_as_it_is_marked` shows the first, and is expected to fail.
-- `Result<Row, Seat>` that becomes `Result<Seat, Row>`, since any member or variant may get a type of another name (`the_types_in_a_result_keep_their_places`, expected to fail).
+- A type without `Debug` whose source the macro could not read, because it came from a registry or from another macro. Two such types can behave alike in every test from outside.
+- A member that a hand-written `Debug` left out.
+- A change in the same upgrade in which a type without `Debug` gained `#[value]`, or in which a `#[value]` became the old type of a conversion and lost `Serialize`.
+- `Result<Row, Seat>` that became `Result<Seat, Row>`, since any member or variant may get a type of another name.
+
+**The last fix.** Every stored type now [declares its shape](../declared-shapes.md), and observation, the `Debug` texts and the hashes of source are deleted. The first two cases no longer compile, and neither does an undeclared old type of a conversion.
+The upgrade that marks a type is refused where a stored value depends on what the old shape lacks. Members and variants that exchange their types are refused, while a type may still be renamed.
+The tests are in `testing/apps/chains/tests/declarations`. They replace those of the second and third fixes.
 
 **Attacked.** See [L21](L21.md). For the second fix, 160 pairs of types were generated: nine changes inside up to three of 18 containers, with and without `#[value]` and `JsonSchema`.
 That found the variants with content and a default under `flatten`, which are mended, and the untagged enum above. It refused harmless changes only inside untagged enums without a schema.

@@ -12,10 +12,12 @@ The order of the text's parts does not count, nor does the content of a `OnceLoc
 
 **Cost.** Such a value is printed twice for each write, which took about 0.2 µs for a record of three members. A call now aborts with `bad_field` if it fills a skipped member of such a type, such as a cache, as it always did for a `#[value]`. So a log that has such a call cannot be replayed by this build.
 
-**Still open.** A type with neither trait is still compared only by what it shows to serde. `a_type_that_shows_nothing_else_keeps_a_skipped_member` is expected to fail. Requiring one of the traits would stop applications from compiling that lose nothing.
-A member that a hand-written `Debug` leaves out is not seen either (`a_type_whose_text_omits_a_skipped_member_keeps_it`, expected to fail).
-A text that shows an address, a capacity or the time makes a correct call abort, until the type implements `PartialEq`. Nothing tells those from a member that is lost (`a_capacity_in_a_text_does_not_count`, expected to fail).
-A `#[value]` compares a `OnceLock` through its `PartialEq`, so the guide lists that with `Mutex` as not to be used in a field. In a large value, an earlier read that fills the cell makes a write abort (`a_lazy_cell_in_a_large_value_does_not_count`, expected to fail).
+**What that left open.** A type with neither trait was still compared only by what it showed to serde, and a member that a hand-written `Debug` left out was not seen.
+A text that showed an address, a capacity or the time made a correct call abort. And in a large value, an earlier read that filled a `OnceLock` made a write abort on that worker only.
+
+**The last fix.** Every stored type now [declares its shape](../declared-shapes.md), and nothing reads a `Debug` text. A `#[value]` is compared member by member, the skipped ones included, and cannot hold a cell.
+Any other type needs `Opaque`, which requires `PartialEq`. A large value with an undeclared part is decoded for each call, so that no call sees what another left in a cell.
+The tests are the last three in `unreadable_values.rs`, which replace the others named here, and `round_trips.rs`.
 
 **Attacked.** The bug was found by writing 30 odd values, those of own types with and without `#[value]`. An independent check wrote nine kinds of value 30 times each, with this build and with commit d99d4fe.
 NaN, `-0.0`, a heap and times commit as before. A skipped `Instant` now aborts every call. It found two ways in which a correct call could commit on one worker and abort in a replay:

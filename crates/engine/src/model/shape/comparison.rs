@@ -124,7 +124,7 @@ impl Shapes<'_> {
         self.check_parts(stored, old, new)?;
         if self.was_inferred
             && !self.trusted
-            && let Some(gap) = old.gap(new, stored, self.is_observed)
+            && let Some(gap) = old.gap(new, self.new, stored, self.is_observed)
         {
             return Err(format!("{}: the last one did not record {gap}", Shape::OPAQUE));
         }

@@ -161,7 +161,8 @@ fn a_type_that_is_only_marked_opens_the_data_of_an_earlier_release() {
         }
     }
     in_need_of_a_declaration.dedup();
-    assert_eq!(in_need_of_a_declaration, [0]);
+    // That release found 15, 17, 38 and 39 opaque. It missed a part of each of the others.
+    assert_eq!(in_need_of_a_declaration, [13, 15, 17, 23, 24, 25, 26, 27, 28, 35, 38, 39]);
 }
 
 #[test]
@@ -191,10 +192,10 @@ fn a_type_that_lacked_debug_needs_a_declaration_unless_its_bytes_say_all() {
     compare(b"\x81\xa1a\x01", record, &shape::<Plain>()).unwrap();
     compare(b"\xa1a", variant, &shape::<Spelled>()).unwrap();
     for (result, gap) in [
-        (compare(b"\x81\xa1a\x01", record, &shape::<Renaming>()), "name of `seat`"),
+        (compare(b"\x81\xa1a\x01", record, &shape::<Renaming>()), "how `seat`"),
         (compare(b"\x81\xa1a\x01", record, &shape::<Skipping>()), "a skipped member"),
         (compare(b"\x81\xa1a\x01", &with_source, &shape::<Plain>()), "every part"),
-        (compare(b"\xa1a", variant, &shape::<Coded>()), "name of `Paid`"),
+        (compare(b"\xa1a", variant, &shape::<Coded>()), "how `Paid`"),
     ] {
         assert!(result.expect_err(gap).contains(gap), "{gap}");
     }
