@@ -3,7 +3,7 @@
 use super::{Area, Finder, Mutant};
 
 pub(super) const AREA: Area = Area {
-    name: "time",
+    name: "clocks",
     finder: Finder::Seeds { flags: "--full-stops", first: 0 },
     mutants: MUTANTS,
 };
