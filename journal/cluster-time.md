@@ -63,3 +63,15 @@ clocks of most remaining processes jump by the same amount, as they do in a paus
 
 ## Checks
 
+The simulator checks both directions: a time that moves is right, and a time that stands still was not known. `--full-stops` stops every machine and starts one first, often with a
+wrong clock, and sometimes with coordinators whose monotonic clocks have jumped. 1,500 such seeds passed, and 1,000 of `--additions`. Its network faults do not touch the time in
+heartbeats, so only a unit test covers late ones.
+
+Three things were wrong at first:
+
+- A new worker forgot a coordinator's time as soon as that coordinator restarted and answered without one. Two seeds then stood still without need. The worker now keeps it, and uses
+  an old answer if it has nothing else.
+- The oracle panicked if a function used a time that stood still. But it runs functions as the engine does, so the panic was caught as the function's own. It now aborts with a code that
+  no reply has.
+- A test of the engine held the time in every third epoch, for ever, and some timers never finished. A deferred timer that reads the time is shed in a standstill, and starts
+  anew. The test's standstills now end, as real ones do.
