@@ -82,7 +82,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_bytes: crate::limits::TRANSACTION_BYTES,
     },
     run: Run {
-        early_second_runs: 8,
         max_accesses: 16,
         long_reach: 256,
         max_blind_backoff: 4096,
@@ -310,9 +309,6 @@ pub(crate) struct Budget {
 
 /// Running application code.
 pub(crate) struct Run {
-    /// While epochs may go unrecorded, so many runs of each function are made twice. The usual sample would
-    /// miss a function that is seldom called.
-    pub(crate) early_second_runs: u8,
     /// An isolated retry finds fewer entities than this quickly enough with one run for each.
     pub(crate) long_reach: u32,
     /// A visit with more field accesses is checked by running it, so that comparing accesses stays

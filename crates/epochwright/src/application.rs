@@ -255,14 +255,9 @@ impl epochwright_engine::Application for Application {
         Frame::if_running(|frame| frame.scope.log(level, text)).is_some()
     }
 
-    fn seems_deterministic(&self) -> bool {
-        crate::guard::vouches()
-    }
-
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let run = self.declarations[usize::from(invocation.function.0)].run;
         stack::on_own_stack(scope.stack_factor(), |stack_limit| {
-            let _watch = crate::guard::Watch::start();
             let mut frame = Frame { application: self, key: invocation.key, scope, stack_limit };
             frame.enter(|| run(invocation)).map_err(|Error(stop)| stop)
         })

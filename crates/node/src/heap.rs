@@ -26,7 +26,6 @@ use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set_default, mi_
 use mimalloc::MiMalloc;
 use nix::libc::{MADV_DONTNEED, MADV_POPULATE_WRITE, PR_SET_THP_DISABLE, c_ulong, madvise, prctl};
 
-use crate::impurity::excused;
 use crate::tuning::TUNING;
 
 const PAGE_BYTES: usize = 4 << 10;
@@ -54,8 +53,6 @@ const HOLE_BYTES: RangeInclusive<usize> = 16 << 10..=512 << 10;
 
 /// mimalloc, except that near the memory limit a large block is returned to the system when it is
 /// freed. mimalloc only returns its own pages whole, so one live block would keep up to 4 MB.
-///
-/// mimalloc reads the clock, which must not count against the function that allocates.
 pub struct Allocator;
 
 fn should_give_back(layout: Layout) -> bool {
@@ -68,13 +65,13 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller's promises are passed on.
-        unsafe { excused(|| MiMalloc.alloc(layout)) }
+        unsafe { MiMalloc.alloc(layout) }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller's promises are passed on.
-        unsafe { excused(|| MiMalloc.alloc_zeroed(layout)) }
+        unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     #[inline]
@@ -86,7 +83,7 @@ unsafe impl GlobalAlloc for Allocator {
                 let length = (layout.size() - skipped) / PAGE_BYTES * PAGE_BYTES;
                 madvise(block.add(skipped).cast(), length, MADV_DONTNEED);
             }
-            excused(|| MiMalloc.dealloc(block, layout));
+            MiMalloc.dealloc(block, layout);
         }
     }
 
@@ -95,7 +92,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: The caller promises that the block has this layout, and that the new size is valid.
         unsafe {
             if !should_give_back(layout) {
-                return excused(|| MiMalloc.realloc(block, layout, size));
+                return MiMalloc.realloc(block, layout, size);
             }
             let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
             if !moved.is_null() {

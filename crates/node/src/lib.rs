@@ -15,7 +15,6 @@ mod extension;
 mod function_table;
 mod health;
 mod heap;
-pub mod impurity;
 mod logging;
 mod paced_store;
 mod purge;

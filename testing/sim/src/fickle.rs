@@ -4,8 +4,8 @@
 //! each cut, but a recovery is always in a later one. So running such an epoch again fails the run.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use epochwright_cluster::ViewNumber;
 use epochwright_engine::testing::RandomApplication;
@@ -17,8 +17,10 @@ use crate::{Run, pieces};
 
 /// Runs one seed. `trace` prints what happens.
 pub fn fickle(seed: u64, trace: bool) -> Run {
-    // If they are rare, the first comes while epochs are not being recorded.
-    let configure = |world: &mut World| world.config.fickle_one_in = [3, 100, 500][world.below(3)];
+    let configure = |world: &mut World| {
+        world.config.fickle_one_in = [3, 100, 500][world.below(3)];
+        world.config.settings.first_recorded_epoch = 0;
+    };
     crate::simulate(seed, trace, configure, pieces::play)
 }
 
@@ -27,13 +29,12 @@ pub(crate) struct Fickle {
     inner: Arc<RandomApplication>,
     one_in: u64,
     view: AtomicU64,
-    has_used_view: AtomicBool,
 }
 
 impl Fickle {
     pub(crate) fn new(world: &World) -> Arc<Self> {
         let (inner, one_in) = (world.application.clone(), world.config.fickle_one_in);
-        Arc::new(Self { inner, one_in, view: 0.into(), has_used_view: false.into() })
+        Arc::new(Self { inner, one_in, view: 0.into() })
     }
 
     pub(crate) fn enter(&self, view: ViewNumber) {
@@ -54,10 +55,6 @@ impl Application for Fickle {
         self.inner.check_arguments(function, arguments)
     }
 
-    fn seems_deterministic(&self) -> bool {
-        !self.has_used_view.load(Relaxed)
-    }
-
     fn transaction_bytes(&self) -> usize {
         self.inner.transaction_bytes()
     }
@@ -65,7 +62,6 @@ impl Application for Fickle {
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let hash = xxh3_64_with_seed(invocation.arguments, xxh3_64(invocation.key.as_bytes()));
         if hash.is_multiple_of(self.one_in) {
-            self.has_used_view.store(true, Relaxed);
             if xxh3_64_with_seed(&hash.to_le_bytes(), self.view.load(Relaxed)).is_multiple_of(2) {
                 return Err(Stop::abort("fickle", "not in this view"));
             }

@@ -88,7 +88,7 @@ impl RunConfig {
                 idle_checkpoint_gap: millis(rng, &[1000, 30_000]),
                 unsaved_bytes: pick(rng, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
                 unsaved_time: millis(rng, &[5, 200, 20_000, 20_000]),
-                redo_log_bytes: pick(rng, &[0, 2000, usual.redo_log_bytes, usual.redo_log_bytes]),
+                inline_output_bytes: pick(rng, &[0, 0, 600, usual.inline_output_bytes]),
                 trim_gap: millis(rng, &[0, 200, 2000]),
                 retention: Retention {
                     reply_bytes: pick(rng, &[0, 0, 2000, usual.retention.reply_bytes]),
@@ -120,11 +120,9 @@ impl RunConfig {
         }
     }
 
-    /// Half of the runs record few epochs, and others change their minds as the load varies.
+    /// Half of the runs begin as an earlier release would, without outputs, and most of those stay so.
     pub(crate) fn draw_recording(&mut self, rng: &mut SeededRng) {
-        let settings = &mut self.settings;
-        settings.heavy_load = pick(rng, &[0.0, 0.0, 0.0, 30.0, 150.0, settings.heavy_load]);
-        settings.inline_output_bytes = pick(rng, &[0, 600, settings.inline_output_bytes]);
+        self.settings.first_recorded_epoch = pick(rng, &[u64::MAX, u64::MAX, 100, 0, 0, 0]);
     }
 
     /// Now and then enough for the exchange's grid, which costs as much as dozens of other seeds.

@@ -358,11 +358,8 @@ fn the_check_waits_for_the_event_of_a_timer_that_runs_at_the_very_end() {
 fn functions_that_are_not_deterministic_keep_every_promise() {
     let survey = survey_of(epochwright_sim::fickle, 0..24, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
-    for needed in
-        ["redos from the log", "recoveries with a replay", "epochs that were not recorded"]
-    {
-        assert!(survey.counts.contains_key(needed), "{needed}: {:#?}", survey.counts);
-    }
+    assert!(survey.counts["redos from the log"] >= 8, "{:#?}", survey.counts);
+    assert!(!survey.counts.contains_key("recoveries with a replay"), "{:#?}", survey.counts);
 }
 
 #[test]

@@ -65,13 +65,10 @@ pub struct Cut {
     /// Empty unless the cut announces a checkpoint.
     #[serde(rename = "_15", skip_serializing_if = "is_default")]
     pub metadata: CheckpointMetadata,
-    /// What each member wrote, if anything. `None` if the epoch is not recorded, so that a recovery may have
-    /// to run it again.
+    /// What each member wrote, if anything. `None` in the cuts of earlier releases, whose epochs a
+    /// recovery has to run again.
     #[serde(rename = "_16", skip_serializing_if = "is_default")]
     pub outputs: Option<Vec<Output>>,
-    /// This version's functions may not be deterministic, so all its later epochs are recorded.
-    #[serde(rename = "_17", skip_serializing_if = "is_default")]
-    pub doubts_determinism: bool,
     #[serde(rename = "_20")]
     pub time: TimeRecord,
     /// Set when the cut is read from the log. See [`Cut::hash`].

@@ -76,7 +76,7 @@ impl RestorePoint {
 }
 
 impl Checkpoint {
-    /// Whether a restore stored it. It then has no redo logs.
+    /// Whether a restore stored it.
     pub(crate) fn is_restored(&self) -> bool {
         self.view.members.is_empty()
     }

@@ -17,12 +17,6 @@ pub(crate) struct Outputs {
     pub(crate) repeated_reports: u64,
     /// A recovery holds about this many of the log's largest records of outputs at a time.
     pub(crate) records_in_a_round: usize,
-    /// The time over which the load is averaged. A burst must be long to count as heavy load, so many of
-    /// its calls have been sampled for a second run by then.
-    pub(crate) load_window: Duration,
-    /// Every epoch is recorded once those since the checkpoint have taken this fraction of
-    /// [`Settings::unsaved_time`](super::Settings::unsaved_time). That bounds a replay.
-    pub(crate) replay_divisor: u32,
 }
 
 pub(super) const OUTPUTS: Outputs = Outputs {
@@ -32,6 +26,4 @@ pub(super) const OUTPUTS: Outputs = Outputs {
     max_patience: Duration::from_secs(2),
     repeated_reports: 8,
     records_in_a_round: 16,
-    load_window: Duration::from_secs(1),
-    replay_divisor: 10,
 };

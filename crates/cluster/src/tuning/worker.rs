@@ -82,9 +82,6 @@ pub(crate) struct Worker {
     pub(crate) max_lease_gap: Duration,
     /// How much of what the store has lost is saved again in one checkpoint. Epochs wait while it is copied.
     pub(crate) save_again_bytes: usize,
-    /// A worker that is short of memory cuts its redo logs to this fraction of their limit, since a
-    /// replay needs no memory.
-    pub(crate) low_memory_redo_divisor: usize,
     /// A topic's reported ends are forgotten once they have not moved for this long. Its record has
     /// them by then.
     pub(crate) topic_ends_micros: u64,
@@ -133,5 +130,4 @@ pub(super) const WORKER: Worker = Worker {
     max_idle_epochs: 200,
     max_lease_gap: Duration::from_millis(500),
     save_again_bytes: 16 << 20,
-    low_memory_redo_divisor: 8,
 };

@@ -6,13 +6,11 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch, SchemaHistory};
 
 use super::checkpoint::history::History;
-use super::checkpoint::redo_log::RedoLogs;
 use super::checkpoint::store_watch::StoreWatch;
 use super::control_relay::ControlRelay;
 use super::epoch::clock::Clock;
 use super::epoch::load_meter::LoadMeter;
 use super::epoch::read_queue::ReadQueue;
-use super::epoch::recording_rule::RecordingRule;
 use super::recovery::planned_view::PlannedView;
 use super::{Effect, Identity, Now, PeerSummary, Pressure, Settings};
 use crate::exchange::Mailbox;
@@ -31,8 +29,6 @@ pub(super) struct Context {
     pub(super) store: StoreWatch,
     pub(super) relay: ControlRelay,
     pub(super) reads: ReadQueue,
-    pub(super) recording: RecordingRule,
-    pub(super) redo_logs: RedoLogs,
     pub(super) planned_view: Option<PlannedView>,
     /// When the last [`Drain`](crate::Drain) that applies to this version expires.
     pub(super) draining_until: Duration,
@@ -65,7 +61,6 @@ impl Context {
             application: identity.member.version,
             size: EpochSizer::new(settings.overload, identity.shards),
             identity,
-            redo_logs: RedoLogs::new(settings.redo_log_bytes),
             settings,
             now: Now::default(),
             clock: Clock::default(),
@@ -76,7 +71,6 @@ impl Context {
             is_cut_off: false,
             is_anyone_cut_off: false,
             reads: ReadQueue::default(),
-            recording: RecordingRule::default(),
             planned_view: None,
             draining_until: Duration::ZERO,
             is_handing_over: false,
@@ -87,10 +81,6 @@ impl Context {
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),
         }
-    }
-
-    pub(super) fn release_redo_logs(&mut self) {
-        self.redo_logs.release(self.history.checkpoint());
     }
 
     /// Where each shard ended after `epoch`, unless its cut has been trimmed.

@@ -62,9 +62,6 @@ impl MemoryGuard {
         preloads: &mut Preloads,
     ) -> Wake {
         let now = cx.now.elapsed;
-        if cx.pressure >= Pressure::Short {
-            cx.redo_logs.make_room();
-        }
         // A member that is short of memory makes every worker refuse calls. A spare may be short for
         // as long as its preload needs buffers.
         let is_member = !matches!(phase, Phase::Spare);

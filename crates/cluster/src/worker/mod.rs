@@ -8,8 +8,8 @@
 //! 2. *Loading*: while those arrive, it rolls the others back in memory. Large values stay in the
 //!    store until they are read (`fetches`). If another version of the application stored the
 //!    partitions, the load also checks that this version can decode every field.
-//! 3. *Replaying*: it applies the writes of the epochs since the checkpoint (`redo`). If an epoch was not
-//!    recorded and no redo log has it, the members run it again, and check its digest.
+//! 3. *Replaying*: it applies the writes of the epochs since the checkpoint (`redo`). Earlier releases did not
+//!    record those, so the members run such an epoch again, and check its digest.
 //! 4. *Running*: the members run new epochs, and worker 0 appends their cuts.
 //!
 //! The next view may arrive in any phase, and starts again from the first. Workers prepare for a

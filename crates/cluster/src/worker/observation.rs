@@ -35,8 +35,8 @@ pub enum Observation {
         epoch: Epoch,
         stats: EpochStats,
         took: Duration,
-        /// The size of this worker's output, if the epoch was recorded.
-        recorded_bytes: Option<usize>,
+        /// The size of this worker's output.
+        recorded_bytes: usize,
         unsaved_bytes: usize,
         /// The events that this worker has yet to publish.
         outbox_bytes: usize,
@@ -88,7 +88,7 @@ pub struct RecoveryTimes {
     pub load: Duration,
     pub loaded_partitions: usize,
     pub redone_epochs: u64,
-    /// Some writes failed their check, so the redo logs were not used.
+    /// Some writes failed their check, and were handed over again.
     pub redo_refused: bool,
     /// It includes waiting for the peer with the longest load.
     pub replay: Duration,

@@ -38,10 +38,6 @@ impl Application for Counter {
         Ok(())
     }
 
-    fn seems_deterministic(&self) -> bool {
-        true
-    }
-
     fn invoke(&self, call: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         if self.functions[usize::from(call.function.0)].name == "time" {
             return Ok(scope.now().to_string().as_bytes().into());

@@ -5,7 +5,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [heavy=] [screening-ms=]` | start workers, as new incarnations |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
@@ -25,7 +25,7 @@
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `break W W`, `heal W W` | a link |
 //! | `damage input`, `damage store` | |
-//! | `garble OLD NEW` | until the next `garble`, replace these bytes in frames between workers |
+//! | `garble OLD NEW` | replace these bytes in the next frame between workers that has them |
 //! | `status` | what each worker would tell a coordinator |
 
 mod counter;
@@ -61,7 +61,7 @@ impl Runner for World {
                     record_bytes,
                     shard_record_bytes: record_bytes,
                     inline_output_bytes: arguments.lookup_parse("inline")?.unwrap_or(4000),
-                    heavy_load: arguments.lookup_parse("heavy")?.unwrap_or(f64::INFINITY),
+                    first_recorded_epoch: arguments.lookup_parse("record-from")?.unwrap_or(0),
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
                     unsaved_time: arguments
@@ -104,7 +104,6 @@ impl Runner for World {
             ("heal", [one, other]) => self.set_link(one, other, true),
             ("damage", ["input"]) => self.damage_input(),
             ("damage", ["store"]) => self.store.clear(),
-            ("garble", []) => self.garbling = None,
             ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
             ("store", [whose]) => self.is_store_taken = *whose == "taken",
             ("compaction", [name, state]) => self.report_compaction(name, *state == "behind"),
@@ -144,7 +143,7 @@ scenarios! {
     dead_worker
     evicted_first_worker
     failure_during_recovery
-    redo_logs
+    outputs_in_shards
     all_workers_lost
     planned_move
     stalled_store
@@ -152,7 +151,7 @@ scenarios! {
     the_store_returns
     workers_are_lost_as_the_store_returns
     long_epochs
-    heavy_load
+    cuts_of_an_earlier_release
     stalled_shard
     lost_output
     calls_behind_a_long_recovery

@@ -122,12 +122,6 @@ pub trait Application: Send + Sync {
         false
     }
 
-    /// Whether a guard watches its functions, and has seen none on this thread use anything that differs
-    /// between runs. Only then may a recovery ever have to run an answered call again.
-    fn seems_deterministic(&self) -> bool {
-        false
-    }
-
     /// The limit on a transaction's size. Only tests make it smaller, so that small calls reach it.
     #[doc(hidden)]
     fn transaction_bytes(&self) -> usize {

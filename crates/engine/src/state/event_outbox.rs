@@ -42,7 +42,7 @@ impl ChunkId {
 pub(crate) struct EventOutbox {
     chunks: BTreeMap<ChunkId, Bytes>,
     bytes: usize,
-    /// The changes that the redo log has yet to get.
+    /// The changes that no output has yet.
     recent: Vec<u8>,
 }
 
@@ -84,7 +84,7 @@ impl EventOutbox {
         })
     }
 
-    /// Takes an entry from a snapshot or a redo log. `key` is what follows its kind.
+    /// Takes an entry from a snapshot or an output. `key` is what follows its kind.
     pub(crate) fn restore(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
         let id = ChunkId::decode(key).ok_or(Malformed("snapshot key"))?;
         self.set(id, value.map(Bytes::copy_from_slice));
@@ -111,7 +111,7 @@ impl EventOutbox {
         self.recent.len()
     }
 
-    /// Adds the changes since the last call or checkpoint to a redo log's entry.
+    /// Adds the changes since the last call or checkpoint to an epoch's output.
     pub(crate) fn copy_recent(&mut self, out: &mut Vec<u8>) {
         out.extend(std::mem::take(&mut self.recent));
     }

@@ -48,17 +48,13 @@ pub(crate) struct WorkerArgs {
     pub(super) memory: MemoryArgs,
     #[command(flatten)]
     pub(super) limits: Limits,
-    /// The time between checkpoints, which is about what a recovery redoes [default: 500ms]
+    /// The time between checkpoints, which is about what a recovery replays [default: 500ms]
     #[arg(long, env = "EPOCHWRIGHT_CHECKPOINT_GAP", value_parser = humantime::parse_duration)]
     checkpoint_gap: Option<Duration>,
     /// The most megabytes per second that a compaction may read. 0 turns compaction off, so the
     /// store grows and recovery slows without limit [default: enough to keep up]
     #[arg(long, env = "EPOCHWRIGHT_COMPACTION_RATE", value_name = "MB")]
     compaction_rate: Option<u32>,
-    /// From this many transactions a second, do not record the outputs of a Rust application that
-    /// seems deterministic. `inf` records them at any load [default: 50000]
-    #[arg(long, env = "EPOCHWRIGHT_HEAVY_LOAD", value_name = "RATE")]
-    heavy_load: Option<f64>,
     /// For benchmarks: make each step take this much longer on average, as a network would
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     pub(super) step_delay: Option<Duration>,
@@ -84,7 +80,6 @@ impl WorkerArgs {
         settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
         self.memory.divide(&mut settings);
         settings.checkpoint_gap = self.checkpoint_gap.unwrap_or(settings.checkpoint_gap);
-        settings.heavy_load = self.heavy_load.unwrap_or(settings.heavy_load);
         settings.compaction_rate =
             self.compaction_rate.map_or(settings.compaction_rate, |mb| f64::from(mb) * 1e6);
         settings

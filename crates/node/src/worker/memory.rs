@@ -33,8 +33,8 @@ pub(super) struct MemoryArgs {
 
 impl MemoryArgs {
     /// Divides the memory limit. Half is for state. The rest is for loads, for compaction, and for
-    /// unsaved writes, each of which is also in two redo logs and in a checkpoint on its way to the
-    /// store.
+    /// unsaved writes, each of which is also in an output on its way to the log, and then in a
+    /// checkpoint on its way to the store.
     pub(super) fn divide(&self, settings: &mut Settings) {
         let limit =
             self.limit().map_or(usize::MAX, |limit| limit as usize).max(TUNING.memory.base_bytes);
@@ -47,7 +47,6 @@ impl MemoryArgs {
         settings.read_ahead_bytes = settings.read_ahead_bytes.min(limit / 128);
         settings.fetch_bytes = settings.fetch_bytes.min(limit / 256);
         settings.load_bytes = settings.load_bytes.min(limit / 8);
-        settings.redo_log_bytes = settings.redo_log_bytes.min(limit / 16);
     }
 
     /// Refuses a limit that the worker could not keep, even without any state.

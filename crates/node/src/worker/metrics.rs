@@ -66,7 +66,6 @@ struct Instruments {
     outbox_bytes: Gauge,
     blocked_topics: Gauge,
     recorded_bytes: Counter,
-    unrecorded_epochs: Counter,
     recoveries: Counter,
     recovery_seconds: By<Counter<f64, AtomicU64>>,
     diverged: ByName<Counter>,
@@ -207,7 +206,6 @@ impl Default for Metrics {
             outbox_bytes: new(r, "outbox_bytes", "Events that the log does not have yet"),
             blocked_topics: new(r, "blocked_topics", "Topics whose emitters get retry"),
             recorded_bytes: new(r, "recorded_bytes", "Outputs of epochs, before compression"),
-            unrecorded_epochs: new(r, "unrecorded_epochs", "Epochs that a recovery may run again"),
             recoveries: new(r, "recoveries", "Views in which this worker began to run"),
             recovery_seconds: new(r, "recovery_seconds", "Time spent in recovery, by phase"),
             diverged: new(r, "diverged", "Repeated runs that gave a different result, by function"),
@@ -246,8 +244,7 @@ impl Metrics {
                 m.epoch_seconds.observe(took.as_secs_f64());
                 m.epoch_steps.observe(stats.steps.into());
                 m.unsaved_bytes.set(*unsaved_bytes as i64);
-                m.recorded_bytes.inc_by(recorded_bytes.unwrap_or(0) as u64);
-                m.unrecorded_epochs.inc_by(recorded_bytes.is_none().into());
+                m.recorded_bytes.inc_by(*recorded_bytes as u64);
                 m.runs.inc_by(stats.runs);
                 m.serial.inc_by(stats.serial);
                 for (outcome, count) in [
@@ -382,7 +379,7 @@ mod tests {
             epoch: 1,
             stats,
             took,
-            recorded_bytes: Some(0),
+            recorded_bytes: 0,
             unsaved_bytes: 0,
             outbox_bytes: 0,
             blocked_topics: 0,

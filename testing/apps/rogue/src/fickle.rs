@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use epochwright::{Result, entity, functions};
 
-/// `main` fills it, where no guard watches. It is the same in a second run.
+/// `main` fills it, so it is the same in a second run.
 pub(crate) static PROCESS: LazyLock<u32> = LazyLock::new(std::process::id);
 static RUNS: AtomicU64 = AtomicU64::new(0);
 
@@ -26,13 +26,7 @@ impl Fickle {
             "file" => std::fs::read_to_string("/proc/self/stat").unwrap(),
             "counter" => RUNS.fetch_add(u64::from(*PROCESS), Ordering::Relaxed).to_string(),
             "process" => PROCESS.to_string(),
-            "panic" => panic!("it always does"),
-            "log" => {
-                tracing::info!("it has run");
-                log::warn!("it has run");
-                String::new()
-            }
-            "memory" => std::hint::black_box(vec![1u8; 40 << 20]).len().to_string(),
+            "address" => format!("{:p}", &RUNS),
             _ => unreachable!("no such source"),
         };
         self.seen.clone()

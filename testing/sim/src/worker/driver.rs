@@ -274,10 +274,7 @@ impl Driver {
                     world.count("recoveries with a replay");
                 }
             }
-            Effect::Observe(Observation::Epoch { stats, recorded_bytes, .. }) => {
-                if recorded_bytes.is_none() {
-                    world.count("epochs that were not recorded");
-                }
+            Effect::Observe(Observation::Epoch { stats, .. }) => {
                 if stats.serial > 0 {
                     world.count("epochs with a serial lane");
                 }

@@ -81,7 +81,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/state/event_outbox.rs", "changes.delete(&id.encode());", "")],
     },
     Mutant {
-        bug: "the redo log leaves out the outbox",
+        bug: "an output leaves out the outbox",
         edits: &[("engine/src/state/partition/redo.rs", "self.event_outbox.copy_recent(out);", "")],
     },
     Mutant {

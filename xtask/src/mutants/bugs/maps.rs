@@ -47,7 +47,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/model/map/diff.rs", "&& changes(Some(self), Some(other)).next().is_none()", "")],
     },
     Mutant {
-        bug: "a checkpoint and the redo log miss removed entries",
+        bug: "a checkpoint and an output miss removed entries",
         edits: &[("engine/src/state/partition/maps.rs", "self.changes.delete_all(removals);", "")],
     },
     Mutant {

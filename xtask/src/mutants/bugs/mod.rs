@@ -10,6 +10,7 @@ mod handovers;
 mod large_values;
 mod log_lines;
 mod maps;
+mod outputs;
 mod protocol;
 mod recovery;
 mod restores;
@@ -26,6 +27,7 @@ pub(super) const AREAS: &[Area] = &[
     protocol::AREA,
     checkpoints::AREA,
     recovery::AREA,
+    outputs::AREA,
     large_values::AREA,
     shared_reads::AREA,
     maps::AREA,

@@ -1,4 +1,4 @@
-//! Bugs in rollbacks, redo logs, preloads and the quarantine.
+//! Bugs in rollbacks, redos, preloads and the quarantine.
 
 use super::{Area, Finder, Mutant};
 
@@ -31,16 +31,8 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.engine.roll_back(base);", "")],
     },
     Mutant {
-        bug: "a redo entry is used though another view's attempt at its epoch was accepted",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "old.is_some_and(|it| it.number == cut.view)", "old.is_some()")],
-    },
-    Mutant {
         bug: "a redo forgets the deferred calls",
         edits: &[("engine/src/state/partition/redo.rs", "deferred = calls", "deferred = calls.and(None)")],
-    },
-    Mutant {
-        bug: "a redo goes past the shortest redo log",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "*epoch < gap", "*epoch <= gap")],
     },
     Mutant {
         bug: "a piece of an output is taken for input",

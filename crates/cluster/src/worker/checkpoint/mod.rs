@@ -2,6 +2,5 @@
 
 pub(super) mod history;
 pub(super) mod owned_partitions;
-pub(super) mod redo_log;
 pub(super) mod schedule;
 pub(super) mod store_watch;

@@ -10,7 +10,6 @@ pub(super) mod membership;
 pub(super) mod publisher;
 pub(super) mod read_queue;
 pub(super) mod recorder;
-pub(super) mod recording_rule;
 pub(super) mod running;
 pub(super) mod screening;
 pub(super) mod shard;

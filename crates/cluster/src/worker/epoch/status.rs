@@ -6,7 +6,6 @@ use std::time::Duration;
 use epochwright_engine::{PartitionId, StepSummary, Topic};
 use serde::{Deserialize, Serialize};
 
-use super::recording_rule::RecordingVote;
 use crate::EventProgress;
 use crate::exchange::{Frame, Merge};
 use crate::overload::Usage;
@@ -17,7 +16,7 @@ pub type PeerFrame = Frame<PeerSummary>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerSummary {
     pub(crate) engine: StepSummary,
-    /// Empty in a replay. After the first step it has at most the clocks and the vote on recording.
+    /// Empty in a replay. After the first step it has at most the clocks.
     pub(crate) status: EpochStatus,
 }
 
@@ -58,7 +57,6 @@ pub(crate) struct EpochStatus {
     pub(crate) full: bool,
     /// Some worker's compaction is far behind, so the next epoch takes no input.
     pub(crate) awaits_compaction: bool,
-    pub(crate) recording: RecordingVote,
     /// Some worker has requests that wait for the store.
     pub(crate) has_reply_lookups: bool,
     pub(crate) events: EventProgress,
@@ -91,7 +89,6 @@ impl Merge for PeerSummary {
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
         ours.awaits_compaction |= theirs.awaits_compaction;
-        ours.recording.merge(theirs.recording);
         ours.has_reply_lookups |= theirs.has_reply_lookups;
         ours.events.merge(&theirs.events);
         ours.blocked_topics.extend(theirs.blocked_topics.iter().cloned());

@@ -52,7 +52,6 @@ impl Loading {
     ) -> Result<Self, Halt> {
         let view = cx.history.view().expect("a view is being joined").clone();
         check_replayable(cx)?;
-        cx.release_redo_logs();
         let membership = Membership::join(cx, view.clone());
         owned_partitions.join(cx, &membership, preloads);
         let from = cx.history.checkpoint().cloned();
@@ -166,8 +165,7 @@ impl Replaying {
             self.times.redo_refused = self.redo.is_refused;
             self.times.replayed_epochs = self.last - cx.history.base() - self.redo.epochs;
             cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-            let (replay, avoided_replay) = (self.times.replay, self.redo.avoided_replay);
-            let running = Running::new(cx, self.membership, self.deferred, replay, avoided_replay);
+            let running = Running::new(cx, self.membership, self.deferred, self.times.replay);
             return Ok((Phase::Running(Box::new(running)), Some(now)));
         }
         let progressed = if self.membership.is_between_epochs() {

@@ -122,10 +122,11 @@ impl PlannedView {
             planned_view.is_draining |= is_due;
             return None;
         }
-        // Only the view that took a checkpoint has redo logs that continue from it.
-        let can_redo =
+        // A view leaves a checkpoint of its own, or each of a series of moves would redo more.
+        let has_checkpoint =
             cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
-        let handover = if can_redo && !is_recent { Handover::Ahead } else { Handover::Behind };
+        let handover =
+            if has_checkpoint && !is_recent { Handover::Ahead } else { Handover::Behind };
         is_due.then(|| handover(planned_view.view.clone()))
     }
 }

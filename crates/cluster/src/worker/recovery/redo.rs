@@ -1,31 +1,25 @@
 //! Redo: going from the checkpoint to the end of the log by applying writes, without running calls.
 //!
-//! The writes of a recorded epoch are its [outputs](crate::control::output). Every member has those that
-//! are in the cut, and a shard's reader fetches those that are in the shard. The writes of any other epoch
-//! may still be in the [redo logs](crate::worker::checkpoint::redo_log) of the checkpoint's view, which
-//! their authors supply, or else their backups. An epoch that has neither is left to a replay.
+//! An epoch's writes are its [outputs](crate::control::output). Every member has those that are in the cut,
+//! and a shard's reader fetches those that are in the shard. An epoch without outputs is left to a replay.
 //!
-//! The members go through the epochs in *rounds*, which bounds their memory. If any has writes that the
-//! others lack, a round takes two steps. In the first, each sends every other a [`RedoBatch`], with the writes
-//! to that member's partitions. In the second, each broadcasts the difference between the [digests](Digest)
-//! of what it sent and of what it received. Those cancel out only if every write has reached its owner
-//! unchanged. Otherwise the round is repeated without the redo logs.
+//! The members go through the epochs in *rounds*, which bounds their memory. If any output is in a shard, a
+//! round takes two steps. In the first, each member sends every other a [`RedoBatch`]. In the second, each
+//! broadcasts the difference between the hashes of what it sent and of what it received. Those cancel out
+//! only if every write has reached its owner unchanged. Otherwise the round is repeated.
 //!
 //! Left out: sending replies, which gateways ask for again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::Wrapping;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, WorkerIndex, Writes};
-use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::output_reader::OutputReader;
 use crate::control::output;
 use crate::tuning::TUNING;
-use crate::worker::checkpoint::redo_log::{Digest, backup};
 use crate::worker::epoch::membership::Membership;
 use crate::worker::{Context, Halt};
 use crate::{Cut, Output, View, Wait};
@@ -45,34 +39,25 @@ pub(crate) struct Redo {
     /// The consecutive epochs that are being redone, and their writes to each partition that still lacks them.
     applying: Option<(RangeInclusive<Epoch>, PartsByPartition)>,
     pub(crate) epochs: u64,
-    /// About how long a replay would have taken of the epochs that came from redo logs.
-    pub(crate) avoided_replay: Duration,
-    /// Some writes failed their check, so the redo logs are not trusted.
+    /// Some round was repeated, because its writes failed their check.
     pub(crate) is_refused: bool,
 }
 
 struct Round {
     epochs: RangeInclusive<Epoch>,
-    /// Those of them that the redo logs may have.
-    kept: Vec<Epoch>,
     stage: Stage,
 }
 
 enum Stage {
     Reading(OutputReader),
-    /// It holds the digests of the writes that this member has sent.
-    Sending(Vec<(Epoch, u64)>),
-    Checking,
+    /// It holds the sum of the hashes of the batches that this member has sent.
+    Sending(u64),
+    /// It holds the batches that this member has received.
+    Checking(Vec<Bytes>),
 }
 
-#[derive(Serialize, Deserialize)]
-struct RedoBatch<'a> {
-    /// The first epoch that one of the sender's redo logs lacks.
-    gap: Epoch,
-    took: Duration,
-    #[serde(borrow)]
-    writes: Vec<(Epoch, PartitionId, &'a serde_bytes::Bytes)>,
-}
+/// The writes that one member has fetched for another's partitions.
+type RedoBatch<'a> = Vec<(Epoch, PartitionId, &'a serde_bytes::Bytes)>;
 
 impl Redo {
     pub(crate) fn new(cx: &Context) -> Self {
@@ -154,25 +139,30 @@ impl Redo {
         };
         if let Stage::Reading(reader) = &round.stage {
             let Some(outputs) = reader.finish()? else { return Ok(false) };
-            round.stage = Stage::Sending(round.send(cx, membership, &outputs));
+            round.stage = Stage::Sending(send(cx, membership, &outputs));
             return Ok(true);
         }
         let Some(received) = membership.finish_recovery_step(cx) else { return Ok(false) };
         let mut round = self.round.take().expect("it was just seen");
-        if let Stage::Sending(sent) = &round.stage {
-            let difference = self.accept(cx, membership, &round, sent, &received);
-            let difference = Bytes::copy_from_slice(&difference.to_le_bytes());
-            membership.begin_recovery_step(cx, vec![difference; received.len()]);
-            round.stage = Stage::Checking;
-            self.round = Some(round);
-        } else if cancel_out(&received) {
-            self.agreed = *round.epochs.end();
-        } else {
-            tracing::error!(
-                "the writes that workers handed to each other do not match their digests, so the \
-                 recovery uses only the log; check the machines' memory and the network"
-            );
-            self.is_refused = true;
+        match round.stage {
+            Stage::Sending(sent) => {
+                let difference = sent.wrapping_sub(sum_of_hashes(&received));
+                let difference = Bytes::copy_from_slice(&difference.to_le_bytes());
+                membership.begin_recovery_step(cx, vec![difference; received.len()]);
+                round.stage = Stage::Checking(received);
+                self.round = Some(round);
+            }
+            Stage::Checking(batches) if cancel_out(&received) => {
+                batches.iter().for_each(|batch| self.accept(batch));
+                self.agreed = *round.epochs.end();
+            }
+            _ => {
+                tracing::error!(
+                    "the writes that workers handed to each other do not match their hashes, so they \
+                     are read from the log again; check the machines' memory and the network"
+                );
+                self.is_refused = true;
+            }
         }
         Ok(true)
     }
@@ -184,100 +174,42 @@ impl Redo {
         let cuts = Vec::from_iter(cx.history.cuts(epochs.clone()).filter(is_own));
         let recorded = cuts.iter().filter_map(|cut| Some((cut.epoch, cut.outputs.as_ref()?)));
         self.ready = recorded.map(|(epoch, all)| (epoch, inline_parts(all, view, me))).collect();
-
-        let old = cx.history.checkpoint().map(|checkpoint| &checkpoint.view).filter(|old| {
-            let mut authors = 0..old.members.len() as WorkerIndex;
-            !self.is_refused && authors.all(|author| holder(old, author, view).is_some())
-        });
-        let is_kept =
-            |cut: &Cut| cut.outputs.is_none() && old.is_some_and(|it| it.number == cut.view);
-        let kept = Vec::from_iter(cuts.iter().filter(|cut| is_kept(cut)).map(|cut| cut.epoch));
-        if kept.is_empty() && cuts.iter().all(|cut| cut.logged_outputs().next().is_none()) {
+        if cuts.iter().all(|cut| cut.logged_outputs().next().is_none()) {
             self.agreed = *epochs.end();
             return;
         }
         let reader = OutputReader::open(&cuts, view, me, &mut cx.effects);
-        self.round = Some(Round { epochs, kept, stage: Stage::Reading(reader) });
+        self.round = Some(Round { epochs, stage: Stage::Reading(reader) });
     }
 
-    /// Takes the redo batches, and returns this member's digest difference.
-    fn accept(
-        &mut self,
-        cx: &Context,
-        membership: &Membership,
-        round: &Round,
-        sent: &[(Epoch, u64)],
-        received: &[Bytes],
-    ) -> u64 {
-        let decode = |batch| postcard::from_bytes(batch).expect("bytes from another worker");
-        let batches: Vec<RedoBatch> = received.iter().map(|batch| decode(batch)).collect();
-        let gap = batches.iter().map(|batch| batch.gap).min().expect("a view has members");
-        let kept = &round.kept[..round.kept.partition_point(|epoch| *epoch < gap)];
-        self.ready.extend(kept.iter().map(|epoch| (*epoch, Parts::new())));
-        self.avoided_replay += batches.iter().map(|batch| batch.took).max().unwrap_or_default();
-
-        let cuts = cx.history.cuts(round.epochs.clone());
-        let redone = cuts.filter(|cut| self.ready.contains_key(&cut.epoch));
-        let digests = BTreeMap::from_iter(redone.map(|cut| (cut.epoch, Digest::of_cut(cut))));
-        let sent = sent.iter().filter(|(epoch, _)| digests.contains_key(epoch));
-        let mut difference: Wrapping<u64> = sent.map(|(_, digest)| Wrapping(*digest)).sum();
-        // Each author's term in the digests is subtracted once, by one of the members.
-        let authors = cx.history.checkpoint().map_or(0, |it| it.view.placement.workers);
-        for author in (membership.me..authors).step_by(received.len()) {
-            kept.iter().for_each(|epoch| difference -= digests[epoch].of_author(author));
+    fn accept(&mut self, encoded: &Bytes) {
+        let batch: RedoBatch = postcard::from_bytes(encoded).expect("bytes from another worker");
+        for (epoch, id, part) in batch {
+            let parts = self.ready.get_mut(&epoch).expect("the members redo the same epochs");
+            parts.push((id, encoded.slice_ref(part)));
         }
-        for (batch, encoded) in batches.into_iter().zip(received) {
-            for (epoch, id, part) in batch.writes {
-                if let Some((digest, parts)) = digests.get(&epoch).zip(self.ready.get_mut(&epoch)) {
-                    difference -= digest.of_part(id, part);
-                    parts.push((id, encoded.slice_ref(part)));
-                }
-            }
-        }
-        difference.0
     }
 }
 
-impl Round {
-    /// Begins the first step, and returns the digests of what it sends.
-    fn send(
-        &self,
-        cx: &mut Context,
-        membership: &mut Membership,
-        outputs: &[(Epoch, Writes)],
-    ) -> Vec<(Epoch, u64)> {
-        let view = &membership.view;
-        let mut all = Vec::from_iter(outputs.iter().map(|(epoch, writes)| {
-            let cut = cx.history.accepted(*epoch).expect("it named the output").cut();
-            (*epoch, writes, Digest::of_cut(cut).of_writes(writes))
-        }));
-        let (mut gap, mut took) = (Epoch::MAX, Duration::ZERO);
-        if let Some(checkpoint) = cx.history.checkpoint().filter(|_| !self.kept.is_empty()) {
-            let old = &checkpoint.view;
-            let is_mine = |author: &WorkerIndex| holder(old, *author, view) == Some(membership.me);
-            for author in (0..old.placement.workers).filter(is_mine) {
-                let entry = |epoch: &Epoch| cx.redo_logs.get((old.number, author), *epoch);
-                let entries = Vec::from_iter(self.kept.iter().map_while(entry));
-                gap = gap.min(*self.kept.get(entries.len()).unwrap_or(&Epoch::MAX));
-                took = took.max(entries.iter().map(|entry| entry.took).sum());
-                all.extend(entries.iter().map(|entry| (entry.epoch, &entry.writes, entry.digest)));
-            }
+/// Begins a round's first step, and returns the sum of the hashes of what it sends.
+fn send(cx: &mut Context, membership: &mut Membership, outputs: &[(Epoch, Writes)]) -> u64 {
+    let owners = &membership.view.placement.owners;
+    let mut by_owner = vec![RedoBatch::new(); membership.view.members.len()];
+    for (epoch, writes) in outputs {
+        for (id, part) in writes.by_partition() {
+            let owner = usize::from(owners[id as usize]);
+            by_owner[owner].push((*epoch, id, serde_bytes::Bytes::new(part)));
         }
-        let mut by_owner = vec![Vec::new(); view.members.len()];
-        for (epoch, writes, _) in &all {
-            for (id, part) in writes.by_partition() {
-                // A part whose ID was damaged is skipped, and the digest check then fails.
-                let Some(owner) = view.placement.owners.get(id as usize) else { continue };
-                by_owner[usize::from(*owner)].push((*epoch, id, serde_bytes::Bytes::new(part)));
-            }
-        }
-        let encode = |writes| postcard::to_stdvec(&RedoBatch { gap, took, writes });
-        let encoded = by_owner.into_iter().map(|it| encode(it).expect("a vector takes any write"));
-        let batches = encoded.map(Bytes::from).collect();
-        let sent = all.iter().map(|(epoch, _, digest)| (*epoch, *digest)).collect();
-        membership.begin_recovery_step(cx, batches);
-        sent
     }
+    let encode = |batch| Bytes::from(postcard::to_stdvec(batch).expect("a vector takes any write"));
+    let batches = Vec::from_iter(by_owner.iter().map(encode));
+    let sent = sum_of_hashes(&batches);
+    membership.begin_recovery_step(cx, batches);
+    sent
+}
+
+fn sum_of_hashes(batches: &[Bytes]) -> u64 {
+    batches.iter().map(|batch| xxh3_64(batch)).fold(0, u64::wrapping_add)
 }
 
 /// The epochs of the round that follows `agreed`. They are the same on every member.
@@ -289,12 +221,6 @@ fn next_round(cx: &Context, agreed: Epoch) -> RangeInclusive<Epoch> {
         last += 1;
     }
     agreed + 1..=last
-}
-
-/// The member of `view` that has the redo log of `author`, who was a member of `old`.
-fn holder(old: &View, author: WorkerIndex, view: &View) -> Option<WorkerIndex> {
-    let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
-    place(author).or_else(|| place(backup(old, author)?))
 }
 
 /// What those of `outputs` that are in their cut wrote to the partitions of `me`.

@@ -122,6 +122,9 @@ impl World {
                     0 => String::new(),
                     epochs => format!("redone {epochs} and "),
                 };
+                if times.redo_refused {
+                    self.say(name, "has refused damaged writes".to_owned());
+                }
                 self.say(name, format!("runs in view {view}, having {redone}replayed {epochs}"));
             }
             Effect::LookUpReplies(_) => unreachable!("no reply is evicted here"),
@@ -201,7 +204,7 @@ impl World {
         self.say(&format!("log {offset}"), line + if counts { "" } else { " (does not count)" });
     }
 
-    fn garble(&self, message_batch: &mut bytes::Bytes) {
+    fn garble(&mut self, message_batch: &mut bytes::Bytes) {
         let Some((old, new)) = &self.garbling else { return };
         if let Some(at) = message_batch.windows(old.len()).position(|bytes| bytes == old.as_bytes())
         {
@@ -209,6 +212,7 @@ impl World {
                 [&message_batch[..at], new.as_bytes(), &message_batch[at + old.len()..]]
                     .concat()
                     .into();
+            self.garbling = None;
         }
     }
 

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant, SystemTime};
 use epochwright_engine::{Function, Monitor, Running};
 
 use super::{CallGuard, Metrics, crash_handlers, exit_trap, threads};
-use crate::impurity::excused;
 use crate::tuning::TUNING;
 
 thread_local! {
@@ -31,19 +30,17 @@ impl CallMonitor {
     pub(super) fn install(guard: Arc<CallGuard>, metrics: Metrics) -> Self {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            excused(|| {
-                if !IN_APPLICATION.get() {
-                    usual(panic);
-                } else if LAST_REPORT
-                    .get()
-                    .is_none_or(|last| last.elapsed() > TUNING.guard.panic_log_interval)
-                {
-                    LAST_REPORT.set(Some(Instant::now()));
-                    tracing::warn!(
-                        "a function {panic}\n(its call aborts, unless this run was speculative)"
-                    );
-                }
-            })
+            if !IN_APPLICATION.get() {
+                usual(panic);
+            } else if LAST_REPORT
+                .get()
+                .is_none_or(|last| last.elapsed() > TUNING.guard.panic_log_interval)
+            {
+                LAST_REPORT.set(Some(Instant::now()));
+                tracing::warn!(
+                    "a function {panic}\n(its call aborts, unless this run was speculative)"
+                );
+            }
         }));
         let (runs, has_left_crash_marker, has_set_trap) = Default::default();
         Self { guard, metrics, started: Instant::now(), runs, has_left_crash_marker, has_set_trap }
@@ -52,11 +49,11 @@ impl CallMonitor {
 
 impl Monitor for CallMonitor {
     fn elapsed(&self) -> Duration {
-        excused(|| self.started.elapsed())
+        self.started.elapsed()
     }
 
     fn unix_micros(&self) -> u64 {
-        excused(|| SystemTime::UNIX_EPOCH.elapsed()).unwrap_or_default().as_micros() as u64
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
     }
 
     fn slow_time(&self) -> Duration {
@@ -109,9 +106,9 @@ impl Monitor for CallMonitor {
         if self.metrics.diverged(&function).is_power_of_two() {
             tracing::warn!(
                 "{function}, or a function that it calls, is not deterministic: two runs on the same \
-                 state differed. So this version records the outputs of every epoch, which is slower \
-                 under heavy load. Look for the system's clock or randomness, a hash map's order, IO \
-                 or global state"
+                 state differed. No reply will change, but its calls conflict more often, and an abort \
+                 does not undo what it does outside its fields. Look for the system's clock or \
+                 randomness, a hash map's order, IO or global state"
             );
         }
     }

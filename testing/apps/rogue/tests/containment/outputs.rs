@@ -2,31 +2,26 @@
 
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, Started, eventually, get};
+use crate::rig::{Rig, Started};
 
-const SOURCES: [&str; 5] = ["hasher", "clock", "environment", "file", "counter"];
+const SOURCES: [&str; 7] =
+    ["hasher", "clock", "environment", "file", "counter", "process", "address"];
 
-pub(crate) fn fickle(id: &str, key: &str, function: &str, args: Value) -> Value {
+fn fickle(id: &str, key: &str, function: &str, args: Value) -> Value {
     json!({"id": id, "entity": "fickle", "key": key, "function": function, "args": args})
 }
 
 /// Starts a worker that takes only the first checkpoint of each view, so that a recovery has work to do.
-fn start(rig: &Rig, number: usize, mood: &str, options: &[&str]) -> Started {
+fn start(rig: &Rig, number: usize, mood: &str) -> Started {
     let mut worker = rig.command(&format!("worker-{number}"));
-    Started::by(worker.env("ROGUE_MOOD", mood).args(["--checkpoint-gap", "1h"]).args(options))
-}
-
-fn metric(rig: &Rig, name: &str) -> u64 {
-    let metrics = get(rig.process("worker-0").metrics.as_ref().unwrap()).unwrap();
-    let prefix = format!("epochwright_worker_{name}_total ");
-    metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    Started::by(worker.env("ROGUE_MOOD", mood).args(["--checkpoint-gap", "1h"]))
 }
 
 /// Makes calls that each use a source on three entities, and returns requests with the replies that
 /// they must have from now on.
-fn use_sources(rig: &Rig, round: &str, sources: &[&str], each: usize) -> Vec<(Value, Value)> {
+fn use_sources(rig: &Rig, round: &str, each: usize) -> Vec<(Value, Value)> {
     let keys =
-        sources.iter().flat_map(|it| (0..each).map(move |n| (it, format!("{round}-{it}-{n}"))));
+        SOURCES.iter().flat_map(|it| (0..each).map(move |n| (it, format!("{round}-{it}-{n}"))));
     let calls = Vec::from_iter(keys.map(|(source, key)| {
         let with = [format!("{key}-a"), format!("{key}-b")];
         fickle(&key, &key, "share", json!({"source": source, "with": with}))
@@ -58,59 +53,19 @@ fn assert_kept(rig: &Rig, round: &str, told: &[(Value, Value)]) {
 fn replies_and_state_survive_the_loss_of_one_worker_and_of_all() {
     let rig = Rig::start(3);
     (0..3).for_each(|n| rig.cluster.kill(&format!("worker-{n}")).unwrap());
-    let mut workers = Vec::from_iter((0..3).map(|n| start(&rig, n, &format!("mood {n}"), &[])));
+    let mut workers = Vec::from_iter((0..3).map(|n| start(&rig, n, &format!("mood {n}"))));
     rig.client.call("first", "", "add");
     rig.client.await_workers(3);
 
     // So many calls do not fit in a cut.
-    let mut told = use_sources(&rig, "many", &SOURCES, 60);
-    told.extend(use_sources(&rig, "few", &SOURCES, 1));
+    let mut told = use_sources(&rig, "many", 60);
+    told.extend(use_sources(&rig, "few", 1));
     workers.pop();
     assert_kept(&rig, "one", &told);
 
-    told.extend(use_sources(&rig, "more", &SOURCES, 60));
-    told.extend(use_sources(&rig, "last", &SOURCES, 1));
+    told.extend(use_sources(&rig, "more", 60));
+    told.extend(use_sources(&rig, "last", 1));
     workers.clear();
-    let _heir = start(&rig, 2, "another mood", &[]);
+    let _heir = start(&rig, 2, "another mood");
     assert_kept(&rig, "all", &told);
-}
-
-#[test]
-fn under_heavy_load_each_source_makes_a_version_record_for_good() {
-    let test = |source| {
-        let rig = Rig::start(1);
-        rig.cluster.kill("worker-0").unwrap();
-        let worker = start(&rig, 0, "glad", &["--heavy-load", "0"]);
-        // A process has not measured the load before its first epoch.
-        rig.client.call("first", "", "add");
-        rig.client.call("second", "", "add");
-        assert!(metric(&rig, "unrecorded_epochs") > 0);
-
-        let told = use_sources(&rig, "only", &[source], 1);
-        drop(worker);
-        let _heir = start(&rig, 0, "sad", &["--heavy-load", "0"]);
-        assert_kept(&rig, source, &told);
-        assert_eq!(metric(&rig, "unrecorded_epochs"), 0, "{source}");
-    };
-    std::thread::scope(|scope| _ = SOURCES.map(|source| scope.spawn(move || test(source))));
-}
-
-#[test]
-fn panics_log_lines_and_allocations_are_no_reason_to_record() {
-    let rig = Rig::start(1);
-    rig.cluster.kill("worker-0").unwrap();
-    let _worker = Started::by(rig.command("worker-0").args(["--heavy-load", "0"]));
-    for source in ["panic", "log", "memory"] {
-        rig.client.insist(&[fickle(
-            source,
-            "a",
-            "share",
-            json!({"source": source, "with": ["b"]}),
-        )]);
-    }
-    rig.await_checkpoint();
-    let before = metric(&rig, "unrecorded_epochs");
-    eventually("an unrecorded epoch", || {
-        (metric(&rig, "unrecorded_epochs") > before).then_some(())
-    });
 }

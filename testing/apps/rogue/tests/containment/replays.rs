@@ -1,18 +1,13 @@
-//! Replays that differ from the first run: the warning, the halt, and how an operator overrides it.
+//! Recoveries with code that would act differently: the warning, the halt, and how an operator overrides it.
 
 use std::fs;
 use std::process::Command;
 
-use serde_json::{Value, json};
+use crate::rig::{Rig, Started, eventually, get};
 
-use crate::outputs::fickle;
-use crate::rig::{Rig, Started, eventually, get, line};
-
-/// Leaves a dead cluster that has answered `call` after its last checkpoint.
-fn die_after(call: Value, options: &[&str]) -> Rig {
+/// Leaves a dead cluster that has answered `function`, and has to replay it.
+fn die_after(function: &str) -> Rig {
     let rig = Rig::start(1);
-    rig.cluster.kill("worker-0").unwrap();
-    let worker = Started::by(rig.command("worker-0").args(options));
     assert_eq!(rig.client.call("saved", "saved", "add")["result"], 1);
     rig.await_checkpoint();
     // With a file in the folder's place, no checkpoint can be stored.
@@ -21,8 +16,8 @@ fn die_after(call: Value, options: &[&str]) -> Rig {
         fs::remove_dir_all(rig.path("store")).ok();
         fs::write(rig.path("store"), "").ok()
     });
-    assert_eq!(rig.client.insist(&[call])[0]["outcome"], "committed");
-    drop(worker);
+    assert_eq!(rig.client.call("replayed", "", function)["outcome"], "committed");
+    rig.cluster.kill("worker-0").unwrap();
     fs::remove_file(rig.path("store")).unwrap();
     fs::rename(rig.path("away"), rig.path("store")).unwrap();
     rig
@@ -53,21 +48,15 @@ fn take_the_way_out<T>(
 }
 
 #[test]
-fn a_replay_that_differs_stops_until_the_operator_accepts_it() {
-    // The epoch is not recorded, and neither the guard nor a second run sees what the function uses.
-    let call = fickle("replayed", "a", "note", json!({"source": "process"}));
-    let rig = die_after(call, &["--heavy-load", "0"]);
-    take_the_way_out(
-        &rig,
-        || rig.command("worker-0"),
-        || (),
-        "the application is not deterministic, or else the input log has lost acknowledged records",
-    );
+fn a_function_that_is_not_deterministic_does_not_stop_a_recovery() {
+    let rig = die_after("gamble");
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("next", "saved", "add")["result"], 2);
 }
 
 #[test]
 fn a_replay_by_another_version_stops_until_the_operator_accepts_it() {
-    let rig = die_after(line("replayed", "", "add", json!({})), &[]);
+    let rig = die_after("add");
     let next_version = || {
         let mut worker = rig.command("worker-0");
         worker.env("ROGUE_NEXT_VERSION", "1");
