@@ -21,7 +21,7 @@ use crate::export::FieldWriter;
 use crate::frame::Frame;
 use crate::overflow::{self, Arithmetic};
 use crate::scratch::Scratch;
-use crate::{Entity, Error, Functions, Result, arguments, executable, hash_order, stack, stored};
+use crate::{Entity, Error, Functions, Result, arguments, executable, stack, stored};
 
 /// One function, as `#[functions]` describes it.
 #[doc(hidden)]
@@ -279,7 +279,6 @@ pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize + DeserializeOw
     if !invocation.result_used {
         return Ok(Json::new());
     }
-    hash_order::refuse_in(&result, || "the result".into());
     let mut json = Scratch::default();
     if let Err(error) = serde_json::to_writer(&mut *json, &result) {
         panic!("the result cannot be written as JSON: {error}");

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::unwind;
 use crate::frame::Frame;
-use crate::hash_order;
 use crate::scratch::Scratch;
 use crate::stored::{digest, is_finite};
 
@@ -79,7 +78,6 @@ impl Arguments {
     /// Returns the value's JSON.
     #[inline]
     fn write(&mut self, label: &str, value: &impl Serialize) -> &[u8] {
-        hash_order::refuse_in(value, || "an argument".into());
         let separator = if self.json.is_empty() { b'{' } else { b',' };
         self.json.push(separator);
         self.json.extend_from_slice(label.as_bytes());

@@ -10,7 +10,7 @@ use epochwright_engine::Scope;
 
 use crate::arguments::{NOT_FINITE, loses_number};
 use crate::scratch::Scratch;
-use crate::{Application, hash_order, stack};
+use crate::{Application, stack};
 
 pub(crate) struct Frame<'a> {
     pub(crate) application: &'a Application,
@@ -85,7 +85,6 @@ impl Context {
     }
 
     pub fn emit(&self, topic: &str, value: &impl serde::Serialize) {
-        hash_order::refuse_in(value, || "an event".into());
         let mut json = Scratch::default();
         if let Err(error) = serde_json::to_writer(&mut *json, value) {
             panic!("the event cannot be written as JSON: {error}");

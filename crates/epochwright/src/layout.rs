@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use crate::error::unwind;
 use crate::sorted_map::field::changed_kind;
 use crate::stored::proof::Proof;
-use crate::{Value, hash_order, stored};
+use crate::{Value, stored};
 
 /// One field, as `#[entity]` describes it.
 pub struct Layout<T: 'static> {
@@ -69,9 +69,6 @@ impl<T: Value> Layout<T> {
     #[inline]
     pub(crate) fn encode(&self, value: &T, out: &mut Vec<u8>) {
         let (start, is_proved) = (out.len(), self.proof.round_trips);
-        if !is_proved {
-            hash_order::refuse_in(value, || format!("the field `{}`", self.name));
-        }
         let mut written = stored::write(value, out);
         if is_proved {
             debug_assert!(written.is_err() || stored::read_back(value, &out[start..]).is_ok());

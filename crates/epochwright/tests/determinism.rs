@@ -5,15 +5,9 @@ use std::hint::black_box;
 use std::sync::LazyLock;
 
 use epochwright::testing::Kit;
-use epochwright::{Opaque, Result, application, entity, functions, value};
+use epochwright::{Opaque, Result, application, entity, functions};
 
 type Index = HashMap<String, u64>;
-type Tags = HashSet<u64>;
-
-#[value]
-pub enum Nested {
-    Lists { tags: Vec<Option<Opaque<Tags>>> },
-}
 
 static TABLE: LazyLock<HashSet<u64>> = LazyLock::new(|| (0..100).collect());
 
@@ -38,18 +32,8 @@ impl Diver {
         })
     }
 
-    pub fn store(&mut self) {
-        self.index.insert("only".into(), 1);
-    }
-
-    pub fn give(&self) -> Nested {
-        Nested::Lists { tags: vec![None, Some(Opaque(Tags::new()))] }
-    }
-
-    pub fn take(&self, _tags: Tags) {}
-
-    pub fn pass(&self) -> Result<()> {
-        self.entity::<Diver>("other").take(Tags::new())
+    pub fn swap_index(&mut self, index: HashMap<String, u64>) -> HashMap<String, u64> {
+        std::mem::replace(&mut self.index.0, index)
     }
 
     pub fn copy_table(&mut self, sorted: bool) {
@@ -82,18 +66,11 @@ fn each_function_has_the_same_stack_wherever_it_runs() {
 }
 
 #[test]
-fn a_hash_collection_that_the_macros_cannot_see_aborts() {
-    let kit = kit(3);
+fn a_hash_map_is_passed_stored_and_returned() {
+    let (kit, index) = (kit(3), Index::from([("only".into(), 1)]));
     let diver = kit.entity::<Diver>("a");
-    for (outcome, place) in [
-        (diver.store(), "the field `index`"),
-        (diver.give().map(drop), "the result"),
-        (diver.pass(), "an argument"),
-    ] {
-        let refusal = outcome.unwrap_err();
-        assert_eq!(refusal.code, "panic");
-        assert!(refusal.message.starts_with(place), "{}", refusal.message);
-    }
+    assert_eq!(diver.swap_index(index.clone()), Ok(Index::new()));
+    assert_eq!(diver.swap_index(Index::new()), Ok(index));
 }
 
 #[test]

@@ -7,7 +7,6 @@ use syn::spanned::Spanned;
 use syn::{Error, Fields, ItemStruct};
 
 use crate::options::{EntityOptions, FieldOptions, storage};
-use crate::ordering::refuse_hash_order;
 use crate::signature::last_segment;
 
 pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
@@ -19,7 +18,6 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     if let Fields::Unnamed(_) = fields {
         return Err(Error::new_spanned(fields, "give each field a name: it is stored under it"));
     }
-    fields.iter().try_for_each(|field| refuse_hash_order(&field.ty))?;
     let EntityOptions { name, stored_as, dropped } = EntityOptions::parse(options)?;
     let name = name.unwrap_or_else(|| snake_case(&ident.unraw().to_string()));
     let (stored, claim) = storage(&name, stored_as.as_deref(), &[]);

@@ -10,7 +10,6 @@ mod declare;
 mod entity;
 mod functions;
 mod options;
-mod ordering;
 mod own_crates;
 mod signature;
 mod unenforced;
@@ -55,8 +54,6 @@ mod tests {
     #[test]
     fn a_bad_struct_is_refused_with_advice() {
         for (code, advice) in [
-            ("struct A { f: Vec<(u8, HashMap<u8, u8>)> }", "use a `BTreeMap`"),
-            ("struct A { f: std::collections::HashSet<u8> }", "use a `BTreeSet`"),
             ("struct A { #[field(was = 1)] f: u8 }", "the options are `stored_as"),
             ("struct A(u8);", "give each field a name"),
             ("struct A<T> { f: T }", "cannot be generic"),
@@ -64,7 +61,6 @@ mod tests {
             let message = refusal(|item| crate::entity::expand(TokenStream::new(), item), code);
             assert!(message.contains(advice), "{code}: {message}");
         }
-        assert!(refusal(crate::value::expand, "enum V { A(HashSet<u8>) }").contains("BTreeSet"));
     }
 
     #[test]
@@ -86,8 +82,6 @@ mod tests {
     fn a_bad_function_is_refused_with_advice() {
         for (method, advice) in [
             ("pub async fn f(&self)", "remove `async`"),
-            ("pub fn f(&self, a: &HashSet<u8>)", "use a `BTreeSet`"),
-            ("pub fn f(&self) -> Result<HashMap<u8, u8>>", "use a `BTreeMap`"),
             ("pub fn f<T>(&self, a: T)", "cannot be generic"),
             ("pub fn f(self)", "takes `&self` or `&mut self`"),
             ("#[internal] fn f()", "takes `&self` or `&mut self`"),

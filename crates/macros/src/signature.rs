@@ -9,7 +9,6 @@ use syn::{
 };
 
 use crate::body::CONTEXT_METHODS;
-use crate::ordering::refuse_hash_order;
 
 /// A method that clients or other entities can call.
 pub(crate) struct Signature {
@@ -64,7 +63,6 @@ impl Signature {
             ReturnType::Default => parse_quote!(()),
             ReturnType::Type(_, ty) => (**ty).clone(),
         };
-        refuse_hash_order(&returned)?;
         let inner = inside_result(&returned);
         let result = inner.unwrap_or(&returned).clone();
         if let Type::Reference(_) = result {
@@ -92,7 +90,6 @@ impl Parameter {
             let message = "a function cannot change its caller's variable; return the new value";
             return Err(Error::new_spanned(&typed.ty, message));
         }
-        refuse_hash_order(&typed.ty)?;
         Ok(Self { ident: pattern.ident.clone(), ty: (*typed.ty).clone() })
     }
 

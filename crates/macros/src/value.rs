@@ -5,10 +5,7 @@ use quote::{ToTokens, quote};
 use syn::visit_mut::VisitMut;
 use syn::{DeriveInput, parse_quote};
 
-use crate::ordering::refuse_hash_order;
-
 pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
-    refuse_hash_order(&item)?;
     let mut item: DeriveInput = syn::parse2(item)?;
     crate::unenforced::refuse_idle_constraints(&item)?;
     let generics = item.generics.type_params().map(|it| &it.ident);
