@@ -27,8 +27,8 @@ We did not pause deferred calls instead. A paused call loses the copies that it 
 where they used to go on for 20 s. Many workers with slow functions also write to the log while the store is healthy, and a long epoch then waits for an append.
 The frames between workers have two more fields, in protocol 4. Spilled pieces are a new kind of record, which earlier builds skip.
 
-**Still open.** A redo log that is full has a gap, and an epoch's cost is known only once it has run. So one epoch can pass the limit by a call on each
-worker, which is over 30 s of work for twenty workers with calls of 1.8 s. `testing/known-bugs/one-worker-replays-for-many.py` shows it.
+**What that left open.** A redo log that is full has a gap, and an epoch's cost is known only once it has run. So one epoch can pass the limit by a call on each
+worker, which is over 30 s of work for twenty workers with calls of 1.8 s.
 Quick functions may always run for 3.3 s without cover, or a large, healthy cluster would stall between its checkpoints. If more than about eight such
 workers are replaced by one, and their redo logs are full or their spills lag, that replay can also take over 30 s.
 To bound the one epoch, worker 0 would have to keep back its cut until a spill or a snapshot covers it. After a gap only a snapshot can, and a snapshot is stored only once its epoch's cut is accepted. So the epoch would have to be abandoned instead,
@@ -46,3 +46,7 @@ A third check restored both settings, and found no broken promise. Seeds 113, 17
 at most 7.5 s, so spills and input do not deadlock. What failed is the simulator's own demand that a whole backlog, or the audit, is done in 30 or 60 s.
 That takes both tiny pieces and a short unsaved time. With 200 ms, slow bursts and records 10,000 times as large, 1,500 seeds passed. With tiny pieces, slow bursts and the real 20 s, 1,900 passed.
 Real pieces have 512 KiB. So the easing stays, and the run no longer covers slow bursts. The cost is real: a log that is slow enough can hold slow functions to about one epoch a second. That was not tried with real processes.
+
+**Closed.** Every epoch's [outputs are now recorded](../recorded-outputs.md) before its cut, so there is no gap and a recovery runs no call. Redo logs, spills, the limits above and their scenarios are gone.
+With twenty workers, calls of 1.8 s, large writes and the store down, the one worker that returned committed a new call after 5 s.
+`one_worker_recovers_outputs_larger_than_a_record_and_runs_nothing` counts the runs in a recovery, and replaces that timed script.

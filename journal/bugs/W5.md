@@ -45,7 +45,7 @@ In Python the version leaves out what would differ between healthy nodes: files 
 It takes in too much where one statement reads several settings, as a class `Config` with an `__init__` does. Then all of them count, and must be the same on every node. It also takes a function's local variable for a global one of the same name, which can bring in a log level. Both are expected failures in `test_sources.py`.
 Of a copy or a listing of the whole environment, only the variables that the source names, at least in part, count, since the rest differs at every start. A case of `test_what_reaches_a_function_indirectly_is_in_the_version` shows that, and is expected to fail.
 A log record's time and a thread's name are not refused (`test_what_is_meant_for_a_log_cannot_become_a_result`). Nothing stops IO in Rust or in a C extension.
-`a_function_cannot_read_a_file` and `a_function_cannot_read_an_environment_variable`, in `crates/epochwright/tests/determinism.rs`, show that for Rust, and are expected to fail.
+That no longer stops a recovery or changes a reply, since [outputs are recorded](../recorded-outputs.md). `replies_and_state_survive_the_loss_of_one_worker_and_of_all` reads a file and a variable that differ on each worker.
 For files that matter only by being there, see [W36](W36.md).
 
 **Attacked.** An independent check tried files that are loaded by path, which were not in the copy. They are now, and a node that starts from the copy reads them from there (`test_a_cluster_keeps_a_file_that_was_loaded_by_its_path`).

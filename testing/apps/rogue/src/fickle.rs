@@ -1,6 +1,9 @@
 //! Functions whose results differ each time that they run, or in each process.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::fs::OpenOptions;
+use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
@@ -38,6 +41,35 @@ impl Fickle {
         let each = with.iter().map(|key| self.entity::<Fickle>(key).note(source));
         self.seen = each.collect::<Result<Vec<_>>>()?.join("|") + "|" + &own;
         Ok(self.seen.clone())
+    }
+
+    /// Each run passes other bytes, and gets others back.
+    pub fn relay(&self, to: &str, counts: HashMap<String, u8>) -> Result<HashMap<String, u8>> {
+        self.entity::<Fickle>(to).echo(counts)
+    }
+
+    pub fn echo(&mut self, counts: HashMap<String, u8>) -> HashMap<String, u8> {
+        self.seen = format!("{counts:?}");
+        counts
+    }
+
+    /// Each run calls another entity. Returns its key, and what it has noted.
+    pub fn scatter(&self) -> Result<(String, String)> {
+        let key = format!("{:?}", SystemTime::now());
+        let seen = self.entity::<Fickle>(&key).note("clock")?;
+        Ok((key, seen))
+    }
+
+    /// Counts its runs in a file, and writes about so many bytes that do not compress well.
+    pub fn fill(&mut self, runs: &str, bytes: usize) {
+        let mut file = OpenOptions::new().create(true).append(true).open(runs).unwrap();
+        file.write_all(b".").unwrap();
+        let hasher = RandomState::new();
+        self.seen = String::from_iter((0..bytes / 19).map(|n| hasher.hash_one(n).to_string()));
+    }
+
+    pub fn length(&self) -> usize {
+        self.seen.len()
     }
 
     pub fn recall(&self) -> String {

@@ -16,7 +16,7 @@ fn every_reply_and_the_final_state_agree_with_a_model_through_kills_scaling_and_
     let options = |workers| ["--workers", workers, "--partitions", "24", "--no-restart"];
     let mut cluster = Cluster::start(QUEUES, dir.path(), &options("3")).unwrap();
     let clients = Clients::start(&cluster.manifest().gateways, 0).unwrap();
-    // Long enough for a checkpoint, so that recovery needs both the store and the redo log.
+    // Long enough for a checkpoint, so that recovery needs both the store and the outputs in the log.
     let let_it_run = || {
         let (since, before) = (Instant::now(), clients.answered());
         while clients.answered() < before + 300 || since.elapsed() < Duration::from_millis(800) {

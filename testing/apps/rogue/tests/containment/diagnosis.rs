@@ -61,7 +61,7 @@ fn check_lines(rig: &Rig) -> Option<()> {
     let replies = pass(rig, 0..30, 20);
     let before = await_lines(rig, " function: ", 80)?;
 
-    // The workers that remain run these calls again, unless they have a checkpoint or a redo log.
+    // The workers that remain recover these calls.
     signal(rig.process("worker-1").pid, "SIGKILL");
     assert_eq!(pass(rig, 0..30, 20), replies);
     pass(rig, 30..31, 99);

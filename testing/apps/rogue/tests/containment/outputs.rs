@@ -17,6 +17,14 @@ fn start(rig: &Rig, number: usize, mood: &str) -> Started {
     Started::by(worker.env("ROGUE_MOOD", mood).args(["--checkpoint-gap", "1h"]))
 }
 
+fn replace_workers(rig: &Rig) -> Vec<Started> {
+    (0..3).for_each(|n| rig.cluster.kill(&format!("worker-{n}")).unwrap());
+    let workers = Vec::from_iter((0..3).map(|n| start(rig, n, &format!("mood {n}"))));
+    rig.client.call("first", "", "add");
+    rig.client.await_workers(3);
+    workers
+}
+
 /// Makes calls that each use a source on three entities, and returns requests with the replies that
 /// they must have from now on.
 fn use_sources(rig: &Rig, round: &str, each: usize) -> Vec<(Value, Value)> {
@@ -52,10 +60,7 @@ fn assert_kept(rig: &Rig, round: &str, told: &[(Value, Value)]) {
 #[test]
 fn replies_and_state_survive_the_loss_of_one_worker_and_of_all() {
     let rig = Rig::start(3);
-    (0..3).for_each(|n| rig.cluster.kill(&format!("worker-{n}")).unwrap());
-    let mut workers = Vec::from_iter((0..3).map(|n| start(&rig, n, &format!("mood {n}"))));
-    rig.client.call("first", "", "add");
-    rig.client.await_workers(3);
+    let mut workers = replace_workers(&rig);
 
     // So many calls do not fit in a cut.
     let mut told = use_sources(&rig, "many", 60);
@@ -68,4 +73,48 @@ fn replies_and_state_survive_the_loss_of_one_worker_and_of_all() {
     workers.clear();
     let _heir = start(&rig, 2, "another mood");
     assert_kept(&rig, "all", &told);
+}
+
+#[test]
+fn a_hash_map_passes_between_entities() {
+    let rig = Rig::start(3);
+    let counts = Value::from_iter((0..20).map(|n| (n.to_string(), n)));
+    let calls = Vec::from_iter((0..20).map(|n| {
+        let args = json!({"to": format!("to {n}"), "counts": counts});
+        fickle(&n.to_string(), &n.to_string(), "relay", args)
+    }));
+    rig.client
+        .insist(&calls)
+        .iter()
+        .for_each(|reply| assert_eq!(reply["result"], counts, "{reply}"));
+}
+
+#[test]
+fn a_call_that_picks_a_new_key_in_each_run_ends() {
+    let rig = Rig::start(3);
+    let calls = Vec::from_iter((0..20).map(|n| fickle(&n.to_string(), "a", "scatter", json!({}))));
+    for reply in rig.client.insist(&calls) {
+        let key = reply["result"][0].as_str().unwrap_or_else(|| panic!("{reply}"));
+        let recalled = rig.client.insist(&[fickle(key, key, "recall", json!({}))]);
+        assert_eq!(recalled[0]["result"], reply["result"][1]);
+    }
+}
+
+/// So a recovery takes no longer for slow functions, or on fewer workers. See journal/bugs/H38.md.
+#[test]
+fn one_worker_recovers_outputs_larger_than_a_record_and_runs_nothing() {
+    let rig = Rig::start(3);
+    let workers = replace_workers(&rig);
+    let args = json!({"runs": rig.path("runs"), "bytes": 9_000_000});
+    let reply = rig.client.insist(&[fickle("fill", "large", "fill", args)]);
+    assert_eq!(reply[0]["outcome"], "committed", "{reply:?}");
+    let length =
+        |id| rig.client.insist(&[fickle(id, "large", "length", json!({}))])[0]["result"].clone();
+    let before = length("before");
+    drop(workers);
+
+    let runs = std::fs::read(rig.path("runs")).unwrap();
+    let _heir = start(&rig, 0, "another mood");
+    assert_eq!(length("after"), before);
+    assert_eq!(std::fs::read(rig.path("runs")).unwrap(), runs);
 }
