@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::unwind;
 use crate::frame::Frame;
 use crate::scratch::Scratch;
-use crate::stored::{digest, is_finite};
+use crate::stored::{is_finite, unordered_digest};
 
 pub(crate) const NOT_FINITE: &str = "JSON has no infinity and no NaN";
 
@@ -32,7 +32,7 @@ pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Bo
     let json = epochwright_engine::text(json).map_err(|error| error.to_string())?;
     let again: Read = serde_json::from_str(json).map_err(|error| error.to_string())?;
     let again = again.borrow();
-    if is_same(value, again) && digest(&value) == digest(&again) {
+    if is_same(value, again) && unordered_digest(&value) == unordered_digest(&again) {
         return Ok(());
     }
     Err("it would be read as another value".into())
