@@ -57,6 +57,8 @@ impl Poison {
 pub fn poison(seed: u64, trace: bool) -> Run {
     let configure = |world: &mut World| {
         world.bad_calls = worker::BadCalls::default();
+        // Its time limits span a dozen views, and no release has replayed every epoch in each view.
+        world.config.settings.first_recorded_epoch = 0;
         world.config.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];
         world.poison.kind.set([Kind::AfterRunning, Kind::BeforeReplying][seed as usize % 2]);
     };
