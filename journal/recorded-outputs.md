@@ -51,6 +51,13 @@ The sale still meets its p99 of 50 ms on the slow disk. The rule can be told in 
 
 That deleted the guard, the vote, the redo logs that workers kept for each other, spills, and the search of every value for hash collections. There is no switch to turn it off.
 
+## Two more things that such functions met
+
+- A call that made a key from the system's clock had no reply after 120 s. Each run lacked the copy of an entity that no earlier run had named. Once a call has stalled four times, the serial lane now runs it twice on the same copies, and aborts it with `not_deterministic` if the keys differ.
+- A `HashMap` that one function passed to another was refused as changed, because the check of its round trip hashed its parts in order. That hash now ignores order, which the type's own `==` judges.
+
+The simulator's runs with poison always record. We first let half of them replay every epoch in every view, which no release has done, and seed 101202 then left a new call unanswered for 30 s while the poison killed ten workers.
+
 ## What is left
 
 - Replay stays for the cuts of earlier releases. Half of the simulator's runs still make such cuts, since a replay also checks that the engine's heuristics change no outcome.

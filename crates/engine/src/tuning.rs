@@ -41,6 +41,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         large_output_bytes: 1 << 20,
         max_stalls_in_sublane: 4,
         max_stalls_on_store: 8,
+        stalls_before_comparing_keys: 4,
         extra_round_epoch: 4,
         extra_rounds: 1,
         round_growth: 8,
@@ -206,6 +207,9 @@ pub(crate) struct Commit {
     /// After this many stalls its rounds wait for large values from the store. Every other call
     /// then waits too, so it is the last resort.
     pub(crate) max_stalls_on_store: u32,
+    /// After this many stalls it aborts if its keys differ between two runs. It has had 64 rounds in
+    /// that epoch, so a random choice among a few hundred entities has nearly always finished.
+    pub(crate) stalls_before_comparing_keys: u32,
     /// A transaction gets extra rounds in this epoch of its life even without stalls, so that few
     /// transactions need more epochs.
     pub(crate) extra_round_epoch: u32,

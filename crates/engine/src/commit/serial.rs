@@ -17,6 +17,7 @@ use super::budget::Budget;
 use super::copies::Copies;
 use super::policy::{self, DeferReason};
 use super::{Attempt, Message, Status};
+use crate::Abort;
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
@@ -147,7 +148,15 @@ impl Serial {
                 self.queue.push(attempt);
                 break;
             }
-            attempt.defer_or_shed(reason, cx);
+            if !attempt.is_suspect
+                && attempt.transaction.history.stalls >= TUNING.commit.stalls_before_comparing_keys
+                && cx.runner.has_unstable_keys(&attempt.transaction, |key| self.copies.read(key))
+            {
+                attempt.status = Status::Finished(Err(unstable_keys()));
+                attempt.footprint = Default::default();
+            } else {
+                attempt.defer_or_shed(reason, cx);
+            }
             self.done.push(attempt);
         }
         let holder = self.queue.first().map(|attempt| attempt.transaction.order);
@@ -285,6 +294,12 @@ impl Serial {
             }
         }
     }
+}
+
+fn unstable_keys() -> Box<Abort> {
+    let message = "each run of this call goes to other entities; make their keys from arguments, \
+                   fields, or the entity's own time and random numbers";
+    Box::new(Abort { code: "not_deterministic".into(), message: message.into() })
 }
 
 fn blocks_on_store(attempt: &Attempt, missing: &MissingInput, cx: &Context) -> bool {

@@ -90,11 +90,14 @@ fn a_hash_map_passes_between_entities() {
 }
 
 #[test]
-fn a_call_that_picks_a_new_key_in_each_run_ends() {
+fn a_call_that_picks_a_new_key_in_each_run_aborts_or_commits_one_run() {
     let rig = Rig::start(3);
     let calls = Vec::from_iter((0..20).map(|n| fickle(&n.to_string(), "a", "scatter", json!({}))));
     for reply in rig.client.insist(&calls) {
-        let key = reply["result"][0].as_str().unwrap_or_else(|| panic!("{reply}"));
+        let Some(key) = reply["result"][0].as_str() else {
+            assert_eq!(reply["error"]["code"], "not_deterministic", "{reply}");
+            continue;
+        };
         let recalled = rig.client.insist(&[fickle(key, key, "recall", json!({}))]);
         assert_eq!(recalled[0]["result"], reply["result"][1]);
     }
