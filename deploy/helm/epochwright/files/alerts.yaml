@@ -132,6 +132,6 @@ groups:
       - alert: EpochwrightNotDeterministic
         expr: >-
           sum by (cluster, function) (epochwright_worker_diverged_total{cluster!=""}) > 0
-        labels: { severity: critical }
+        labels: { severity: warning }
         annotations:
-          summary: "A function gave different results in two runs. Fix it before the next failure."
+          summary: "A function gave different results in two runs, so its calls conflict more often."
