@@ -61,10 +61,10 @@ impl Application for Fickle {
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let hash = xxh3_64_with_seed(invocation.arguments, xxh3_64(invocation.key.as_bytes()));
-        if hash.is_multiple_of(self.one_in) {
-            if xxh3_64_with_seed(&hash.to_le_bytes(), self.view.load(Relaxed)).is_multiple_of(2) {
-                return Err(Stop::abort("fickle", "not in this view"));
-            }
+        if hash.is_multiple_of(self.one_in)
+            && xxh3_64_with_seed(&hash.to_le_bytes(), self.view.load(Relaxed)).is_multiple_of(2)
+        {
+            return Err(Stop::abort("fickle", "not in this view"));
         }
         self.inner.invoke(invocation, scope)
     }
