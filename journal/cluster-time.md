@@ -64,10 +64,10 @@ clocks of most remaining processes jump by the same amount, as they do in a paus
 ## Checks
 
 The simulator checks both directions: a time that moves is right, and a time that stands still was not known. `--full-stops` stops every machine and starts one first, often with a
-wrong clock, and sometimes with coordinators whose monotonic clocks have jumped. 1,500 such seeds passed, and 1,000 of `--additions`. Its network faults do not touch the time in
+wrong clock, and sometimes with coordinators whose monotonic clocks have jumped. 1,500 such seeds passed, 1,000 of `--additions` and 600 mixed ones. Its network faults do not touch the time in
 heartbeats, so only a unit test covers late ones.
 
-Three things were wrong at first:
+Four things were wrong at first:
 
 - A new worker forgot a coordinator's time as soon as that coordinator restarted and answered without one. Two seeds then stood still without need. The worker now keeps it, and uses
   an old answer if it has nothing else.
@@ -75,3 +75,5 @@ Three things were wrong at first:
   no reply has.
 - A test of the engine held the time in every third epoch, for ever, and some timers never finished. A deferred timer that reads the time is shed in a standstill, and starts
   anew. The test's standstills now end, as real ones do.
+- Two of the nine planted bugs were missed in 300 seeds. One needs several workers in a standstill, where the simulator mostly has one, so the engine's test now looks for it. The other
+  needs a small jump back, since a large one now stops the time, so `--additions` looks for it. All nine are found.

@@ -74,4 +74,8 @@ const MUTANTS: &[Mutant] = &[
         bug: "a load leaves out the IDs that expire",
         edits: &[("snapshot/src/load.rs", "restore_expiring_ids(&expiring);", "restore_expiring_ids(&expiring[..0]);")],
     },
+    Mutant {
+        bug: "an epoch's time follows a clock that jumps back",
+        edits: &[("engine/src/step/mod.rs", "stamp.time.max(time)", "time")],
+    },
 ];

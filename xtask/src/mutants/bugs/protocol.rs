@@ -88,8 +88,4 @@ const MUTANTS: &[Mutant] = &[
         bug: "only the last step is sent again on a new link",
         edits: &[("cluster/src/exchange/mod.rs", "Some(frame.step) == previous", "false")],
     },
-    Mutant {
-        bug: "an epoch's time follows a clock that jumps back",
-        edits: &[("engine/src/step/mod.rs", "stamp.time.max(time)", "time")],
-    },
 ];

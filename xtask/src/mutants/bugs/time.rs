@@ -26,8 +26,4 @@ const MUTANTS: &[Mutant] = &[
         bug: "a function gets the time while that stands still",
         edits: &[("engine/src/run/execution/scope.rs", "if self.runner.time_stands_still {", "if false {")],
     },
-    Mutant {
-        bug: "a function that runs only at its entity's owner gets the time while that stands still",
-        edits: &[("engine/src/run/check.rs", "if self.time_stands_still {", "if self.time_stands_still && false {")],
-    },
 ];

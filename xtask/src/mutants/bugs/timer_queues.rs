@@ -1,5 +1,5 @@
-//! Bugs that make timers late. They need more timers than an epoch starts, so the engine's own tests
-//! must find them.
+//! Bugs that need more timers than an epoch starts, or many workers while the time stands still. The
+//! engine's own tests must find them.
 
 use super::{Area, Finder, Mutant};
 
@@ -18,5 +18,9 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a sweep never returns to the timers that it has passed",
         edits: &[("engine/src/epoch/timer_quota.rs", "drop(self.sweeps.remove(&queue))", "{}")],
+    },
+    Mutant {
+        bug: "a function that runs only at its entity's owner gets the time while that stands still",
+        edits: &[("engine/src/run/check.rs", "if self.time_stands_still {", "if self.time_stands_still && false {")],
     },
 ];
