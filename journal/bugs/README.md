@@ -1,6 +1,6 @@
 # Bugs
 
-Independent checks found these bugs in commit 3d6868b, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
+Independent checks found these bugs in commits 3d6868b and cd38d0cb, or while they were being fixed. Each file says how the bug showed, its cause, the fix, the test and the cost.
 A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, and the README then lists what is left as a [known issue](../../README.md#known-issues). A paragraph **Limits** says where a fix ends without breaking a promise.
 
 [What the fixes cost](#what-the-fixes-cost) is at the end. [The exceptions in the documents](exceptions.md) have a page of their own.
@@ -18,24 +18,28 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [L7](L7.md) | An old copy of the log, or another log's files, were believed | fixed |
 | [L8](L8.md) | Commits went on over an emptied store | fixed |
 | [L9](L9.md) | Workers with different stores formed one cluster | fixed |
-| [L10](L10.md) | One broker without its tail cut the other two short | partly fixed |
+| [L10](L10.md) | One broker without its tail cut the other two short | fixed within the fault model |
 | [L11](L11.md) | One bit beside the records emptied all three replicas | fixed |
 | [L12](L12.md) | A damaged log won the comparison | fixed |
-| [L13](L13.md) | One bit in an OSD's write-ahead log lost the newest checkpoint | partly fixed |
+| [L13](L13.md) | One bit in an OSD's write-ahead log lost the newest checkpoint | fixed within the fault model |
 | [L14](L14.md) | The embedded log confirmed records on top of pages that never reached the disk | fixed |
 | [L15](L15.md) | Appends went on in a segment that the next start deleted | fixed |
 | [L16](L16.md) | A late PUT replaced a merged object | fixed |
 | [L17](L17.md) | `backup --keep` destroyed backups | fixed |
-| [L18](L18.md) | One wrong clock deleted fresh events | partly fixed |
+| [L18](L18.md) | One wrong clock deleted fresh events | fixed |
 | [L19](L19.md) | A power cut undid finished commands | fixed |
 | [L20](L20.md) | A changed `default_factory` was accepted | fixed |
 | [L21](L21.md) | The Rust check missed map keys, wrapped members of tuples and partly untagged enums | fixed |
 | [L22](L22.md) | A stored name could pass to another variant or member | fixed |
 | [L23](L23.md) | A pending timer's arguments were misread after an upgrade | fixed |
-| [L24](L24.md) | The Rust check missed some defaults, and all that was beside a type without a schema | partly fixed |
+| [L24](L24.md) | The Rust check missed some defaults, and all that was beside a type without a schema | fixed |
 | [L25](L25.md) | A paused node did not notice an old copy of the embedded log | fixed |
 | [L26](L26.md) | A crash just after a purge of events restarted Kafka's partitions at offset 0 | fixed |
-| [L27](L27.md) | A Rust type without `PartialEq` committed a value that read back as another | partly fixed |
+| [L27](L27.md) | A Rust type without `PartialEq` committed a value that read back as another | fixed |
+| [L28](L28.md) | Topics of events inherited the brokers' size limit | fixed |
+| [L29](L29.md) | Saving a lost object again passed the memory limit | fixed |
+| [L30](L30.md) | An upgrade destroyed pending timers | fixed |
+| [L31](L31.md) | The webhook skipped expired events | fixed |
 
 ## Wrong answers
 
@@ -45,18 +49,18 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W2](W2.md) | Kills from outside aborted a correct call | partly fixed |
 | [W3](W3.md) | Reading a Python field counted as writing it | fixed |
 | [W4](W4.md) | A module of the application's own package was not in its version | fixed |
-| [W5](W5.md) | Edited source ran under the old version | partly fixed |
+| [W5](W5.md) | Edited source ran under the old version | fixed |
 | [W6](W6.md) | A call to a function that the workers lack used up its ID | fixed |
-| [W7](W7.md) | A cursor of another cluster or of a deleted topic skipped events | partly fixed |
+| [W7](W7.md) | A cursor of another cluster or of a deleted topic skipped events | fixed |
 | [W8](W8.md) | A set in the arguments made a repeat look like another call | fixed |
-| [W9](W9.md) | One wrong clock of three moved the time a year ahead | partly fixed |
+| [W9](W9.md) | One wrong clock of three moved the time a year ahead | fixed |
 | [W10](W10.md) | A cancelled timer ran after its type was renamed | fixed |
 | [W11](W11.md) | Going back misread a sorted map's entries | fixed |
 | [W12](W12.md) | An export believed a deposed Kafka leader | fixed |
 | [W13](W13.md) | An export by another version showed dropped entities | fixed |
 | [W14](W14.md) | An aborted call's generator wrote to another key | fixed |
 | [W15](W15.md) | A copy of a default field could not be changed | fixed |
-| [W16](W16.md) | The recursion limit depends on caches | partly fixed |
+| [W16](W16.md) | The recursion limit depends on caches | closed: a final abort with no effect |
 | [W17](W17.md) | A `msgspec.Raw` result could forge another call's reply | fixed |
 | [W18](W18.md) | A Rust caller could ignore two of the runtime's aborts | fixed |
 | [W19](W19.md) | The test kit passed other arguments than a cluster | fixed |
@@ -76,10 +80,20 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [W33](W33.md) | `export` printed values in their binary form | fixed |
 | [W34](W34.md) | The Rust client changed arguments on their way | fixed |
 | [W35](W35.md) | A cache answered for an argument that was only equal | fixed |
-| [W36](W36.md) | Which data files exist is not in a Python version | open |
+| [W36](W36.md) | Which data files exist is not in a Python version | fixed |
 | [W37](W37.md) | Python functions ignored the module's `decimal` context | fixed |
 | [W38](W38.md) | The test kit ran calls that a gateway rejects | fixed |
-| [W39](W39.md) | Purged events came back when Kafka restarted | partly fixed |
+| [W39](W39.md) | Purged events came back when Kafka restarted | fixed |
+| [W40](W40.md) | The order of a `HashMap` stopped a recovery | fixed |
+| [W41](W41.md) | The guard against IO broke a library that loads lazily | fixed |
+| [W42](W42.md) | An integer wrapped around and was committed | fixed |
+| [W43](W43.md) | A flag file split one version | fixed |
+| [W44](W44.md) | One start with a wrong clock left the time a year ahead | fixed |
+| [W45](W45.md) | Declared constraints were ignored | fixed |
+| [W46](W46.md) | A cache kept an aborted call's state | fixed |
+| [W47](W47.md) | Three silent traps in Python | fixed |
+| [W48](W48.md) | `purge` succeeded on a bucket that kept the data | fixed |
+| [W49](W49.md) | An ID could change on its way | fixed |
 
 ## Security
 
@@ -96,6 +110,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [V9](V9.md) | One token's unread rejections got other tokens refused | fixed |
 | [V10](V10.md) | One argument stopped a Python gateway | fixed |
 | [V11](V11.md) | Unknown flags filled a Python node's memory | fixed |
+| [V12](V12.md) | An override made an internal function public | fixed |
 
 ## Halts, hangs and crashes
 
@@ -138,7 +153,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H35](H35.md) | A power cut while a store disk was being replaced stopped the monitors for good | fixed |
 | [H36](H36.md) | A power cut emptied new certificates | fixed |
 | [H37](H37.md) | Long epochs escaped the bound on a replay | fixed |
-| [H38](H38.md) | A gap in the redo logs made a recovery take over 30 s | partly fixed |
+| [H38](H38.md) | A gap in the redo logs made a recovery take over 30 s | fixed |
 | [H39](H39.md) | Calls that kept getting `retry` stalled a whole client | fixed |
 | [H40](H40.md) | Each slow reader on Kafka took 60 MiB of a gateway | fixed |
 | [H41](H41.md) | An `Abort` while a result was decoded hung the Python client | fixed |
@@ -176,9 +191,10 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B15](B15.md) | A flood of a slow function got other functions' calls refused | fixed |
 | [B16](B16.md) | An upload that arrived after a purge stayed until the next checkpoint | fixed |
 | [B17](B17.md) | A memory limit below 256 MiB was neither kept nor refused | fixed |
-| [B18](B18.md) | A signal to the process group of `up` leaves no last checkpoint | open |
+| [B18](B18.md) | A signal to the process group of `up` leaves no last checkpoint | fixed |
 | [B19](B19.md) | `--dir` of a crashed cluster led to another cluster | fixed |
 | [B20](B20.md) | A timer was late while the log did not take its events | open |
+| [B22](B22.md) | Python as teams run it | fixed |
 
 ## Suspicions that had not been confirmed
 
@@ -196,6 +212,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [U10](U10.md) | Commits stop for seconds after the store returns | fixed; one slow run is not explained |
 
 ## What the fixes cost
+
+This is the cost at commit cd38d0cb. The rules that came after it replaced several of these mechanisms, and their costs are in [recorded outputs](../recorded-outputs.md), [declared shapes](../declared-shapes.md), [declarations](../declarations.md) and [dropped events](../dropped-events.md).
 
 | | cost |
 |---|---|
