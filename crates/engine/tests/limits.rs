@@ -442,7 +442,8 @@ fn removed_timers_take_little_room_however_long_their_entitys_key_is() {
     writes.by_partition().for_each(|(id, part)| engine.redo(id, &[part]));
     assert!(engine.next_timer().is_none());
     let changes = engine.checkpoint(saved + 1);
-    let removed = changes.iter().flat_map(|(_, it)| it.iter()).filter(|(_, value)| value.is_none());
+    let removed =
+        changes.iter().flat_map(|(_, it)| it.to_vec()).filter(|(_, value)| value.is_none());
     assert_eq!(removed.filter(|(key, _)| key.len() > KEY_BYTES).count(), COUNT);
 }
 
@@ -591,12 +592,11 @@ fn a_replay_holds_few_of_the_values_that_it_reads() {
     (0..16).for_each(|n| _ = cluster.call(&n.to_string(), "photograph", 3 * MIB));
     let (mut store, mut heirs) = (BTreeMap::new(), engines(2).engines);
     for (id, changes) in cluster.engines.engines.iter_mut().flat_map(|it| it.checkpoint(1)) {
-        let (mut partition, changes) =
-            (Partition::empty(id, Secret::PUBLIC), BTreeMap::from_iter(changes.iter()));
+        let (mut partition, changes) = (Partition::empty(id, Secret::PUBLIC), changes.to_vec());
         for (key, value) in changes.into_iter().filter_map(|(key, value)| Some((key, value?))) {
             match key[0] {
-                FIELD => _ = store.insert(key.to_vec(), Found::new(&key, value)),
-                _ => partition.restore(&key, value).unwrap(),
+                FIELD => _ = store.insert(key.to_vec(), Found::new(&key, &value)),
+                _ => partition.restore(&key, &value).unwrap(),
             }
         }
         heirs[id as usize % 2].install(partition);

@@ -345,9 +345,9 @@ impl Store {
 
     fn checkpoint(&mut self, cluster: &mut Lockstep, epoch: Epoch) {
         for (id, changes) in cluster.engines.iter_mut().flat_map(|e| e.checkpoint(epoch)) {
-            for (key, value) in changes.iter() {
+            for (key, value) in changes.to_vec() {
                 match value {
-                    Some(value) => self.0[id as usize].insert(key.to_vec(), value.to_vec()),
+                    Some(value) => self.0[id as usize].insert(key, value),
                     None => self.0[id as usize].remove(&*key),
                 };
             }

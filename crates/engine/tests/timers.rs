@@ -146,7 +146,7 @@ fn a_replay_runs_the_same_timers_on_other_workers_and_after_a_rollback_or_a_load
         replay(&mut survivors, &epochs[..CHECKPOINT]);
         for (id, changes) in survivors.engines.iter_mut().flat_map(|it| it.checkpoint(4)) {
             let mut partition = Partition::empty(id, Secret::PUBLIC);
-            for (key, value) in BTreeMap::from_iter(changes.iter()) {
+            for (key, value) in changes.to_vec() {
                 value.inspect(|value| partition.restore(&key, value).unwrap());
             }
             successor.engines[0].install(partition);

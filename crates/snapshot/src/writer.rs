@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Changes, Epoch, PartitionId, Secret, SplitKey, WorkerIndex, kind};
+use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex, kind};
 use parking_lot::Mutex;
 
 use crate::manifest::{Contents, Manifest, StackId, Stacks, incarnation};
@@ -146,8 +146,12 @@ impl Writer {
         let previous = self.state.lock().policy.epoch;
         let mut object =
             SegmentWriter::new(name, self.secret, &self.snapshots.tuning, entry_bytes, previous);
-        for ((kind, partition), entries) in by_stack(changes) {
-            entries.into_iter().for_each(|(key, value)| object.push((&key.joined(), value)));
+        // Stacks are ordered by kind first, because compaction reads one kind at a time.
+        let stacks = changes.iter().flat_map(|(partition, changes)| {
+            changes.by_kind().map(|(kind, some)| ((kind, *partition), some))
+        });
+        for ((kind, partition), some) in BTreeMap::from_iter(stacks) {
+            some.for_each_sorted(|key, value| object.push((key, value)));
             object.end_segment(StackId { partition, kind });
         }
         let (mut object, segments) = object.finish();
@@ -172,26 +176,6 @@ impl Writer {
         let tuning = &staged.writer.snapshots.tuning;
         Staged { object: parity::protect(name, object, contents.bytes, tuning), ..staged }
     }
-}
-
-type Change<'a> = (SplitKey<'a>, Option<&'a [u8]>);
-
-/// The newest entry for each key, sorted. Stacks are ordered by kind first, because compaction
-/// reads one kind at a time.
-fn by_stack(changes: &[(PartitionId, Changes)]) -> BTreeMap<(u8, PartitionId), Vec<Change<'_>>> {
-    let mut stacks = BTreeMap::new();
-    for (partition, changes) in changes {
-        let mut entries: Vec<Change> = changes.iter_split().collect();
-        entries.reverse();
-        entries.sort_by(|(a, _), (b, _)| a.compare(b));
-        entries.dedup_by(|(a, _), (b, _)| a.compare(b).is_eq());
-        for stack in entries.chunk_by(|(a, _), (b, _)| a.kind() == b.kind()) {
-            let kind = stack[0].0.kind();
-            let earlier = stacks.insert((kind, *partition), stack.to_vec());
-            assert!(earlier.is_none(), "no partition is listed twice");
-        }
-    }
-    stacks
 }
 
 impl Staged {

@@ -85,14 +85,13 @@ impl Worker {
     }
 
     fn time_loading(&self) {
-        let entries = BTreeMap::from_iter(self.saved.iter().flat_map(Changes::iter));
-        let mut rows = Changes::default();
+        let entries = BTreeMap::from_iter(self.saved.iter().flat_map(Changes::to_vec));
         let entities = entries.into_iter().filter(|(key, _)| key[0] == b'e');
-        let count =
-            entities.filter_map(|(key, value)| value.map(|row| rows.put(&key, row))).count();
+        let rows = Vec::from_iter(entities.filter_map(|(key, row)| Some((key, row?))));
+        let count = rows.len();
         let load = |id| {
             let mut partition = Partition::empty(id, Secret::PUBLIC);
-            rows.iter().for_each(|(key, row)| partition.restore(&key, row.unwrap()).unwrap());
+            rows.iter().for_each(|(key, row)| partition.restore(key, row).unwrap());
             partition.restore_old_ids(&[], 1);
             partition
         };

@@ -138,7 +138,7 @@ fn of_engines() -> [(&'static str, u64); 3] {
             let mut encoded = Vec::new();
             epochwright_engine::append(
                 &mut encoded,
-                &(report.digest, &report.plan, engine.take_writes()),
+                &(report.digest, &report.plan, engine.take_writes().encoded().to_vec()),
             );
             outcomes.update(&encoded);
             report.replies.iter().for_each(|(_, replies)| outcomes.update(replies));

@@ -37,14 +37,9 @@ pub struct Seal {
     checksum: u64,
 }
 
-pub(crate) fn encode(writes: &Writes) -> Bytes {
-    let encoded = Vec::with_capacity(writes.bytes());
-    postcard::to_io(writes, encoded).expect("a vector takes any write").into()
-}
-
-/// Takes bytes that have passed a checksum.
-pub(crate) fn decode(encoded: &[u8]) -> Writes {
-    postcard::from_bytes(encoded).expect("a worker encoded it")
+/// Takes bytes that have passed a checksum. Only the version that wrote an output reads it.
+pub(crate) fn decode(encoded: Bytes) -> Writes {
+    Writes::decode(encoded).expect("this version encoded it")
 }
 
 /// Makes records of at most `record_bytes` from an encoded output.

@@ -1,20 +1,21 @@
 //! What a partition hands to its snapshot.
 
-use std::borrow::Cow;
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde_bytes::Bytes;
 
+use super::patch;
+use super::stream::{Stretch, Write};
 use crate::model::encoding::{append, read_all};
-use crate::model::prefetch::prefetch_end;
-use crate::tuning::TUNING;
+use crate::model::expiry;
+use crate::model::kind::{ENTITY, EXPIRING, REPLY};
 
-/// The writes to one partition since its last checkpoint.
+/// The writes to one partition between two checkpoints.
 ///
-/// To a snapshot a partition is a map from bytes to bytes. Small writes are only appended here, so
-/// that sorting them, and dropping those that were overwritten, happens off the engine's thread.
+/// To a snapshot a partition is a map from bytes to bytes. Nearly all of this is the
+/// [change stream](super::stream), which it shares with the partition. Sorting that, and dropping what
+/// was overwritten, happens off the engine's thread.
 #[derive(Clone, Debug, Default)]
 pub struct Changes {
     /// The cluster's time at the checkpoint. The snapshot may drop the replies that have expired.
@@ -24,187 +25,189 @@ pub struct Changes {
     /// The kinds of which every live entry has been written since they began, so that older entries
     /// are not needed.
     pub whole_kinds: Vec<u8>,
-    /// Keys with their values. No key is empty, so an empty one has [`Removals`] as its value.
-    appended: Vec<u8>,
-    /// What the prefixes of removals would take if each key had its own.
-    omitted_bytes: usize,
+    pub(super) stretch: Arc<Stretch>,
+    pub(super) replies: Vec<bytes::Bytes>,
+    /// Whole keys with their values. They count as later than the stream.
+    added: Vec<u8>,
     /// Large values are shared with the state, not copied.
-    shared: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,
+    pub(super) shared: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,
     shared_bytes: usize,
-    /// Where the writes begin that have not been [copied](Self::copy_recent), and their shared keys.
-    recent_start: usize,
-    recent_shared: Vec<Vec<u8>>,
-}
-
-/// A key in two parts, so that many keys can share the first.
-#[derive(Clone, Copy, Debug)]
-pub struct SplitKey<'a> {
-    pub(crate) prefix: &'a [u8],
-    pub(crate) rest: &'a [u8],
-}
-
-impl<'a> SplitKey<'a> {
-    fn whole(key: &'a [u8]) -> Self {
-        Self { prefix: &[], rest: key }
-    }
-
-    pub fn kind(self) -> u8 {
-        *self.prefix.first().or(self.rest.first()).expect("a key starts with its kind")
-    }
-
-    pub fn joined(self) -> Cow<'a, [u8]> {
-        match self.prefix {
-            [] => self.rest.into(),
-            prefix => [prefix, self.rest].concat().into(),
-        }
-    }
-
-    /// The order of the joined keys.
-    #[inline]
-    pub fn compare(&self, other: &Self) -> Ordering {
-        let length = self.prefix.len();
-        if length > other.prefix.len() {
-            return other.compare(self).reverse();
-        }
-        if other.prefix.is_empty() || std::ptr::eq(self.prefix, other.prefix) {
-            return self.rest.cmp(other.rest);
-        }
-        let (head, middle) = other.prefix.split_at(length);
-        let (own_middle, own_rest) = self.rest.split_at(middle.len().min(self.rest.len()));
-        (self.prefix, own_middle, own_rest).cmp(&(head, middle, other.rest))
-    }
-}
-
-/// The deletion of keys that share a prefix, which it holds only once. That of a sorted map's entries
-/// has their entity's key, which can be long.
-#[derive(Default)]
-pub(crate) struct Removals {
-    /// The prefix, and then the rest of each key.
-    parts: Vec<u8>,
-    omitted_bytes: usize,
-}
-
-impl Removals {
-    /// The prefix must be the same each time.
-    pub(crate) fn push(&mut self, SplitKey { prefix, rest }: SplitKey) {
-        match self.parts.is_empty() {
-            true => append(&mut self.parts, &Bytes::new(prefix)),
-            false => self.omitted_bytes += prefix.len(),
-        }
-        append(&mut self.parts, &Bytes::new(rest));
-    }
-}
-
-/// Reads what [`Changes::copy_recent`] wrote.
-pub(crate) fn read_changes(bytes: &[u8]) -> impl Iterator<Item = (SplitKey<'_>, Option<&[u8]>)> {
-    let (mut records, mut prefix, mut removed) = (read_all(bytes), &[][..], read_all(&[]));
-    std::iter::from_fn(move || {
-        loop {
-            if let Some(rest) = removed.next() {
-                return Some((SplitKey { prefix, rest }, None));
-            }
-            let record: (&[u8], _) = records.next()?;
-            match record {
-                ([], Some(parts)) => {
-                    removed = read_all(parts);
-                    prefix = removed.next().expect("removals begin with their prefix");
-                }
-                (key, value) => return Some((SplitKey::whole(key), value)),
-            }
-        }
-    })
 }
 
 impl Changes {
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.append(key, Some(value));
+        append(&mut self.added, &(Bytes::new(key), Some(Bytes::new(value))));
     }
 
     /// As [`put`](Self::put), for a key that is `kind` followed by `rest`.
     pub(crate) fn put_kind(&mut self, kind: u8, rest: &[u8], value: &[u8]) {
-        append(&mut self.appended, &(1 + rest.len(), kind));
-        self.appended.extend_from_slice(rest);
-        append(&mut self.appended, &Some(Bytes::new(value)));
+        append(&mut self.added, &(1 + rest.len(), kind));
+        self.added.extend_from_slice(rest);
+        append(&mut self.added, &Some(Bytes::new(value)));
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.append(key, None);
-    }
-
-    pub(crate) fn delete_all(&mut self, removals: Removals) {
-        if !removals.parts.is_empty() {
-            self.append(&[], Some(&removals.parts));
-            self.omitted_bytes += removals.omitted_bytes;
-        }
+        append(&mut self.added, &(Bytes::new(key), None::<&Bytes>));
     }
 
     /// Sets or deletes a large value. A key is written either this way or the other, never both.
     pub fn share(&mut self, key: Vec<u8>, value: Option<Arc<[u8]>>) {
-        self.recent_shared.push(key.clone());
         self.shared_bytes += value.as_ref().map_or(0, |value| value.len());
         self.shared_bytes -= self.shared.insert(key, value).flatten().map_or(0, |old| old.len());
     }
 
-    pub(crate) fn prefetch_end(&self) {
-        prefetch_end(&self.appended);
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.appended.is_empty() && self.shared.is_empty()
+        self.bytes() == 0 && self.shared.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
-        self.small_bytes() + self.shared_bytes
+        let replies: usize = self.replies.iter().map(bytes::Bytes::len).sum();
+        self.stretch.bytes() + replies + self.added.len() + self.shared_bytes
     }
 
-    /// Without the large values, which the state holds too.
-    pub(crate) fn small_bytes(&self) -> usize {
-        self.appended.len() + self.omitted_bytes / TUNING.state.omitted_prefix_divisor
+    /// The memory that it does not share with its partition.
+    pub(super) fn own_bytes(&self) -> usize {
+        self.added.len()
     }
 
-    /// Keys with their new values, or `None` if deleted. Of two with one key, the later counts.
-    pub fn iter_split(&self) -> impl Iterator<Item = (SplitKey<'_>, Option<&[u8]>)> {
-        let shared =
-            self.shared.iter().map(|(key, value)| (SplitKey::whole(key), value.as_deref()));
-        read_changes(&self.appended).chain(shared)
+    /// The [kinds](crate::kind) that were written, in ascending order.
+    pub fn by_kind(&self) -> impl Iterator<Item = (u8, ChangesOfKind<'_>)> {
+        let mut kinds: [Vec<_>; 256] = std::array::from_fn(|_| Vec::new());
+        self.writes().for_each(|write| kinds[usize::from(write.0.prefix[0])].push(write));
+        let kinds = (0..=u8::MAX).zip(kinds).filter(|(_, writes)| !writes.is_empty());
+        kinds.map(|(kind, writes)| (kind, ChangesOfKind(writes)))
     }
 
-    /// The same with whole keys, for tests.
-    pub fn iter(&self) -> impl Iterator<Item = (Cow<'_, [u8]>, Option<&[u8]>)> {
-        self.iter_split().map(|(key, value)| (key.joined(), value))
+    /// Copies of the keys with their last values, in order, for tests.
+    pub fn to_vec(&self) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        let mut all = Vec::new();
+        for (_, some) in self.by_kind() {
+            some.for_each_sorted(|key, value| all.push((key.to_vec(), value.map(<[u8]>::to_vec))));
+        }
+        all
     }
 
-    /// The small writes that have not been [copied](Self::copy_recent).
-    pub(crate) fn recent_bytes(&self) -> usize {
-        self.appended.len() - self.recent_start
+    /// Of two with one key, the later counts.
+    fn writes(&self) -> impl Iterator<Item = (SplitKey<'_>, Value<'_>)> {
+        let streamed = self.stretch.writes().map(|write| match write {
+            Write::Row { key, old, patch } => {
+                (SplitKey { prefix: &[ENTITY], rest: key }, Value::Patched { old, patch })
+            }
+            Write::Entry { map, key, value } => {
+                (SplitKey { prefix: map, rest: key }, Value::Whole(value))
+            }
+        });
+        let replies = self.replies.iter().flat_map(|some| read_all(some)).map(|(id, reply)| {
+            let prefix = if expiry::reply_kind(id) == REPLY { &[REPLY] } else { &[EXPIRING] };
+            (SplitKey { prefix, rest: id }, Value::Whole(Some(reply)))
+        });
+        let shared = self.shared.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        let whole = read_all(&self.added).chain(shared).map(|(key, value)| {
+            let (prefix, rest) = key.split_at(1);
+            (SplitKey { prefix, rest }, Value::Whole(value))
+        });
+        streamed.chain(replies).chain(whole)
     }
+}
 
-    /// Adds the writes since the last call to `out`, for [`read_changes`].
-    pub(crate) fn copy_recent(&mut self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.appended[self.recent_start..]);
-        self.recent_start = self.appended.len();
-        for key in self.recent_shared.drain(..) {
-            append(out, &(Bytes::new(&key), self.shared[&key].as_deref().map(Bytes::new)));
+/// The changes to the keys that begin with one byte, oldest first.
+pub struct ChangesOfKind<'a>(Vec<(SplitKey<'a>, Value<'a>)>);
+
+impl ChangesOfKind<'_> {
+    /// Gives `take` each key once, in ascending order, with its last value or `None` if it was deleted.
+    pub fn for_each_sorted(self, mut take: impl FnMut(&[u8], Option<&[u8]>)) {
+        let mut order = Vec::from_iter((0..self.0.len()).map(|at| (0, at)));
+        self.sort(&mut order);
+        let (mut key, mut row) = (Vec::new(), Vec::new());
+        for (_, at) in order.into_iter().filter(|(_, at)| *at != OVERWRITTEN) {
+            let (SplitKey { prefix, rest }, value) = self.0[at];
+            prefix.clone_into(&mut key);
+            key.extend_from_slice(rest);
+            match value {
+                Value::Whole(value) => take(&key, value),
+                Value::Patched { old, patch } => {
+                    row.clear();
+                    patch::apply(old, patch, |bytes| row.extend_from_slice(bytes));
+                    take(&key, (!row.is_empty()).then_some(&row));
+                }
+            }
         }
     }
 
-    pub(crate) fn forget_recent(&mut self) {
-        (self.recent_start, self.recent_shared) = (self.appended.len(), Vec::new());
+    /// Sorts the places of writes by their keys, a [digit](SplitKey::digit) at a time. Keys often share
+    /// long beginnings, which comparing them whole would read again and again.
+    fn sort(&self, order: &mut [(u64, usize)]) {
+        let mut unsorted = vec![(order, 0)];
+        while let Some((order, depth)) = unsorted.pop() {
+            let first = self.0[order[0].1].0.prefix;
+            let shares_prefix = |(_, at): &(_, usize)| self.0[*at].0.prefix == first;
+            let skips = depth < first.len() && order.iter().all(shares_prefix);
+            let depth = if skips { first.len() } else { depth };
+            order.iter_mut().for_each(|(digit, at)| *digit = self.0[*at].0.digit(depth));
+            order.sort_unstable_by_key(|(digit, _)| *digit);
+            for tied in order.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied.len() > 1) {
+                if usize::from(tied[0].0 as u8) > DIGIT_BYTES {
+                    unsorted.push((tied, depth + DIGIT_BYTES));
+                } else {
+                    let last = *tied.iter().max().expect("it has two");
+                    tied.fill((0, OVERWRITTEN));
+                    tied[0] = last;
+                }
+            }
+        }
     }
+}
 
-    fn append(&mut self, key: &[u8], value: Option<&[u8]>) {
-        append(&mut self.appended, &(Bytes::new(key), value.map(Bytes::new)));
+const OVERWRITTEN: usize = usize::MAX;
+const DIGIT_BYTES: usize = 7;
+
+#[derive(Clone, Copy)]
+enum Value<'a> {
+    Whole(Option<&'a [u8]>),
+    Patched { old: &'a [u8], patch: &'a [u8] },
+}
+
+/// A key in two parts, so that many keys can share the first. That of a sorted map's entries has their
+/// entity's key, which can be long.
+#[derive(Clone, Copy, Debug)]
+struct SplitKey<'a> {
+    prefix: &'a [u8],
+    rest: &'a [u8],
+}
+
+impl SplitKey<'_> {
+    /// The next [`DIGIT_BYTES`] from `depth` on, padded with zeros, and then how many of eight there were.
+    /// Keys that agree before `depth` have the order of these numbers, if those differ.
+    #[inline]
+    fn digit(self, depth: usize) -> u64 {
+        let rest = &self.rest[depth.saturating_sub(self.prefix.len())..];
+        let prefix = self.prefix.get(depth..).unwrap_or_default();
+        let first = if prefix.is_empty() { rest } else { prefix };
+        if let Some(bytes) = first.first_chunk() {
+            return u64::from_be_bytes(*bytes) & !0xff | 8;
+        }
+        let bytes = prefix.iter().chain(rest).zip((1..=DIGIT_BYTES).rev());
+        let length = (prefix.len() + rest.len()).min(8) as u64;
+        bytes.fold(length, |digit, (byte, place)| digit | u64::from(*byte) << (8 * place))
     }
 }
 
 #[test]
-fn split_keys_have_the_order_of_whole_ones() {
-    let keys: [&[u8]; 7] = [b"a", b"aa", b"aab", b"ab", b"aba", b"b", b"baa"];
-    let splits = |key: &'static [u8]| {
-        (0..=key.len()).map(|at| key.split_at(at)).map(|(prefix, rest)| SplitKey { prefix, rest })
+fn each_key_comes_once_in_order_with_its_last_value() {
+    let rng = &mut crate::testing::SeededRng(1);
+    let mut bytes = |most| {
+        Vec::from_iter((0..rng.below(most)).map(|_| [0, 0, 0, 0, 0, 1, 255][rng.below(7) as usize]))
     };
-    for (a, b) in itertools::iproduct!(keys.map(splits).into_iter().flatten(), keys) {
-        splits(b)
-            .for_each(|b| assert_eq!(a.compare(&b), a.joined().cmp(&b.joined()), "{a:?} {b:?}"));
+    let (mut changes, mut stretch, mut model) = <(Changes, Stretch, BTreeMap<_, _>)>::default();
+    for _ in 0..20_000 {
+        let (map, key, value) = ([&b"m"[..], &bytes(12)].concat(), bytes(20), bytes(9));
+        stretch.push_map(&map)(&key, Some(&value));
+        model.insert([map, key].concat(), Some(value));
     }
+    changes.stretch = stretch.into();
+    for key in (0..500).map(|_| [&b"m"[..], &bytes(20)].concat()) {
+        changes.delete(&key);
+        model.insert(key, None);
+    }
+    assert_eq!(changes.to_vec(), Vec::from_iter(model));
 }

@@ -69,6 +69,20 @@ impl Entities {
         }
     }
 
+    /// The same, into a row whose memory is used again.
+    pub(super) fn read_into(&self, key: &EntityKey, row: &mut Row) {
+        let small;
+        (small, row.large) = match self.page(key.hash()).get(key.hash(), key.bytes()) {
+            Some(fields) if record_form::has_entries(fields) => {
+                return *row = record_form::decode(fields);
+            }
+            Some(small) => (small, None),
+            None => self.overflow.fields(key).unwrap_or_default(),
+        };
+        row.small.clear();
+        row.small.extend_from_slice(small);
+    }
+
     /// The entities with this hash, in order of key. There are almost never two.
     pub(super) fn with_hash(&self, hash: u64) -> SmallVec<[(EntityKey, Row); 1]> {
         let mut found = SmallVec::<[_; 1]>::new();
@@ -81,21 +95,18 @@ impl Entities {
         found
     }
 
-    /// Returns false if the entity is known to have been written before in `generation`. A packed
-    /// record does not store that.
-    pub(super) fn write(&mut self, key: &EntityKey, row: &Row, generation: u32) -> bool {
+    pub(super) fn write(&mut self, key: &EntityKey, row: &Row) {
         let (hash, at) = (key.hash(), page_for(key.hash(), self.pages.len()));
         let page = &mut self.pages[at];
         self.packed_bytes -= page.records().live_bytes();
         let fields = record_form::encode(row);
         let record = fields.as_deref().and_then(|fields| Record::new(key.bytes(), fields));
-        let first = if record.is_some_and(|record| page.put(&self.secret, hash, record)) {
+        if record.is_some_and(|record| page.put(&self.secret, hash, record)) {
             self.overflow.remove(key);
-            true
         } else {
             page.remove(&self.secret, hash, key.bytes());
-            self.overflow.write(key, row, generation)
-        };
+            self.overflow.write(key, row);
+        }
         self.packed_bytes += page.records().live_bytes();
         if self.packed_bytes > self.pages.len() * TUNING.state.page_bytes {
             self.split();
@@ -104,15 +115,14 @@ impl Entities {
         {
             self.merge();
         }
-        first
     }
 
-    /// Removes an entity if it is the last record of its page, so that it leaves no gap.
+    /// Removes an entity if it is only small fields and the last record of its page, so that it leaves no gap.
     /// It merges no pages, since that would change which one is last.
     pub(super) fn remove_if_last(&mut self, key: &EntityKey) {
         let at = page_for(key.hash(), self.pages.len());
         let page = &mut self.pages[at];
-        if page.ends_with(key.hash(), key.bytes()) {
+        if page.last(key.hash(), key.bytes()).is_some_and(|it| !record_form::has_entries(it)) {
             self.packed_bytes -= page.records().live_bytes();
             page.remove(&self.secret, key.hash(), key.bytes());
             self.packed_bytes += page.records().live_bytes();
@@ -124,7 +134,7 @@ impl Entities {
         let is_plain = !small.is_empty() && !record_form::has_entries(small);
         match Record::new(key, small).filter(|_| self.packed_bytes == 0 && is_plain) {
             Some(record) => _ = self.unindexed.push(record),
-            None => _ = self.write(&self.key(key), &Row::of_small(small), 0),
+            None => self.write(&self.key(key), &Row::of_small(small)),
         }
     }
 
@@ -143,7 +153,7 @@ impl Entities {
         if let Some((key, field, entries)) = self.loading_map.take() {
             let mut row = self.read(&key);
             row.edit_maps(|maps| maps.replace(field, entries.finish()));
-            self.write(&key, &row, 0);
+            self.write(&key, &row);
         }
     }
 
@@ -164,7 +174,7 @@ impl Entities {
                 hashes.push(hash);
             } else {
                 let (key, row) = (self.key(record.key), Row::of_small(record.small));
-                self.overflow.write(&key, &row, 0);
+                self.overflow.write(&key, &row);
             }
         });
         self.packed_bytes = dealt.iter().map(|(records, _)| records.live_bytes()).sum();
@@ -268,7 +278,7 @@ mod tests {
         model.iter().for_each(|(key, row)| entities.load(key, &row.small));
         entities.index_loaded();
         for (key, row) in model.iter().filter(|(_, row)| row.large.is_some()) {
-            entities.write(&entities.key(key), row, 0);
+            entities.write(&entities.key(key), row);
         }
         entities
     }
@@ -289,7 +299,7 @@ mod tests {
             if step % 3 == 0 {
                 entities.remove_if_last(&key);
             }
-            entities.write(&key, &row, 0);
+            entities.write(&key, &row);
             if step % 50_000 == 0 {
                 assert_holds(&entities, &model);
                 entities = loaded(&model);
@@ -305,7 +315,7 @@ mod tests {
             (0..20_000).map(|n| EntityKey::new(&Secret::PUBLIC, [1; 4], n.to_string())),
         );
         let mut entities = Entities::new(0, Secret::PUBLIC);
-        keys.iter().for_each(|key| _ = entities.write(key, &Row::of_small(&[7; 30]), 0));
+        keys.iter().for_each(|key| entities.write(key, &Row::of_small(&[7; 30])));
         keys[100..].iter().rev().for_each(|key| entities.remove_if_last(key));
         let kept = keys[..100].iter().map(|key| (key.bytes().to_vec(), Row::of_small(&[7; 30])));
         assert_holds(&entities, &kept.collect());
@@ -316,10 +326,10 @@ mod tests {
     fn pages_are_merged_as_entities_are_deleted() {
         let key = |n: u32| EntityKey::new(&Secret::PUBLIC, [1; 4], n.to_string());
         let (mut entities, row) = (Entities::new(0, Secret::PUBLIC), Row::of_small(&[7; 100]));
-        (0..30_000).for_each(|n| _ = entities.write(&key(n), &row, 0));
+        (0..30_000).for_each(|n| entities.write(&key(n), &row));
         assert!(entities.pages.len() > 20);
         for n in (0..30_000).filter(|n| n % 100 != 0) {
-            entities.write(&key(n), &Row::default(), 0);
+            entities.write(&key(n), &Row::default());
         }
         assert_eq!(entities.pages.len(), 1);
         let kept = (0..300).map(|n| (key(n * 100).bytes().to_vec(), row.clone()));
@@ -332,7 +342,7 @@ mod tests {
         let (mut entities, mut model) = (Entities::new(0, Secret::PUBLIC), BTreeMap::new());
         for key in keys.filter(|key| key.hash() % 64 == 0).take(20_000) {
             let row = Row::of_small(&[7; 240]);
-            entities.write(&key, &row, 0);
+            entities.write(&key, &row);
             model.insert(key.bytes().to_vec(), row);
         }
         assert!(entities.overflow.live_bytes() > 0);

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
-use serde_bytes::Bytes as ByteSlice;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::stream::Record;
 use crate::model::encoding::append;
 use crate::model::kind::OUTBOX;
 use crate::{Changes, Epoch, EventChunk, Malformed, PartitionId, Topic, Unpublished};
@@ -57,7 +57,7 @@ impl EventOutbox {
         while self.chunks.contains_key(&id) {
             id.part += 1;
         }
-        append(&mut self.recent, &(ByteSlice::new(&id.encode()), Some(ByteSlice::new(&bytes))));
+        append(&mut self.recent, &Record::Events(&id.encode(), &bytes));
         self.set(id, Some(bytes));
     }
 
@@ -97,8 +97,7 @@ impl EventOutbox {
     }
 
     /// Adds the difference from the last checkpoint's outbox to `changes`.
-    pub(crate) fn checkpoint(&mut self, before: &Self, changes: &mut Changes) {
-        self.recent = Vec::new();
+    pub(crate) fn checkpoint(&self, before: &Self, changes: &mut Changes) {
         for id in before.chunks.keys().filter(|id| !self.chunks.contains_key(id)) {
             changes.delete(&id.encode());
         }
@@ -107,13 +106,9 @@ impl EventOutbox {
         }
     }
 
-    pub(crate) fn recent_bytes(&self) -> usize {
-        self.recent.len()
-    }
-
-    /// Adds the changes since the last call or checkpoint to an epoch's output.
-    pub(crate) fn copy_recent(&mut self, out: &mut Vec<u8>) {
-        out.extend(std::mem::take(&mut self.recent));
+    /// The records of the chunks that were added since the last call.
+    pub(crate) fn take_recent(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.recent)
     }
 
     /// A hash of the contents, which is zero for none.

@@ -1,9 +1,9 @@
 //! What a worker owns between epochs: for each partition its entities, the replies to its request
 //! IDs, and its transactions that are deferred to the next epoch.
 //!
-//! Entities and replies are written only when an epoch closes. Each write is also recorded twice:
-//! as a change for the next checkpoint, and as an undo entry, so that a surviving worker can return
-//! to an earlier checkpoint without loading it.
+//! Entities and replies are written only when an epoch closes. Each write also joins the partition's
+//! change [stream], beside its before-image. So a surviving worker can return to an earlier checkpoint
+//! without loading it.
 //!
 //! Replies beyond a budget are evicted, once they are in an announced checkpoint. Three bytes of
 //! every ID's hash stay in memory, which is enough to know that a call is new, or that the store
@@ -18,15 +18,16 @@ mod ids;
 mod overflow;
 mod packed_page;
 mod partition;
+mod patch;
 mod record_form;
 mod records;
 mod remainders;
 mod replies;
+pub(crate) mod stream;
 mod table;
 mod timer_index;
 mod values;
 mod work;
-pub(crate) mod writes;
 
 pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
@@ -130,7 +131,6 @@ impl State {
             let partition = self.partition(hash);
             partition.ids.prefetch_header(ids::shorten(hash));
             partition.replies.prefetch(hash);
-            partition.changes.prefetch_end();
         }
     }
 
@@ -145,7 +145,7 @@ impl State {
             some.extend(changed.by_ref().take(TUNING.state.prefetch_batch));
             let wanted = some.iter().map(|(key, ..)| {
                 let partition = self.partition(key.hash());
-                partition.prefetch_logs();
+                partition.stretch.prefetch_end();
                 (&partition.entities, key.hash())
             });
             entities::warm(wanted, true);

@@ -11,8 +11,6 @@ use crate::model::row::{LargeFields, Row};
 /// Half a cache line.
 struct Entity {
     hash: u32,
-    /// When it was last written: see [`Overflow::write`].
-    generation: u32,
     /// The key's length in two bytes, the key, and the small fields.
     bytes: Box<[u8]>,
     large: Option<Arc<LargeFields>>,
@@ -86,6 +84,11 @@ impl Overflow {
         self.find(key).map(|at| self.table[at].row())
     }
 
+    /// The same without copying the small fields.
+    pub(super) fn fields(&self, key: &EntityKey) -> Option<(&[u8], Option<Arc<LargeFields>>)> {
+        self.find(key).map(|at| (self.table[at].parts().1, self.table[at].large.clone()))
+    }
+
     /// Visits the key and row of every entity with this hash, and perhaps of some others.
     pub(super) fn visit_hash(&self, hash: u64, mut visit: impl FnMut(&[u8], Row)) {
         self.table.find(hash as u32, |entity| {
@@ -103,11 +106,9 @@ impl Overflow {
         self.table.find(hash as u32, |_| true).map(|at| &*self.table[at].bytes)
     }
 
-    /// Returns whether this is the entity's first write in `generation`, as far as it knows.
-    pub(super) fn write(&mut self, key: &EntityKey, row: &Row, generation: u32) -> bool {
+    pub(super) fn write(&mut self, key: &EntityKey, row: &Row) {
         if *row == Row::default() {
-            self.remove(key);
-            return true;
+            return self.remove(key);
         }
         self.small_bytes += key.bytes().len() + row.small.len();
         let length = (key.bytes().len() as u16).to_le_bytes();
@@ -115,8 +116,8 @@ impl Overflow {
         let Some(at) = self.find(key) else {
             let (hash, mut large) = (key.hash() as u32, None);
             self.large.replace(&mut large, &row.large);
-            self.table.insert(Entity { hash, generation, bytes: pack(), large });
-            return true;
+            self.table.insert(Entity { hash, bytes: pack(), large });
+            return;
         };
         let entity = &mut self.table[at];
         self.small_bytes -= entity.small_bytes();
@@ -125,7 +126,6 @@ impl Overflow {
             _ => entity.bytes = pack(),
         }
         self.large.replace(&mut entity.large, &row.large);
-        std::mem::replace(&mut entity.generation, generation) != generation
     }
 
     pub(super) fn remove(&mut self, key: &EntityKey) {

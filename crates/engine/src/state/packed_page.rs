@@ -135,8 +135,10 @@ impl PackedPage {
         }
     }
 
-    pub(super) fn ends_with(&self, hash: u64, key: &[u8]) -> bool {
-        self.find(hash, key).is_ok_and(|(_, place)| self.records.is_last(place))
+    /// As [`get`](Self::get), but only if no record follows.
+    pub(super) fn last(&self, hash: u64, key: &[u8]) -> Option<&[u8]> {
+        let (_, place) = self.find(hash, key).ok()?;
+        self.records.is_last(place).then(|| self.records.get(place).small)
     }
 
     fn find(&self, hash: u64, key: &[u8]) -> Result<(usize, Place), usize> {

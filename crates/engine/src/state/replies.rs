@@ -3,6 +3,9 @@
 //! Replies are never changed, so they are appended to a queue of chunks, and to the newest of a
 //! queue of indexes. Eviction drops the oldest of both without reading them. A search has to try
 //! every index, but it is made only for an ID that [has been seen before](super::ids).
+//!
+//! The chunks are also the replies' share of the [change stream](super::stream). An epoch's writes copy
+//! from them, and a snapshot shares them.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -31,9 +34,48 @@ pub(super) struct Mark {
 struct Chunk {
     start: Mark,
     /// Each an ID and its reply.
-    entries: Vec<u8>,
+    entries: Entries,
     /// When the first of them expires.
     expiry: Option<Second>,
+}
+
+enum Entries {
+    Open(Vec<u8>),
+    /// A snapshot may be reading them.
+    Shared(bytes::Bytes),
+}
+
+impl Entries {
+    fn open(&mut self) -> &mut Vec<u8> {
+        match self {
+            Self::Open(entries) => entries,
+            Self::Shared(entries) => {
+                *self = Self::Open(std::mem::take(entries).into());
+                self.open()
+            }
+        }
+    }
+
+    fn share(&mut self) -> bytes::Bytes {
+        match self {
+            Self::Shared(entries) => entries.clone(),
+            Self::Open(entries) => {
+                *self = Self::Shared(std::mem::take(entries).into());
+                self.share()
+            }
+        }
+    }
+}
+
+impl std::ops::Deref for Entries {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Open(entries) => entries,
+            Self::Shared(entries) => entries,
+        }
+    }
 }
 
 struct Index {
@@ -71,6 +113,8 @@ pub(super) struct Replies {
     /// Those before it have been evicted, though the first chunk and index may still have some.
     start: Mark,
     end: Mark,
+    /// The bytes before this position are in some epoch's writes.
+    taken: usize,
 }
 
 impl Replies {
@@ -123,13 +167,38 @@ impl Replies {
         }
         let chunk = self.chunks.back_mut().expect("it was just made sure of");
         chunk.expiry = chunk.expiry.into_iter().chain(expiry::of(id)).min();
-        append(&mut chunk.entries, &(Bytes::new(id), Bytes::new(reply)));
+        append(chunk.entries.open(), &(Bytes::new(id), Bytes::new(reply)));
         self.end =
             Mark { bytes: chunk.start.bytes + chunk.entries.len(), replies: start.replies + 1 };
     }
 
     pub(super) fn end(&self) -> Mark {
         self.end
+    }
+
+    pub(super) fn bytes_after(&self, mark: Mark) -> usize {
+        self.end.bytes - mark.bytes
+    }
+
+    /// The length of the replies since the last call, and their bytes.
+    pub(super) fn take_recent(&mut self) -> (usize, impl Iterator<Item = &[u8]>) {
+        let start = std::mem::replace(&mut self.taken, self.end.bytes);
+        let recent = (start < self.end.bytes).then(|| self.bytes_from(start));
+        (self.end.bytes - start, recent.into_iter().flatten())
+    }
+
+    /// The replies after `mark`. Only those in the last chunk are copied, since that is still filling.
+    pub(super) fn share_after(&mut self, mark: Mark) -> Vec<bytes::Bytes> {
+        let chunks = self.chunks.iter_mut().rev().enumerate().map_while(|(age, chunk)| {
+            let start = mark.bytes.saturating_sub(chunk.start.bytes);
+            (chunk.start.bytes + chunk.entries.len() > mark.bytes).then(|| match age {
+                0 => bytes::Bytes::copy_from_slice(&chunk.entries[start..]),
+                _ => chunk.entries.share().slice(start..),
+            })
+        });
+        let mut shared = Vec::from_iter(chunks);
+        shared.reverse();
+        shared
     }
 
     /// Each ID and reply that has not been evicted.
@@ -156,9 +225,9 @@ impl Replies {
         }
         while self.chunks.pop_back_if(|chunk| chunk.start >= mark).is_some() {}
         if let Some(chunk) = self.chunks.back_mut() {
-            chunk.entries.truncate(mark.bytes - chunk.start.bytes);
+            chunk.entries.open().truncate(mark.bytes - chunk.start.bytes);
         }
-        self.end = mark;
+        (self.end, self.taken) = (mark, mark.bytes);
         hashes
     }
 
@@ -200,18 +269,26 @@ impl Replies {
         let is_sparse =
             |chunk: &&mut Chunk| chunk.entries.len() < TUNING.replies.chunk_bytes * 3 / 4;
         if let Some(chunk) = self.chunks.back_mut().filter(is_sparse) {
-            chunk.entries.shrink_to_fit();
+            chunk.entries.open().shrink_to_fit();
         }
-        let entries = Vec::with_capacity(capacity);
+        let entries = Entries::Open(Vec::with_capacity(capacity));
         self.chunks.push_back(Chunk { start: self.end, entries, expiry: None });
     }
 
     /// Each ID and reply, from the one at `position` on.
     fn entries(&self, position: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let after = self.chunks.partition_point(|chunk| chunk.start.bytes <= position);
-        self.chunks.range(after.saturating_sub(1)..).flat_map(move |chunk| {
-            read_all(&chunk.entries[position.saturating_sub(chunk.start.bytes)..])
-        })
+        self.bytes_from(position).flat_map(read_all)
+    }
+
+    fn bytes_from(&self, position: usize) -> impl Iterator<Item = &[u8]> {
+        let is_before = |chunk: &Chunk| chunk.start.bytes <= position;
+        // Each epoch asks for its own replies, which are usually in the last chunk.
+        let after = match self.chunks.back().is_some_and(is_before) {
+            true => self.chunks.len(),
+            false => self.chunks.partition_point(is_before),
+        };
+        (self.chunks.range(after.saturating_sub(1)..))
+            .map(move |chunk| &chunk.entries[position.saturating_sub(chunk.start.bytes)..])
     }
 }
 

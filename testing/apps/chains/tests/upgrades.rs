@@ -476,7 +476,7 @@ fn the_timers_of_a_dropped_type_call_nothing() {
         input.stamp.time = 10_000_000;
         (0..3).for_each(|_| drop(engines.run(&input)));
         let changes = engines.engines[0].checkpoint(engines.epoch);
-        changes.into_iter().any(|(_, it)| it.iter().any(|(key, _)| key.ends_with(b"bo")))
+        changes.into_iter().any(|(_, it)| it.to_vec().iter().any(|(key, _)| key.ends_with(b"bo")))
     };
     assert!(is_charged_by(timer_version!(Trial() calls Wallet)));
     assert!(!is_charged_by(timer_version!(Trial() calls Wallet).dropped(["trial"])));
@@ -833,9 +833,9 @@ impl Cluster {
 
     fn save(&mut self) {
         for (_, changes) in self.engines.engines[0].checkpoint(self.engines.epoch) {
-            for (key, value) in changes.iter() {
+            for (key, value) in changes.to_vec() {
                 match value {
-                    Some(value) => self.stored.insert(key.into(), value.into()),
+                    Some(value) => self.stored.insert(key, value),
                     None => self.stored.remove(&*key),
                 };
             }

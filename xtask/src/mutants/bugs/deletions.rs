@@ -20,7 +20,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a checkpoint has no tombstone for a deleted entity",
-        edits: &[("engine/src/state/partition/entries.rs", "self.changes.delete(&[&[ENTITY], key.bytes()].concat())", "{}")],
+        edits: &[("engine/src/state/changes.rs", "take(&key, (!row.is_empty()).then_some(&row));", "if !row.is_empty() { take(&key, Some(&row)) }")],
     },
     Mutant {
         bug: "a merge counts as clean though older segments lie below it",

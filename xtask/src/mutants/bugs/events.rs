@@ -82,7 +82,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an output leaves out the outbox",
-        edits: &[("engine/src/state/partition/redo.rs", "self.event_outbox.copy_recent(out);", "")],
+        edits: &[("engine/src/state/partition/redo.rs", "passing = self.event_outbox.take_recent();", "passing = Vec::new();")],
     },
     Mutant {
         bug: "a rollback leaves the outbox as it is",

@@ -48,15 +48,15 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a checkpoint and an output miss removed entries",
-        edits: &[("engine/src/state/partition/maps.rs", "self.changes.delete_all(removals);", "")],
+        edits: &[("engine/src/state/partition/maps.rs", "push_entry(change.key, change.new);", "push_entry(change.key, change.new.or(change.old));")],
     },
     Mutant {
         bug: "a rollback undoes the writes of entries oldest first",
-        edits: &[("engine/src/state/partition/undo.rs", "Vec::from_iter(entries).into_iter().rev()", "Vec::from_iter(entries)")],
+        edits: &[("engine/src/state/partition/undo.rs", "entries.into_iter().rev()", "entries")],
     },
     Mutant {
         bug: "a rollback of an entity's fields drops its maps",
-        edits: &[("engine/src/state/partition/undo.rs", "&row.with_maps(now.maps())", "&row")],
+        edits: &[("engine/src/state/partition/undo.rs", "row.small.clear();", "row.small.clear(); row.edit_maps(|maps| *maps = Default::default());")],
     },
     Mutant {
         bug: "redone entries do not reach the next checkpoint",

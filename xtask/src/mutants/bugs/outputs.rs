@@ -22,4 +22,20 @@ const MUTANTS: &[Mutant] = &[
         bug: "a trim takes the outputs of epochs after the checkpoint",
         edits: &[("cluster/src/worker/checkpoint/history.rs", "offset.min(shards[", "offset.max(shards[")],
     },
+    Mutant {
+        bug: "an output leaves out the replies in all chunks but one",
+        edits: &[("engine/src/state/replies.rs", "let start = std::mem::replace(&mut self.taken, self.end.bytes);", "let start = std::mem::replace(&mut self.taken, self.end.bytes).max(self.chunks.back().map_or(0, |it| it.start.bytes));")],
+    },
+    Mutant {
+        bug: "a redone patch is kept beside the wrong before-image",
+        edits: &[("engine/src/state/partition/redo.rs", "push_row(key.bytes(), &old.small, patch)", "push_row(key.bytes(), &new.small, patch)")],
+    },
+    Mutant {
+        bug: "a snapshot has the first write of a key, and not the last",
+        edits: &[("engine/src/state/changes.rs", "tied.iter().max()", "tied.iter().min()")],
+    },
+    Mutant {
+        bug: "a rollback restores the last before-image of a large value",
+        edits: &[("engine/src/state/partition/entries.rs", "kept.or_insert_with(|| old.large(field).cloned());", "*kept.or_default() = old.large(field).cloned();")],
+    },
 ];

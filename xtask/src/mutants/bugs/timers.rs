@@ -48,11 +48,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a loaded timer is left out of the index",
-        edits: &[("engine/src/state/partition/maps.rs", "self.note_entry(&entity, field, Change { key, old: None, new: Some(value) });", "self.map_entries += 1;")],
+        edits: &[("engine/src/state/partition/maps.rs", "note_entry(&mut self.timers, &entity, field, Change { key, old: None, new: Some(value) });", "")],
     },
     Mutant {
         bug: "a rollback leaves the index as it was",
-        edits: &[("engine/src/state/partition/maps.rs", "partition.note_entry(entity, field, change);", "partition.map_entries += usize::from(change.new.is_some()); _ = field;")],
+        edits: &[("engine/src/state/partition/maps.rs", "note_entry(&mut partition.timers, entity, field, change);", "_ = (field, change);")],
     },
     Mutant {
         bug: "a timer that aborts is not reported",

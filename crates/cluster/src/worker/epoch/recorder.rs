@@ -92,7 +92,7 @@ impl Recorder {
         if writes.bytes() == 0 {
             return self.add_report(cx, epoch, None);
         }
-        let encoded = output::encode(writes);
+        let encoded = writes.encoded().clone();
         let room = cx.settings.record_bytes / TUNING.outputs.late_inline_divisor / self.workers;
         if encoded.len() <= room.min(cx.settings.inline_output_bytes / self.workers) {
             return self.add_report(cx, epoch, Some(Output::Inline(encoded)));

@@ -70,7 +70,7 @@ impl OutputReader {
                 );
                 return Err(Halt::InputLog { shard, detail });
             };
-            Ok((*epoch, output::decode(&encoded)))
+            Ok((*epoch, output::decode(encoded.into())))
         };
         self.lacking.is_empty().then(|| self.outputs.iter().map(join).collect()).transpose()
     }

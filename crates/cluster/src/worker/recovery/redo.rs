@@ -228,9 +228,9 @@ fn inline_parts(outputs: &[Output], view: &View, me: WorkerIndex) -> Parts {
     let mut parts = Parts::new();
     for output in outputs {
         let Output::Inline(encoded) = output else { continue };
-        let writes = output::decode(encoded);
+        let writes = output::decode(encoded.clone());
         let own = writes.by_partition().filter(|(id, _)| view.placement.owners[*id as usize] == me);
-        parts.extend(own.map(|(id, part)| (id, Bytes::copy_from_slice(part))));
+        parts.extend(own.map(|(id, part)| (id, encoded.slice_ref(part))));
     }
     parts
 }

@@ -238,9 +238,9 @@ impl World {
         let ((view, base), epoch) = (self.node(name).saving, snapshot.epoch());
         for (id, changes) in snapshot.into_changes() {
             let mut image = self.store.get(&(base.0, base.1, id)).cloned().unwrap_or_default();
-            for (key, value) in changes.iter() {
+            for (key, value) in changes.to_vec() {
                 match value {
-                    Some(value) => image.insert(key.into(), value.into()),
+                    Some(value) => image.insert(key, value),
                     None => image.remove(&*key),
                 };
             }

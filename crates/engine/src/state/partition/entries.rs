@@ -28,14 +28,14 @@ impl Partition {
                 let (key, field) = split_field_key(&secret, rest)?;
                 let mut row = self.entities.read(&key);
                 row.set_large(field, Some(Large::new(value.into())));
-                self.entities.write(&key, &row, 0);
+                self.entities.write(&key, &row);
             }
             [VALUE_ID, rest @ ..] => {
                 let (key, field) = split_field_key(&secret, rest)?;
                 let mut row = self.entities.read(&key);
                 if row.large(field).is_none() {
                     row.set_large(field, Some(Large::in_store(ValueId::decode(value)?)));
-                    self.entities.write(&key, &row, 0);
+                    self.entities.write(&key, &row);
                 }
             }
             [DEFERRED] => {
@@ -43,7 +43,7 @@ impl Partition {
                     postcard::from_bytes(value).map_err(|_| Malformed("snapshot entry"))?;
             }
             [OUTBOX, key @ ..] => self.event_outbox.restore(key, Some(value))?,
-            [REPLY | EXPIRING, id @ ..] => self.remember(self.hash_id(id), id, value),
+            [REPLY | EXPIRING, id @ ..] => self.record_reply(self.hash_id(id), id, value),
             _ => return Err(Malformed("snapshot key")),
         }
         Ok(())
@@ -57,7 +57,7 @@ impl Partition {
         let mut edit = |key: EntityKey, change: &dyn Fn(&mut Row)| {
             let mut row = self.entities.read(&key);
             change(&mut row);
-            self.entities.write(&key, &row, 0);
+            self.entities.write(&key, &row);
         };
         match (key, value) {
             ([ENTITY, key @ ..], small) => {
@@ -91,16 +91,24 @@ impl Partition {
         })
     }
 
-    /// Notes a write for the next checkpoint.
-    pub(super) fn note_change(&mut self, key: &EntityKey, old: &Row, new: &Row) {
-        if new.small != old.small {
-            match &new.small[..] {
-                [] => self.changes.delete(&[&[ENTITY], key.bytes()].concat()),
-                small => self.changes.put_kind(ENTITY, key.bytes(), small),
+    /// Notes the large values that a write changes, for the epoch, the next checkpoint and a rollback.
+    pub(super) fn log_values(&mut self, key: &EntityKey, old: &Row, new: &Row) {
+        let undo = self.undo.back_mut().expect("an installed partition");
+        let mut keep_old = |field| {
+            let kept = undo.values.entry(field_key(FIELD, key, field));
+            kept.or_insert_with(|| old.large(field).cloned());
+        };
+        // A value may be written again unchanged. Its new cell is then no change, but is undone.
+        for (field, large) in new.large_fields() {
+            if !old.large(*field).is_some_and(|old| old.shares_cell(large)) {
+                keep_old(*field);
+                undo.written.push(large.note_written(&self.unsaved_values));
             }
         }
         for (field, large) in new.large_changes(old) {
             let value = large.map(|large| large.value().expect("it was just written"));
+            keep_old(field);
+            self.recent_values.push(field_key(FIELD, key, field));
             self.changes.share(field_key(FIELD, key, field), value);
             let key = field_key(VALUE_ID, key, field);
             match large {

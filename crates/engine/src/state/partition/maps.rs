@@ -13,8 +13,8 @@ use crate::model::kind::ENTRY;
 use crate::model::map::{CLEARED_VALUE_BYTES, COPIED_VALUE_BYTES, Change};
 use crate::model::row::Row;
 use crate::model::timer::{TIMERS, Timer};
-use crate::state::changes::Removals;
-use crate::{FieldId, Malformed, SplitKey};
+use crate::state::timer_index::TimerIndex;
+use crate::{FieldId, Malformed};
 
 /// An entry's key in a snapshot, taken apart.
 #[derive(Clone, Copy)]
@@ -35,6 +35,11 @@ impl<'a> EntryKey<'a> {
         Ok(Self { entity, field: FieldId(u32::from_be_bytes(field)), key })
     }
 
+    /// Takes a map as the stream names it.
+    pub(super) fn in_map(map: &'a [u8], key: &'a [u8]) -> Self {
+        Self { key, ..Self::parse(&map[1..]).expect("a map from an engine") }
+    }
+
     /// Parses an entry from the store, and checks its value if the engine will decode that.
     pub(super) fn check(rest: &'a [u8], value: Option<&[u8]>) -> Result<Self, Malformed> {
         let entry = Self::parse(rest)?;
@@ -50,35 +55,26 @@ impl<'a> EntryKey<'a> {
     }
 }
 
-impl Partition {
-    /// Sees every change to an entry: of an epoch, a redo, a rollback, a load or a later checkpoint.
-    fn note_entry(&mut self, entity: &EntityKey, field: FieldId, change: Change) {
-        self.map_entries += usize::from(change.new.is_some());
-        self.map_entries -= usize::from(change.old.is_some());
-        if field == TIMERS {
-            self.timers.note(entity, change);
-        }
+/// Sees every change to an entry: of an epoch, a redo, a rollback, a load or a later checkpoint.
+fn note_entry(timers: &mut TimerIndex, entity: &EntityKey, field: FieldId, change: Change) {
+    if field == TIMERS {
+        timers.note(entity, change);
     }
+}
 
-    /// Notes the entries that a write changes, for the next checkpoint and for a rollback.
+impl Partition {
+    /// Notes the entries that a write changes, in the stream and for a rollback.
     pub(super) fn log_entries(&mut self, entity: &EntityKey, old: &Row, new: &Row) {
         let mut stored = Vec::new();
         for (field, changes) in &new.entry_changes(old).chunk_by(|(field, _)| *field) {
             stored.clear();
             stored.push(ENTRY);
             EntryKey { entity: entity.bytes(), field, key: &[] }.write(&mut stored);
-            let (prefix_bytes, mut removals) = (stored.len(), Removals::default());
+            let mut push_entry = self.stretch.push_map(&stored);
             let is_cleared = 2 * new.maps().len(field) < old.maps().len(field);
             let copied_bytes = if is_cleared { CLEARED_VALUE_BYTES } else { COPIED_VALUE_BYTES };
-            for (number, (_, change)) in changes.enumerate() {
-                stored.truncate(prefix_bytes);
-                match change.new {
-                    Some(value) => {
-                        stored.extend_from_slice(change.key);
-                        self.changes.put(&stored, value);
-                    }
-                    None => removals.push(SplitKey { prefix: &stored, rest: change.key }),
-                }
+            for (_, change) in changes {
+                push_entry(change.key, change.new);
                 let undo = self.undo.back_mut().expect("an installed partition");
                 let is_shared = change.old.is_some_and(|old| old.len() > copied_bytes);
                 if is_shared {
@@ -88,12 +84,10 @@ impl Partition {
                         + if is_cleared { shared.value().len() } else { shared.held_bytes() };
                     undo.shared.push(shared);
                 }
-                let map = (number == 0).then(|| Bytes::new(&stored[1..prefix_bytes]));
                 let copied = change.old.filter(|_| !is_shared).map(Bytes::new);
-                append(&mut undo.entries, &(map, Bytes::new(change.key), copied, is_shared));
-                self.note_entry(entity, field, change);
+                append(&mut undo.entries, &(copied, is_shared));
+                note_entry(&mut self.timers, entity, field, change);
             }
-            self.changes.delete_all(removals);
         }
     }
 
@@ -105,7 +99,7 @@ impl Partition {
     ) {
         let entity = self.entities.key(entity);
         self.entities.load_entry(&entity, field, (key, value));
-        self.note_entry(&entity, field, Change { key, old: None, new: Some(value) });
+        note_entry(&mut self.timers, &entity, field, Change { key, old: None, new: Some(value) });
     }
 
     /// Makes these writes in order, as an epoch would.
@@ -116,9 +110,9 @@ impl Partition {
     /// The same, but neither a checkpoint nor a rollback learns of them.
     pub(super) fn set_entries<'a>(&mut self, writes: impl IntoIterator<Item = EntryWrite<'a>>) {
         self.edit_entries(writes, |partition, entity, old, new| {
-            partition.entities.write(entity, new, 0);
+            partition.entities.write(entity, new);
             for (field, change) in new.entry_changes(old) {
-                partition.note_entry(entity, field, change);
+                note_entry(&mut partition.timers, entity, field, change);
             }
         });
     }

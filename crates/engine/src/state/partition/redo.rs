@@ -1,45 +1,45 @@
-//! Repeating writes that an engine has made before.
+//! A partition's part of an epoch's [writes](crate::Writes): taking it, and applying it elsewhere.
 //!
-//! They are made like any others, so a rollback can take them back and the next checkpoint has them.
-
-use serde_bytes::Bytes;
-use smallvec::SmallVec;
+//! Applied writes join the partition's own stream, so a rollback can take them back and the next
+//! checkpoint has them.
 
 use super::Partition;
 use super::entries::split_field_key;
 use super::maps::EntryKey;
-use crate::FieldId;
 use crate::model::encoding::append;
 use crate::model::key::EntityKey;
-use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
 use crate::model::large::Large;
+use crate::model::row::Row;
 use crate::state::admitted::Admitted;
-use crate::state::changes::read_changes;
-use crate::state::entities;
 use crate::state::ids::{self, shorten};
+use crate::state::stream::{Part, Record, read_part};
+use crate::state::{entities, patch};
 use crate::tuning::TUNING;
 
 impl Partition {
-    /// About what [`copy_recent_changes`](Self::copy_recent_changes) will add.
-    pub(crate) fn recent_bytes(&self) -> usize {
-        let deferred = if self.has_resumed || !self.deferred.is_empty() { 256 } else { 0 };
-        self.changes.recent_bytes()
-            + self.event_outbox.recent_bytes()
-            + deferred * (1 + self.deferred.len())
-    }
-
-    pub(crate) fn copy_recent_changes(&mut self, out: &mut Vec<u8>) {
-        self.changes.copy_recent(out);
-        self.event_outbox.copy_recent(out);
-        if std::mem::take(&mut self.has_resumed) || !self.deferred.is_empty() {
-            append(out, &(Bytes::new(&[DEFERRED]), Some(Bytes::new(&self.encode_deferred()))));
+    /// What has been written since the last call, redo, checkpoint or rollback, if anything.
+    pub(in crate::state) fn take_part(&mut self) -> Option<Part<'_, impl Iterator<Item = &[u8]>>> {
+        let mut passing = self.event_outbox.take_recent();
+        for key in std::mem::take(&mut self.recent_values) {
+            append(&mut passing, &Record::Large(&key, self.changes.shared[&key].as_deref()));
         }
+        if std::mem::take(&mut self.has_resumed) || !self.deferred.is_empty() {
+            append(&mut passing, &Record::Deferred(&self.encode_deferred()));
+        }
+        let (kept, (reply_bytes, replies)) =
+            (self.stretch.take_recent(), self.replies.take_recent());
+        let has_any = reply_bytes + kept.len() + passing.len() > 0;
+        has_any.then_some(Part { partition: self.id, replies, reply_bytes, kept, passing })
     }
 
+    /// Leaves what has been written so far out of the next part.
     pub(crate) fn forget_recent_changes(&mut self) {
-        self.changes.forget_recent();
-        self.event_outbox.copy_recent(&mut Vec::new());
-        self.has_resumed = false;
+        (self.recent_values, self.has_resumed) = Default::default();
+        _ = (
+            self.event_outbox.take_recent(),
+            self.stretch.take_recent(),
+            self.replies.take_recent(),
+        );
     }
 
     /// Hands the deferred calls to a new epoch.
@@ -48,59 +48,61 @@ impl Partition {
         std::mem::take(&mut self.deferred)
     }
 
+    /// Applies the parts of consecutive epochs. The partition must be as it was before the first.
     pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
-        let (mut rows, mut replies, mut deferred) = (Vec::new(), Vec::new(), None);
-        let mut entries = Vec::new();
-        for (key, value) in parts.iter().flat_map(|part| read_changes(part)) {
-            if let [ENTRY, map @ ..] = key.prefix {
-                let map = EntryKey::parse(map).expect("a key from an engine");
-                entries.push((EntryKey { key: key.rest, ..map }, value));
-                continue;
-            }
-            match (key.rest, value) {
-                ([ENTITY, key @ ..], small) => rows.push((self.entities.key(key), None, small)),
-                ([FIELD, rest @ ..], large) => {
-                    let (key, field) =
-                        split_field_key(&self.entities.secret, rest).expect("a key from an engine");
-                    rows.push((key, Some(field), large));
+        let (mut rows, mut entries, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut map, mut deferred) = (&[][..], None);
+        for (answered, records) in parts.iter().map(|part| read_part(part)) {
+            replies.extend(answered.map(|(id, reply)| (self.hash_id(id), id, reply)));
+            for record in records {
+                match record {
+                    Record::Row(key, patch) => rows.push((key, patch)),
+                    Record::Map(named) => map = named,
+                    Record::Entry(key, value) => entries.push((EntryKey::in_map(map, key), value)),
+                    Record::Large(key, value) => self.redo_large(key, value),
+                    Record::Events(key, chunk) => {
+                        self.event_outbox.restore(&key[1..], Some(chunk)).expect("an engine's key");
+                    }
+                    Record::Deferred(calls) => deferred = Some(calls),
                 }
-                ([ENTRY, rest @ ..], value) => {
-                    entries.push((EntryKey::parse(rest).expect("a key from an engine"), value));
-                }
-                ([REPLY | EXPIRING, id @ ..], Some(reply)) => {
-                    replies.push((self.hash_id(id), id, reply))
-                }
-                ([DEFERRED], calls) => deferred = calls,
-                ([OUTBOX, key @ ..], chunk) => {
-                    self.event_outbox.restore(key, chunk).expect("a key from an engine")
-                }
-                // Writing the value records its ID again.
-                ([VALUE_ID, ..], _) => {}
-                _ => unreachable!("an epoch writes nothing else"),
             }
         }
         if let Some(calls) = deferred {
             self.deferred = postcard::from_bytes(calls).expect("bytes from an engine");
         }
-        for batch in rows.chunks(TUNING.state.prefetch_batch) {
-            entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
-            batch.iter().for_each(|(key, field, value)| self.rewrite(key, *field, *value));
-        }
+        self.redo_rows(&rows);
         self.redo_entries(entries);
         for batch in replies.chunks(TUNING.state.prefetch_batch) {
             ids::warm(batch.iter().map(|(hash, ..)| (&self.ids, shorten(*hash))));
             batch.iter().for_each(|(hash, id, reply)| self.record_reply(*hash, id, reply));
         }
+        self.forget_recent_changes();
     }
 
-    /// Replaces one large field, or else all the small ones.
-    fn rewrite(&mut self, key: &EntityKey, large: Option<FieldId>, value: Option<&[u8]>) {
-        let old = self.read(key);
+    fn redo_large(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (key, field) =
+            split_field_key(&self.entities.secret, &key[1..]).expect("a field's key");
+        let old = self.read(&key);
         let mut new = old.clone();
-        match large {
-            Some(field) => new.set_large(field, value.map(|value| Large::new(value.into()))),
-            None => new.small = SmallVec::from_slice(value.unwrap_or_default()),
+        new.set_large(field, value.map(|value| Large::new(value.into())));
+        self.write(&key, &old, &new);
+    }
+
+    /// Takes keys with their patches. All rows pass through the same buffers.
+    fn redo_rows(&mut self, rows: &[(&[u8], &[u8])]) {
+        let (mut keys, mut old, mut new): (Vec<EntityKey>, Row, Row) = Default::default();
+        for batch in rows.chunks(TUNING.state.prefetch_batch) {
+            keys.clear();
+            keys.extend(batch.iter().map(|(key, _)| self.entities.key(key)));
+            entities::warm(keys.iter().map(|key| (&self.entities, key.hash())), true);
+            for (key, (_, patch)) in keys.iter().zip(batch) {
+                self.entities.read_into(key, &mut old);
+                new.small.clear();
+                patch::apply(&old.small, patch, |bytes| new.small.extend_from_slice(bytes));
+                new.large = old.large.take();
+                self.stretch.push_row(key.bytes(), &old.small, patch);
+                self.entities.write(key, &new);
+            }
         }
-        self.write(key, &old, &new);
     }
 }

@@ -204,7 +204,7 @@ mod tests {
                     row.edit_maps(|maps| maps.put(FieldId(10 * field), &[key], Some(&[number])));
                 }
             }
-            partition.entities.write(&partition.entities.key(&[number; 6]), &row, 0);
+            partition.entities.write(&partition.entities.key(&[number; 6]), &row);
         }
         partition
     }
@@ -219,9 +219,9 @@ mod tests {
             let mut changes = Changes::default();
             saving.save_piece(&mut [(&mut partition, &mut changes)], room);
             begun.extend_from_slice(&changes.begun_kinds);
-            for (key, value) in changes.iter() {
+            for (key, value) in changes.to_vec() {
                 assert!(begun.contains(&key[0]) && !whole.contains(&key[0]));
-                assert_eq!(saved.insert(key.to_vec(), value.unwrap().to_vec()), None);
+                assert_eq!(saved.insert(key, value.unwrap()), None);
             }
             whole.extend_from_slice(&changes.whole_kinds);
             largest = largest.max(changes.bytes());

@@ -1,21 +1,24 @@
-//! Checkpoints of a partition, and the undo entries that lead back to them.
+//! Checkpoints of a partition, and the before-images that lead back to them.
 
-use super::{EntryKey, Partition};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use super::{EntryKey, Partition, split_field_key};
 use crate::model::encoding::read_all;
 use crate::model::expiry;
 use crate::model::kind::DEFERRED;
-use crate::model::large::{Cell, ValueCache};
+use crate::model::large::{Cell, Large, ValueCache};
 use crate::model::map::SharedValue;
-use crate::model::row::{LargeFields, Row};
+use crate::model::row::Row;
 use crate::state::admitted::Admitted;
 use crate::state::entities::{self};
 use crate::state::event_outbox::EventOutbox;
 use crate::state::expiring::{self};
 use crate::state::ids::{self, shorten};
 use crate::state::replies::Mark;
+use crate::state::stream::{Stretch, Write};
 use crate::tuning::TUNING;
 use crate::{Changes, Epoch, RequestHash};
-use std::sync::{Arc, Weak};
 
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 pub(super) struct Undo {
@@ -23,20 +26,19 @@ pub(super) struct Undo {
     epoch: Epoch,
     /// The cluster's time then, or 0.
     time: u64,
-    /// The entities that have been written since, each as it was before that write: its key, its
-    /// small fields, and whether it has an entry in `large`.
-    pub(super) rows: Vec<u8>,
-    /// Without sorted maps. Keeping one would keep a whole leaf for each entry that is written.
-    pub(super) large: Vec<Arc<LargeFields>>,
-    /// The entries of sorted maps that have been written since, each with the value that it had,
-    /// and whether that is in `shared` instead. Of one write's entries of a map, only the first names it.
+    /// The stream up to the next checkpoint, once that has been taken. It has the rows' before-images.
+    stretch: Arc<Stretch>,
+    /// The large fields that have been written since, each as it was before the first such write.
+    pub(super) values: BTreeMap<Vec<u8>, Option<Large>>,
+    /// For each entry in the stream, the value that it had, and whether that is in `shared` instead.
+    /// Keeping the old map would keep a whole leaf for each.
     pub(super) entries: Vec<u8>,
     /// Copying long values would take much memory for a transaction that counts as small.
     pub(super) shared: Vec<SharedValue>,
     pub(super) shared_bytes: usize,
     /// The large values that have been written since. The next checkpoint stores them.
     pub(super) written: Vec<Weak<Cell>>,
-    /// The size of the small changes that the next checkpoint has taken to the store.
+    /// The memory that only the next checkpoint's changes hold.
     taken_bytes: usize,
     pub(super) replies: Mark,
     deferred: Vec<Admitted>,
@@ -60,7 +62,10 @@ impl Partition {
         }
         let covered = self.undo.back_mut().expect("an installed partition");
         self.event_outbox.checkpoint(&covered.event_outbox, &mut self.changes);
-        covered.taken_bytes = self.changes.small_bytes();
+        covered.taken_bytes = self.changes.own_bytes();
+        covered.stretch = Arc::new(std::mem::take(&mut self.stretch));
+        self.changes.stretch = covered.stretch.clone();
+        self.changes.replies = self.replies.share_after(covered.replies);
         self.begin_undo(epoch, time);
         self.changes.time = time;
         std::mem::take(&mut self.changes)
@@ -68,12 +73,12 @@ impl Partition {
 
     /// Makes the current state one that a rollback can return to.
     fn begin_undo(&mut self, epoch: Epoch, time: u64) {
-        self.generation += 1;
+        self.forget_recent_changes();
         self.undo.push_back(Undo {
             epoch,
             time,
-            rows: Vec::new(),
-            large: Vec::new(),
+            stretch: Arc::default(),
+            values: BTreeMap::new(),
             entries: Vec::new(),
             shared: Vec::new(),
             shared_bytes: 0,
@@ -99,11 +104,13 @@ impl Partition {
 
     pub(crate) fn roll_back(&mut self, epoch: Epoch) {
         self.changes = Changes::default();
+        let newest = self.undo.back_mut().expect("an installed partition");
+        newest.stretch = Arc::new(std::mem::take(&mut self.stretch));
         let Some(first) = self.undo.iter().rposition(|undo| undo.epoch <= epoch) else {
             panic!("partition {} cannot roll back to epoch {epoch}, which was released", self.id);
         };
         let mut undone = Vec::from(self.undo.split_off(first));
-        self.undo_writes(&undone);
+        undone.iter().rev().for_each(|undo| self.undo_writes(undo));
         let undo = undone.swap_remove(0);
         let secret = self.entities.secret;
         let seconds = Vec::from_iter(self.replies.ids_after(undo.replies).map(expiry::of));
@@ -124,33 +131,40 @@ impl Partition {
         self.begin_undo(undo.epoch, undo.time);
     }
 
-    fn undo_writes(&mut self, undone: &[Undo]) {
-        let entries = undone.iter().flat_map(|undo| read_all(&undo.entries));
-        let mut shared = undone.iter().flat_map(|undo| &undo.shared).map(SharedValue::value);
-        let mut map = &[][..];
-        let entries = entries.map(|(named, key, copied, is_shared): (Option<_>, _, _, _)| {
-            map = named.unwrap_or(map);
-            let old = if is_shared { shared.next() } else { copied };
-            (EntryKey { key, ..EntryKey::parse(map).expect("it was logged") }, old)
-        });
-        self.set_entries(Vec::from_iter(entries).into_iter().rev());
-        let has_maps = self.map_entries > 0;
-        let mut large = undone.iter().flat_map(|undo| &undo.large);
-        let entries = undone.iter().flat_map(|undo| read_all::<(&[u8], &[u8], bool)>(&undo.rows));
-        let rows = Vec::from_iter(entries.map(|(key, small, has_large)| {
-            (self.entities.key(key), small, has_large.then(|| large.next()).flatten())
-        }));
+    fn undo_writes(&mut self, undo: &Undo) {
+        let (mut rows, mut entries) = (Vec::new(), Vec::new());
+        let mut shared = undo.shared.iter().map(SharedValue::value);
+        let mut old_entries = read_all(&undo.entries)
+            .map(|(copied, is_shared)| if is_shared { shared.next() } else { copied });
+        for write in undo.stretch.writes() {
+            match write {
+                Write::Row { key, old, .. } => rows.push((self.entities.key(key), old)),
+                Write::Entry { map, key, .. } => {
+                    let old = old_entries.next().expect("each entry has one");
+                    entries.push((EntryKey::in_map(map, key), old));
+                }
+            }
+        }
+        self.set_entries(entries.into_iter().rev());
+        for (key, old) in &undo.values {
+            let (key, field) = split_field_key(&self.entities.secret, &key[1..]).expect("a key");
+            let mut row = self.entities.read(&key);
+            row.set_large(field, old.clone());
+            self.entities.write(&key, &row);
+        }
         // The records that the writes appended are removed first. Otherwise they would leave gaps
         // to close.
+        let mut row = Row::default();
         for is_restoring in [false, true] {
             for batch in rows.rchunks(TUNING.state.prefetch_batch) {
-                entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
-                for (key, small, large) in batch.iter().rev() {
-                    let now = if has_maps { self.entities.read(key) } else { Row::default() };
+                entities::warm(batch.iter().map(|(key, _)| (&self.entities, key.hash())), true);
+                for (key, old) in batch.iter().rev() {
                     if is_restoring {
-                        let row = Row { large: large.cloned(), ..Row::of_small(small) };
-                        self.entities.write(key, &row.with_maps(now.maps()), 0);
-                    } else if now.maps().is_empty() {
+                        self.entities.read_into(key, &mut row);
+                        row.small.clear();
+                        row.small.extend_from_slice(old);
+                        self.entities.write(key, &row);
+                    } else {
                         self.entities.remove_if_last(key);
                     }
                 }
@@ -161,8 +175,10 @@ impl Partition {
     pub(crate) fn unsaved_bytes(&self) -> usize {
         let undo = self.undo.iter().map(|undo| {
             let entries = undo.entries.len() + undo.shared_bytes;
-            undo.rows.len() + entries + size_of_val(&undo.written[..]) + undo.taken_bytes
+            undo.stretch.bytes() + entries + size_of_val(&undo.written[..]) + undo.taken_bytes
         });
-        self.changes.small_bytes() + self.unsaved_values.bytes() + undo.sum::<usize>()
+        let replies = self.replies.bytes_after(self.stored_replies());
+        let values = self.changes.own_bytes() + self.unsaved_values.bytes();
+        self.stretch.bytes() + replies + values + undo.sum::<usize>()
     }
 }

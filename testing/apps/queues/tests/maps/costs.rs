@@ -110,7 +110,8 @@ impl Rig {
         for engine in &mut self.cluster.engines {
             for (_, changes) in engine.checkpoint(epoch) {
                 cost.checkpoint_bytes += changes.bytes();
-                let keys = changes.iter().map(|(key, _)| key).filter(|key| key[0] == ENTRY);
+                let keys =
+                    changes.to_vec().into_iter().map(|(key, _)| key).filter(|key| key[0] == ENTRY);
                 cost.checkpoint_entries += BTreeSet::from_iter(keys).len();
             }
             engine.release(epoch);
