@@ -16,3 +16,7 @@ The same case now peaks at 510 MiB, from 419. The cursor is a key, so it stays r
 before the first piece. It must drop a prefix: dropping only those segments could leave an old merged one below them, without the tombstones that covered it.
 
 Replies and unpublished events are still saved at once. They have their own limits, a sixteenth of the memory for replies, and a reply must be stored only once.
+
+**An independent check** read the cursor's code, and found that it could lose data. A piece ended inside an entity's map, and a call then emptied that map, which removes it from the row.
+The next piece used the cursor's key in the entity's next map, and skipped the entries before it. The stack still counted as whole, so its older segments were dropped.
+The key now counts only in its own map: `a_map_that_is_emptied_between_two_pieces_hides_no_entry_of_the_next`. The check did not measure the memory again.

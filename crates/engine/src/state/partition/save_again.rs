@@ -157,7 +157,9 @@ fn save_row(entity: &EntityKey, row: &Row, progress: &mut Progress, piece: &mut 
         }
         ENTRY => row.maps().trees().filter(|it| it.0 >= first_field).all(|(field, tree)| {
             let (mut stored, mut fits) = (vec![ENTRY], true);
-            tree.ascend(&std::mem::take(next_key), |key: &[u8], value: &[u8]| {
+            // The map in which the last piece ended may have been emptied since, and then it is gone.
+            let first_key = if field == first_field { next_key.clone() } else { Vec::new() };
+            tree.ascend(&first_key, |key: &[u8], value: &[u8]| {
                 fits = piece.takes(key_bytes + key.len() + value.len());
                 if fits {
                     stored.truncate(1);
@@ -228,6 +230,27 @@ mod tests {
         }
         assert_eq!([begun, whole], [kinds; 2]);
         (saved, largest)
+    }
+
+    #[test]
+    fn a_map_that_is_emptied_between_two_pieces_hides_no_entry_of_the_next() {
+        let mut partition = Partition::empty(0, Secret::PUBLIC);
+        let (entity, mut row) = (partition.entities.key(&[1; 6]), Row::default());
+        for (field, key) in [20, 30].into_iter().cartesian_product(0..9) {
+            row.edit_maps(|maps| maps.put(FieldId(field), &[key], Some(&[0])));
+        }
+        partition.entities.write(&entity, &row, 0);
+        let (mut saving, mut rest) = (SavingAgain::default(), Changes::default());
+        saving.add([(0, ENTRY)]);
+        saving.save_piece(&mut [(&mut partition, &mut Changes::default())], 200);
+
+        for key in 0..9 {
+            row.edit_maps(|maps| maps.put(FieldId(20), &[key], None));
+        }
+        let mut later = Partition::empty(0, Secret::PUBLIC);
+        later.entities.write(&entity, &row, 0);
+        saving.save_piece(&mut [(&mut later, &mut rest)], 1 << 20);
+        assert_eq!((rest.iter().count(), &rest.whole_kinds[..]), (9, &[ENTRY][..]));
     }
 
     #[test]
