@@ -13,10 +13,13 @@ The template also set it only for one package, so a crate of helpers beside it s
 **Fix.** `#[functions]` puts an addition into each entity type's own crate. `main!` calls it with 255 and 1, and if that does not panic, exits with the lines to add. It refuses `panic = "abort"` too.
 The template now sets the checks for the whole profile.
 
-The earlier advice, a setting for one package, still works if that package has all the application's code. If it depends on a crate from a path, from git or from a private registry, the checks must be on for the whole profile.
-An addition in the crate `epochwright` shows that.
+An addition in the crate `epochwright` shows whether they are.
 
-**Limits.** `as` still drops bits. Someone who turns the checks off for one helper crate by name is not noticed, nor is arithmetic in a crates.io library under the setting for one package.
+**What failed.** At first the earlier advice, a setting for one package, was still accepted if that package's dependencies all came from crates.io. An independent check tried it in a small release project.
+A library's own `sum` and `pow` wrapped. With `opt-level` 1 or `"s"`, so did `sum` **in the checked package**, because the compiler reused the copy that an unchecked library had made.
+With the checks on for the whole profile, none of twelve expressions wrapped. So that is now the only rule, and the macro no longer reads Cargo.toml.
+
+**Limits.** `as` still drops bits. Someone who turns the checks off for one helper crate by name is not noticed, nor is someone who turns them on for `epochwright` by name or with `"*"`.
 This repository turns the checks on package by package, so its benchmarks do not show what they cost in the runtime's own code. That has not been measured.
 
-**Tests.** `every_crate_of_the_application_must_be_checked` and `finds_a_crate_of_the_application_however_it_is_named`.
+**Test.** `the_application_and_its_libraries_must_be_checked`.

@@ -4,9 +4,8 @@
 //! Stable Rust cannot ask for that setting. So a program overflows on purpose when it starts, in code
 //! that was compiled just as its functions were, and sees whether that panics.
 //!
-//! A profile may turn the checks on for single packages. That is enough for a package that has all of
-//! the application's code. One that depends on more of the application's crates needs them in the whole
-//! profile, which shows in this crate's own arithmetic.
+//! The checks must be on for the whole profile, which shows in this crate's own arithmetic. A setting for
+//! one package misses its libraries, and even its own `sum`, if the compiler reuses a library's copy.
 
 use std::hint::black_box;
 use std::panic;
@@ -17,8 +16,6 @@ use std::panic;
 pub struct Arithmetic {
     pub package: &'static str,
     pub add: fn(u8, u8) -> u8,
-    /// Another crate of the application that the package depends on.
-    pub own_dependency: Option<&'static str>,
 }
 
 /// Call this before other threads start, because it replaces the panic hook for a moment.
@@ -30,7 +27,8 @@ pub(crate) fn ensure_checked(types: &[Arithmetic]) -> Result<(), String> {
     }
     let hook = panic::take_hook();
     panic::set_hook(Box::new(|_| {}));
-    let unchecked = first_unchecked(types, |a, b| a + b);
+    let unchecked =
+        first_unchecked(types, Arithmetic { package: "epochwright", add: |a, b| a + b });
     panic::set_hook(hook);
     let Some(name) = unchecked else { return Ok(()) };
     let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
@@ -42,12 +40,9 @@ pub(crate) fn ensure_checked(types: &[Arithmetic]) -> Result<(), String> {
     ))
 }
 
-fn first_unchecked(types: &[Arithmetic], add_elsewhere: fn(u8, u8) -> u8) -> Option<&'static str> {
-    let wraps = |add: fn(u8, u8) -> u8| panic::catch_unwind(|| black_box(add)(u8::MAX, 1)).is_ok();
-    types.iter().find_map(|it| match wraps(it.add) {
-        true => Some(it.package),
-        false => it.own_dependency.filter(|_| wraps(add_elsewhere)),
-    })
+fn first_unchecked(types: &[Arithmetic], library: Arithmetic) -> Option<&'static str> {
+    let wraps = |it: &&Arithmetic| panic::catch_unwind(|| black_box(it.add)(u8::MAX, 1)).is_ok();
+    types.iter().chain([&library]).find(wraps).map(|it| it.package)
 }
 
 #[cfg(test)]
@@ -55,14 +50,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_crate_of_the_application_must_be_checked() {
-        let (checked, wrapping) = (u8::strict_add, u8::wrapping_add);
-        let alone = Arithmetic { package: "shop", add: checked, own_dependency: None };
-        let with_fees = Arithmetic { own_dependency: Some("fees"), ..alone };
-        let careless = Arithmetic { package: "stock", add: wrapping, ..alone };
-        assert_eq!(first_unchecked(&[alone], wrapping), None);
-        assert_eq!(first_unchecked(&[alone, with_fees], checked), None);
-        assert_eq!(first_unchecked(&[alone, with_fees], wrapping), Some("fees"));
-        assert_eq!(first_unchecked(&[alone, careless], checked), Some("stock"));
+    fn the_application_and_its_libraries_must_be_checked() {
+        let checked = Arithmetic { package: "shop", add: u8::strict_add };
+        let wrapping = Arithmetic { package: "stock", add: u8::wrapping_add };
+        assert_eq!(first_unchecked(&[checked], checked), None);
+        assert_eq!(first_unchecked(&[checked], wrapping), Some("stock"));
+        assert_eq!(first_unchecked(&[checked, wrapping], checked), Some("stock"));
     }
 }

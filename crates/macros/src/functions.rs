@@ -29,11 +29,6 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     let reference_doc = format!("A typed reference to one `{}`.", segment.ident);
     let declarations = signatures.iter().map(|signature| declaration(&entity, signature));
     let callers = signatures.iter().enumerate().map(|(i, signature)| caller(&entity, i, signature));
-    let package = std::env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default();
-    let own_dependency = match crate::own_crates::any_dependency(package.as_ref()) {
-        Some(name) => quote!(Some(#name)),
-        None => quote!(None),
-    };
     Ok(quote! {
         const _: () = {
             #[allow(unused_imports)]
@@ -49,7 +44,6 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
             const ARITHMETIC: ::epochwright::glue::Arithmetic = ::epochwright::glue::Arithmetic {
                 package: ::core::env!("CARGO_PKG_NAME"),
                 add: |__a, __b| __a + __b,
-                own_dependency: ::core::option::Option::#own_dependency,
             };
             const DECLARATIONS: &'static [::epochwright::glue::Declaration] = &[#(#declarations),*];
 

@@ -10,7 +10,6 @@ mod declare;
 mod entity;
 mod functions;
 mod options;
-mod own_crates;
 mod signature;
 mod unenforced;
 mod value;
