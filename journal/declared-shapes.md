@@ -63,3 +63,11 @@ Eight have a part that it did not record, and need `same_types_as` once, at leas
 
 The check reads types, and not code. It cannot see that a `From` now takes cents for dollars. A wrapped type's `PartialEq` is trusted, and so is a declared library to keep its encoding.
 If cd38d0cb recorded nothing of a `skip` or a `rename`, and the upgrade from it removes that attribute, neither version shows it.
+
+## An independent check
+
+`same_types_as` switched the whole comparison off in the upgrade from cd38d0cb. So a user who was told to add it for one type's gap lost the check of all the others, and a changed number or default passed.
+It now fills only the gaps. A difference that the comparison can see is still refused. Since an inferred shape may be wrong, that refusal names a second declaration, which counts for just those two shapes.
+
+The unrecorded `skip` or `rename` remains, since no stored byte shows it. By a reading of the code, most such edits make the value unreadable, and are refused for that.
+What passes is two names that were exchanged, or a skipped member that also changes its default.

@@ -122,7 +122,7 @@ impl Application {
     }
 
     /// Declares that every stored type is as it was in an earlier version, where an upgrade cannot
-    /// compare them. The upgrade that is refused without this names the `version`.
+    /// compare them. The upgrade that is refused without this names the `version`, or one of its types.
     #[must_use]
     pub fn same_types_as(mut self, version: &str) -> Self {
         self.same_types_as.push(version.into());

@@ -9,6 +9,8 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD};
@@ -70,6 +72,9 @@ enum Meaning {
         is_return: bool,
         /// The hash of the version that took the checkpoint, unless the new one has the same types.
         other_version: Option<u64>,
+        /// An inferred shape may differ from the declared one of the same type. Declaring this name
+        /// overrules the comparison of just these two shapes.
+        pair: Option<String>,
     },
     /// The checkpoint, which the version with this hash took, has no shape for it.
     Unrecorded {
@@ -276,15 +281,17 @@ impl Meaning {
         Ok(match was.filter(|was| !was.is_empty()) {
             Some(was) => {
                 let (old, new) = (Shape::parse(was)?, Shape::parse(is)?);
-                let is_vouched_for =
-                    old.is_inferred_unlike(&new) && history.has_same_types(application);
+                let pair = old
+                    .is_inferred_unlike(&new)
+                    .then(|| format!("type-{:016x}", xxh3_64([was, is].concat().as_bytes())));
+                let is_vouched_for = pair.iter().any(|it| application.same_types_as().contains(it));
                 if was == is && !old.has_opaque_parts() || is_vouched_for {
                     return Ok(Self::Same);
                 }
                 let is_return = history.has_run(application);
                 let is_other = !is_return && !history.has_same_types(application);
                 let other_version = history.last_version().filter(|_| is_other);
-                Self::Compared { old, new, is_return, other_version }
+                Self::Compared { old, new, is_return, other_version, pair }
             }
             None if ["", Shape::PLAIN].contains(&is) => Self::Same,
             None if history.has_same_types(application) => Self::Same,
@@ -298,23 +305,23 @@ impl Meaning {
     fn check(&self, what: fmt::Arguments, value: Encoded, remedy: &str) -> Result<(), String> {
         match self {
             Self::Same => Ok(()),
-            Self::Compared { old, new, is_return, other_version } => {
+            Self::Compared { old, new, is_return, other_version, pair } => {
                 let checked = old.check(new, value, *is_return, other_version.is_none());
-                checked.map_err(|problem| match other_version {
-                    Some(version) if problem.starts_with(Shape::OPAQUE) && old.is_inferred_unlike(new) => format!(
+                checked.map_err(|problem| match (other_version, pair) {
+                    (Some(version), Some(_)) if problem.starts_with(Shape::OPAQUE) => format!(
                         "{what} cannot be compared ({problem}). Leave changes of stored types to a \
                          later upgrade, apart from `#[value]` and `Opaque`, and declare that with \
                          `.same_types_as(\"{version:016x}\")`"
                     ),
-                    Some(version) if problem.starts_with(Shape::OPAQUE) => format!(
+                    (Some(version), None) if problem.starts_with(Shape::OPAQUE) => format!(
                         "{what} cannot be compared ({problem}). If that type still reads every \
                          stored value as it did, declare that with \
                          `.same_types_as(\"{version:016x}\")`. Store a `#[value]` type in its \
                          place to spare later upgrades that"
                     ),
-                    Some(version) if old.is_inferred_unlike(new) && !old.0.is_empty() => format!(
-                        "{what} would be misread ({problem}). {remedy}. Or, if every stored type is as \
-                         it was, declare that with `.same_types_as(\"{version:016x}\")`"
+                    (_, Some(pair)) if !old.0.is_empty() => format!(
+                        "{what} would be misread ({problem}). {remedy}. Or, if that type is as it was, \
+                         declare that with one more `.same_types_as(\"{pair}\")`"
                     ),
                     _ => format!("{what} would be misread ({problem}). {remedy}"),
                 })

@@ -39,8 +39,15 @@ fn check(
             .map_err(|it| it.to_string())
     };
     let result = check(any());
+    let mut vouched = check(any().same_types_as(&version));
+    if result.as_ref().is_err_and(|it| it.contains("would be misread")) {
+        assert_eq!(vouched, result, "vouching for one type's gaps must not hide another's change");
+    }
+    if let Some(pair) = vouched.as_ref().err().and_then(|it| it.split_once("same_types_as(\"")) {
+        vouched = check(any().same_types_as(pair.1.split('"').next().unwrap()));
+    }
     if result.as_ref().is_err_and(|advice| advice.contains("same_types_as")) {
-        check(any().same_types_as(&version)).expect("the advice works");
+        vouched.expect("the advice works");
     }
     result
 }
