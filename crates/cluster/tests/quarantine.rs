@@ -311,6 +311,16 @@ fn short_views_shed_every_function_until_a_crash_is_reported() {
 }
 
 #[test]
+fn short_views_that_drain_shed_nothing() {
+    let mut log = Readers::default();
+    for epoch in 1..8 {
+        assert_eq!(log.crash_in_each(&[], Hung).shed_functions, []);
+        let ControlRecord::Cut(cut) = log.announcement(epoch) else { unreachable!() };
+        log.append(&ControlRecord::Cut(Cut { quiesced: true, ..cut }));
+    }
+}
+
+#[test]
 fn a_checkpoint_keeps_the_number_of_machines() {
     let mut log = Readers::default();
     let member = |n| Member { address: format!("{n}:1"), ..Member::default() };

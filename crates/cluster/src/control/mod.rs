@@ -135,6 +135,10 @@ impl ControlLog {
                     if let Some(ended) = &self.view {
                         let open = std::mem::take(&mut self.screened_batches);
                         self.metadata.quarantine.end_view(ended, view, open);
+                        if self.last_cut().is_some_and(|it| it.quiesced && it.view == ended.number)
+                        {
+                            self.metadata.quarantine.strikes.forget_short_views();
+                        }
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
                     self.time.machines = self.time.machines.max(view.machines());

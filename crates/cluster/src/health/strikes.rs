@@ -194,6 +194,11 @@ impl Strikes {
         }
     }
 
+    /// A view that has drained, for a stop or an upgrade, has not failed, however short it was.
+    pub(crate) fn forget_short_views(&mut self) {
+        self.short_views = 0;
+    }
+
     pub(crate) fn expire(&mut self) {
         self.struck.retain(|_, it| {
             it.age(self.last_cut) < 4 * it.delay() + TUNING.quarantine.strike_memory
