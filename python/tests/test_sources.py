@@ -404,13 +404,16 @@ def test_a_crashed_cluster_recovers_after_an_edit_of_a_data_file(
         assert client.entity("till", "a").charge() == (21 if is_copy_lost else 22)
 
 
-def test_a_failed_upgrade_keeps_the_copy_of_the_running_version(tmp_path: Path) -> None:
+def test_both_copies_are_kept_before_an_upgrade_can_commit_a_call(tmp_path: Path) -> None:
+    """A crash may come after an upgrade's workers took over, but before `up` has seen that."""
     (app := tmp_path / "app.py").write_text(ENTITY.format("return 1"))
     with up(app, data := tmp_path / "data"):
         (first,) = copies(data / "builds")
-        dies = "\nimport sys\nassert 'worker' not in sys.argv"
+        look = f"ls {data}/builds/*/build.json >> {tmp_path}/seen.log"
+        dies = f"\nimport os, sys\nif 'worker' in sys.argv: os.system({look!r}); sys.exit(1)"
         app.write_text(ENTITY.format("return 2") + dies)
         assert run("upgrade", app, "--dir", data).returncode != 0
+        assert len({*(tmp_path / "seen.log").read_text().splitlines()[:2]}) == 2
         assert first in copies(data / "builds")
 
 

@@ -67,19 +67,23 @@ pub fn signal(pid: u32, signal: Signal) {
 }
 
 /// Sends SIGTERM to the [`writers`] of `logs`, including frozen ones, and kills those left after
-/// `grace`.
-pub(crate) fn terminate(logs: &Path, grace: Duration) -> anyhow::Result<()> {
+/// `grace`. It also waits for the `dying`, which may have closed their files already.
+pub(crate) fn terminate(logs: &Path, mut dying: Vec<u32>, grace: Duration) -> anyhow::Result<()> {
     for pid in writers(logs) {
         signal(pid, Signal::SIGTERM);
         signal(pid, Signal::SIGCONT);
+        dying.push(pid);
     }
     wait_until(grace, || writers(logs).is_empty());
-    kill_all(logs)
+    kill_and_await(logs, dying)
 }
 
 /// Kills the [`writers`] of `logs`, and waits until they are gone.
 pub fn kill_all(logs: &Path) -> anyhow::Result<()> {
-    let mut killed = Vec::new();
+    kill_and_await(logs, Vec::new())
+}
+
+fn kill_and_await(logs: &Path, mut killed: Vec<u32>) -> anyhow::Result<()> {
     let gone = wait_until(TUNING.supervisor.exit_timeout, || {
         killed.extend(writers(logs).into_iter().inspect(|&pid| signal(pid, Signal::SIGKILL)));
         killed.retain(|&pid| has_threads(pid));
@@ -110,4 +114,26 @@ fn status_field(pid: u32, name: &str) -> Option<String> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
     Some(value.trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn waits_for_a_process_that_has_closed_its_files_but_not_yet_exited() {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let script = "trap 'exec sleep 0.5 2>&-' TERM; echo; while :; do sleep 0.01; done";
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).stdout(Stdio::piped()).stderr(log.reopen().unwrap());
+        let mut child = shell.spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        terminate(&log.path().canonicalize().unwrap(), Vec::new(), Duration::from_secs(60))
+            .unwrap();
+        assert!(!has_threads(child.id()));
+        child.wait().unwrap();
+    }
 }

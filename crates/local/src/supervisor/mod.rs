@@ -205,12 +205,13 @@ impl Supervisor {
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
+        let all = processes::writers(&self.logs);
         // Kill the workers, because on SIGTERM they would wait for others to take their partitions.
         self.kill_successors();
         for node in self.nodes.iter_mut().filter(|node| node.process.role == Role::Worker) {
             node.signal(Signal::SIGKILL);
         }
-        if let Err(error) = processes::terminate(&self.logs, TUNING.supervisor.stop_grace) {
+        if let Err(error) = processes::terminate(&self.logs, all, TUNING.supervisor.stop_grace) {
             warn!("{error:#}");
             return;
         }

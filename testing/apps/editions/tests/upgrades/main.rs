@@ -6,6 +6,7 @@ mod side_by_side;
 
 use std::fs;
 
+use epochwright_local::processes::{Signal, signal};
 use serde_json::json;
 
 use crate::rig::{Client, OPTIONS, Rig, eventually};
@@ -107,6 +108,27 @@ fn up_goes_back_if_the_new_workers_do_not_start() {
     let rig = Rig::start();
     let load = rig.client.load();
     let error = rig.upgrade("dying").unwrap_err();
+    assert!(error.contains("gone back to the previous program"), "{error}");
+    assert!(matches!(load.finish()[..], [(1, _)]));
+}
+
+#[test]
+fn up_goes_back_if_the_new_program_cannot_be_run() {
+    let rig = Rig::start();
+    let load = rig.client.load();
+    let stat = fs::read_to_string(format!("/proc/{}/stat", rig.cluster.pid("log-0").unwrap()));
+    let up = stat.unwrap().split(' ').nth(3).unwrap().parse().unwrap();
+    signal(up, Signal::SIGSTOP);
+    let error = std::thread::scope(|scope| {
+        let upgrade = scope.spawn(|| rig.upgrade("second"));
+        let copy = eventually("its copy", || {
+            let builds = fs::read_dir(rig.cluster.dir().join("builds")).unwrap().flatten();
+            builds.map(|it| it.path().join("second")).find(|it| it.exists())
+        });
+        [copy, rig.program("second")].iter().try_for_each(fs::remove_file).unwrap();
+        signal(up, Signal::SIGCONT);
+        upgrade.join().unwrap().unwrap_err()
+    });
     assert!(error.contains("gone back to the previous program"), "{error}");
     assert!(matches!(load.finish()[..], [(1, _)]));
 }
