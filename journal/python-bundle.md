@@ -27,7 +27,18 @@ Hiding an undeclared variable is sound, but `os.getenv("FEE", "5")` would then s
 So reading one is an error, but only if it is set. One that is not set looks the same on every node that starts, and most programs need no declaration until they are deployed.
 Errors are collected and loading goes on, so no `except` hides one, and the user gets them all at once.
 
-A listing of the environment does not show which names are wanted. It sees only the declared ones, and is an error until there is a `settings` list. A name that is then left out of the list silently gets its default, on every node alike.
+A listing of the environment does not show which names are wanted. It sees only the declared ones, and is an error until there is a `settings` list.
+
+At first, a name that was then left out of the list silently got its default. An independent check counted that as a wrong answer, since the same program had read the variable under cd38d0cb.
+It applied to `pydantic-settings`, also inside a function, to `${NAME}` in a `.env` file, and to `os.environ.copy()`. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Every variable that is set must be declared | Kubernetes sets dozens, so everyone would write `*`. |
+| Patch `pydantic-settings` | It leaves the other libraries, and a plain copy. |
+| **List decoys for the undeclared names** | Chosen. A decoy reports when it equals a name, or matches a part of one. It has no true value, and the load that counts is a second one without decoys. |
+
+A regular expression gets past a decoy, and finds only the declared variables. Inside a function only libraries are shown decoys.
 
 ## What failed
 
@@ -48,3 +59,4 @@ The guard used to raise at any read, which left `pytz` with an empty table for g
 The other choice, to raise, stops a library from keeping what it read, but can break it. A kept value is at least a true one. Writing, sockets, threads and processes still raise, since a charge must not be sent by a call that aborts.
 Seventeen first uses of libraries all committed on a new cluster, among them `phonenumbers`, `pycountry`, `holidays`, `jsonschema`, `numpy` and `pendulum`.
 The guard on `os.getpid()` and its kin is gone, because allowing them in log lines took a parse of the source. The test kit's other processes notice a process ID in a result.
+That made a test weaker, so the independent check added `test_a_result_from_the_machine_outlasts_every_worker`, which kills the workers that made such results.

@@ -18,7 +18,7 @@ from . import _check_limit, _native, _output
 from ._application import application, log
 from ._bundle import Bundle
 from ._declaration import declare
-from ._load import InstalledEntities, entity_types, load
+from ._load import LoadAgain, entity_types, load
 
 #: So that the order of a set, and local time, are the same on every worker.
 WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
@@ -122,8 +122,8 @@ def _keep_for_restart(encoded: bytes) -> dict[str, str]:
 def _load(bundle: Bundle, environment: dict[str, str]) -> tuple[_native.Application, str]:
     try:
         return load(bundle)
-    except InstalledEntities as found:
-        again = msgspec.json.encode(Bundle(bundle.main, packages=[*bundle.packages, *found.args]))
+    except LoadAgain as request:
+        again = msgspec.json.encode(request.bundle)
         os.chdir(bundle.folder)
         os.execve(sys.executable, sys.orig_argv, environment | _keep_for_restart(again))
 

@@ -18,11 +18,11 @@ from ._settings import Settings, read_declarations
 from ._sources import Sources
 
 
-class InstalledEntities(Exception):
-    """These packages were imported as libraries, but define entity types.
+class LoadAgain(Exception):
+    """A new process must load the application, from this bundle."""
 
-    The bundle lacks what they have read, so a new process must load them as the application's own.
-    """
+    def __init__(self, bundle: Bundle) -> None:
+        self.bundle = bundle
 
 
 def load(bundle: Bundle) -> tuple[_native.Application, str]:
@@ -49,7 +49,8 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
                 f"error: {bundle.main} neither defines nor imports a subclass of epochwright.Entity"
             )
         if installed := _installed_packages(entities) - {*bundle.packages}:
-            raise InstalledEntities(*installed)
+            # These were imported as libraries, so the bundle lacks what they have read.
+            raise LoadAgain(Bundle(bundle.main, packages=[*bundle.packages, *installed]))
         sources.complete()
         for entity in entities:
             declare(entity)
@@ -59,6 +60,8 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
         added = os.environ.keys() - variables_before - bundle.environment.keys()
         bundle.environment |= dict.fromkeys(sorted(added))
         bundle.is_sealed = True
+        if settings.has_shown_decoys:
+            raise LoadAgain(bundle)
     others = sys.modules.keys() - modules_before - bundle.modules.keys()
     libraries = Libraries(
         {name: sys.modules[name] for name in others},

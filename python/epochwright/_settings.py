@@ -6,6 +6,10 @@
 
 A variable that is in neither list does not exist for the application. If it asks for one that is
 set, hiding it would silently give a default, so that is an error.
+
+`pydantic-settings` asks in its own copy of the whole environment. So a listing shows it decoys for
+the undeclared variables, which notice when they are asked for. An application that has seen decoys
+while it loaded is loaded again without them.
 """
 
 import contextlib
@@ -22,7 +26,7 @@ import msgspec
 from . import _ambient
 from ._bundle import Bundle
 from ._native import is_running
-from ._owners import is_loading_own_code
+from ._owners import is_asked_by_library, is_loading_own_code
 
 #: These are per node unless they are declared as settings. The Helm chart sets `POD_*`.
 _MACHINES_VARIABLES = """
@@ -64,10 +68,47 @@ def _matches(name: str, patterns: Iterable[str] | None) -> bool:
     return any(fnmatchcase(name, it) for it in patterns or ())
 
 
+class _Decoy(str):
+    """The name of an undeclared variable, in any case. It calls `found` when a search picks it."""
+
+    found: Callable[[], None]
+
+    def __new__(cls, name: str, found: Callable[[], None] = lambda: None) -> "_Decoy":
+        decoy = super().__new__(cls, name)
+        decoy.found = found
+        return decoy
+
+    def _answer(self, is_match: bool, sought: object) -> bool:
+        if is_match is True and sought and not isinstance(sought, _Decoy):
+            self.found()
+        return is_match
+
+    __hash__ = str.__hash__
+
+    def __eq__(self, other: object) -> bool:
+        return self._answer(super().__eq__(other), other)
+
+    def __contains__(self, part: Any) -> bool:
+        return self._answer(super().__contains__(part), part)
+
+    def startswith(self, part: Any, *span: Any) -> bool:
+        return self._answer(super().startswith(part, *span), part)
+
+    def endswith(self, part: Any, *span: Any) -> bool:
+        return self._answer(super().endswith(part, *span), part)
+
+    def lower(self) -> "_Decoy":
+        return _Decoy(super().lower(), self.found)
+
+    def upper(self) -> "_Decoy":
+        return _Decoy(super().upper(), self.found)
+
+
 class Settings:
     def __init__(self, bundle: Bundle) -> None:
         self._bundle = bundle
         self.is_first_load = True
+        self.has_shown_decoys = False
         #: Loading goes on after each of these, so none can be caught, and all are told at once.
         self.problems: dict[str, None] = {}
 
@@ -155,6 +196,8 @@ class Settings:
         get_item, set_item, iterate = owner.__getitem__, owner.__setitem__, owner.__iter__
 
         def get_visible(environment: Any, name: Any) -> Any:
+            if isinstance(name, _Decoy):
+                return f"({name} is not declared {self._place()})"
             if (text := os.fsdecode(name)) in hidden and self._is_asked_by_application():
                 if text not in bundle.undeclared:
                     raise KeyError(name)
@@ -162,8 +205,9 @@ class Settings:
             return get_item(environment, name)
 
         def set_visible(environment: Any, name: Any, value: Any) -> None:
-            set_item(environment, name, value)
-            hidden.discard(os.fsdecode(name))
+            if not isinstance(name, _Decoy):
+                set_item(environment, name, value)
+                hidden.discard(os.fsdecode(name))
 
         def iterate_visible(environment: Any) -> Iterator[Any]:
             if not self._is_asked_by_application():
@@ -174,7 +218,11 @@ class Settings:
                     f'Name those {self._place()}, as in `settings = ["FEE", "SHOP_*"]`, '
                     "or write `settings = []` if there are none"
                 )
-            return iter(sorted(it for it in iterate(environment) if os.fsdecode(it) not in hidden))
+            names = sorted(it for it in iterate(environment) if os.fsdecode(it) not in hidden)
+            needs_decoys = not bundle.is_sealed if self.is_first_load else is_asked_by_library()
+            if needs_decoys and environment is os.environ:
+                names += [self._decoy(it) for it in bundle.undeclared if it in hidden]
+            return iter(names)
 
         stand_ins: dict[str, Callable[..., Any]] = {
             "__getitem__": get_visible,
@@ -184,6 +232,10 @@ class Settings:
         }
         for name, stand_in in stand_ins.items():
             setattr(owner, name, stand_in)
+
+    def _decoy(self, name: str) -> _Decoy:
+        self.has_shown_decoys = True
+        return _Decoy(name, lambda: self._refuse(self.undeclared(name)))
 
     def _is_asked_by_application(self) -> bool:
         return not _ambient.is_exempt() if is_running() else is_loading_own_code(self.is_first_load)

@@ -184,6 +184,46 @@ def test_a_package_hides_no_library_and_its_application_loads_once(tmp_path: Pat
         assert client.entity("till", "a").f() == [True, True]
 
 
+PYDANTIC = """
+import pydantic, pydantic_settings
+class Fee(pydantic.BaseModel):
+    cents: int = 5
+class Settings(pydantic_settings.BaseSettings, {}):
+    {}
+Settings()
+"""
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        PYDANTIC.format("env_prefix='shop_'", "fee_cents: int = 5"),
+        PYDANTIC.format("case_sensitive=True", "SHOP_FEE_CENTS: str = ''"),
+        PYDANTIC.format("env_prefix='shop_', env_nested_delimiter='_'", "fee: Fee = Fee()"),
+        "import dotenv, io\ndotenv.load_dotenv(stream=io.StringIO('A=${SHOP_FEE_CENTS}'))",
+        "os.environ.copy().get('SHOP_FEE_CENTS', 5)",
+        "[it for it in os.environ if it.startswith('SHOP_')]",
+    ],
+)
+def test_an_undeclared_variable_is_refused_in_a_copy_of_the_environment_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, source: str
+) -> None:
+    monkeypatch.setenv("UNRELATED", "1")
+    version(app := make(tmp_path, source, "settings = []"))
+    monkeypatch.setenv("SHOP_FEE_CENTS", "7")
+    refused = run("version", app)
+    assert refused.returncode != 0 and '"SHOP_FEE_CENTS" to `settings`' in refused.stderr
+    assert "UNRELATED" not in refused.stderr
+
+
+def test_the_load_that_counts_sees_no_undeclared_name(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("UNRELATED", "1")
+    version(make(tmp_path, "(HERE / 'seen.log').write_text(' '.join(os.environ))", "settings = []"))
+    assert "UNRELATED" not in (tmp_path / "seen.log").read_text()
+
+
 SHOP = """
 import dotenv, importlib, pydantic_settings, rates
 logging.basicConfig(filename="own-logs/app.log")
@@ -191,9 +231,12 @@ dotenv.load_dotenv()
 load = importlib.import_module
 class Settings(pydantic_settings.BaseSettings, env_prefix="APP_"):
     fee: str
-    other: str = "hidden"
+    unset: str = "default"
+class Late(Settings):
+    other: str = "default"
+NAMES = [*os.environ]
 FEES = [Settings().fee, os.environ["COST"], os.environ["PASSWORD"], open("fee").read()]
-FEES += [Settings().other, (HERE / "flag").exists(), *(it.name for it in HERE.glob("rules/*"))]
+FEES += [Settings().unset, (HERE / "flag").exists(), *(it.name for it in HERE.glob("rules/*"))]
 FEES += [it for it in os.environ if it.startswith("RATE_")]
 """
 
@@ -218,10 +261,13 @@ def test_a_copy_loads_alike_from_any_folder_and_without_the_environment(
         up(make(tmp_path, SHOP, declared, "return eval(self.key)"), tmp_path / "data") as cluster,
         Client(cluster.gateways, timeout=60) as client,
     ):
-        expected = [*["old"] * 4, "hidden", False, *"abcd", "RATE_A", "RATE_B"]
+        expected = [*["old"] * 4, "default", False, *"abcd", "RATE_A", "RATE_B"]
         assert client.entity("till", "FEES").f() == expected
+        assert client.entity("till", "Settings().fee").f() == "old"
+        assert "APP_OTHER" not in client.entity("till", "NAMES").f()
         for expression, error in (
             ("rates.get('APP_OTHER')", '"APP_OTHER" to `settings`'),
+            ("Late().other", '"APP_OTHER" to `settings`'),
             ("load('late')", "unread is not in the application's bundle"),
             ("load('unused')", "No module named 'unused'"),
         ):
@@ -237,3 +283,31 @@ def test_a_copy_loads_alike_from_any_folder_and_without_the_environment(
             cluster.revive(name)
         assert client.entity("till", "FEES").f() == expected
         assert client.entity("till", "rates.get('APP_FEE')").f() == "old"
+
+
+def test_a_result_from_the_machine_outlasts_every_worker(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = """
+import epochwright, platform
+class Note(epochwright.Entity):
+    text: str = ""
+    def take(self):
+        self.text = f"{os.getpid()} {os.getcwd()} {platform.node()}"
+        return self.text
+    def show(self): return self.text
+"""
+    monkeypatch.setenv("EPOCHWRIGHT_CHECKPOINT_GAP", "1h")
+    with (
+        up(make(tmp_path, source), tmp_path / "data") as cluster,
+        Client(cluster.gateways, timeout=60) as client,
+    ):
+        taken = {it: client.entity("note", it, id=it).take() for it in "abcdef"}
+        workers = ("worker-0", "worker-1", "worker-2")
+        for fault in (signal.SIGSTOP, signal.SIGKILL):
+            for name in workers:
+                cluster.signal(name, fault)
+        for name in workers:
+            cluster.revive(name)
+        assert {it: client.entity("note", it).show() for it in taken} == taken
+        assert {it: client.entity("note", it, id=it).take() for it in taken} == taken
