@@ -21,3 +21,8 @@ A lookup whose path has a bare `/` is refused, since that shows a proxy which ha
 so neither a wrong prefix nor an older gateway can pass for that answer.
 
 A plain HTTP call to the key `x/../bo` through such a proxy still goes to `bo`. The gateway never sees the original path, so the guide can only warn.
+
+## An independent check
+
+Twenty-six texts served as keys and as IDs, among them `.`, `..`, `x/../bo`, `//`, `%2F`, `%252F`, `a&id=b`, `"q"`, spaces at either end, both forms of `é`, and an emoji.
+The Rust, Python and TypeScript clients each made a deposit and looked it up, through nginx with a path in `proxy_pass`, and again with `rewrite`. Every lookup found its ID, and every balance was right.
