@@ -23,3 +23,6 @@ A timer that an earlier upgrade had already orphaned blocks the next one, until 
 
 **Tests.** `a_pending_timer_needs_its_function_but_not_to_be_exported`, `test_a_renamed_function_keeps_its_timers_through_the_old_name` and `a_timer_that_aborts_is_spent_and_reported`.
 The crashed clusters of `cargo test -p fixture` each have a failed timer in an epoch that must be replayed.
+
+**An independent check** found no fault. With timers pending on another type, a Python cluster refused eight upgrades: the function was renamed, made private or made static, its parameter was removed, renamed or narrowed in two ways, and its type was renamed.
+After all workers were killed, `up` refused the renamed function too. A fitting version then ran all 100 timers.
