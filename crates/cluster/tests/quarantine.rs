@@ -84,7 +84,8 @@ impl Readers {
             self.append(&ControlRecord::CrashReport(crash_report));
         }
         self.view(&["a"]);
-        self.whole.decisions().cool_down(1, Duration::ZERO)
+        let epoch = self.whole.last_cut().map_or(0, |cut| cut.epoch) + 1;
+        self.whole.decisions().cool_down(epoch, Duration::ZERO)
     }
 
     fn announcement(&self, epoch: Epoch) -> ControlRecord {
