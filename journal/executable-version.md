@@ -60,3 +60,5 @@ That makes the digest a stored format. The first change to run into it was [L30]
 - **`up` could exit before a worker that it had adopted.** It waited until no process had a log file open, but a dying process loses its descriptors in `/proc` before its last thread frees its ports. It now waits for the processes themselves.
 - **Two replaced tests were weaker.** One no longer covered a new program that cannot be run at all, and one no longer checked that the new copy is kept before its workers start. Both cases are tested again.
   The replacement for B18's script checks the harm itself, and stands.
+- **One stall is unexplained.** `a_call_that_crashes_after_thousands_of_reads_is_set_aside` once waited for 120 s. It then passed 25 times in 5 to 9 s at a load near 150, so load alone is not the cause.
+  In the failed run, other test runs on the machine could take the same ports. A worker that restarts itself and finds its port taken would stay dead in that test, but no log is left to show that.
