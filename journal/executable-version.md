@@ -56,7 +56,7 @@ That makes the digest a stored format. The first change to run into it was [L30]
 ## An independent check
 
 - **Quick restarts looked like crashes.** Six clean stops and starts in a row gave calls `retry` from the fifth start on. Every short view counted as a sign of bad input, and a recovery with the kept copy adds short views of its own.
-  A view that has drained now resets that count.
+  A view that has drained now resets that count. Seven starts, each with a kill and a changed executable, then gave no `retry`. The log can still say that workers keep failing.
 - **`up` could exit before a worker that it had adopted.** It waited until no process had a log file open, but a dying process loses its descriptors in `/proc` before its last thread frees its ports. It now waits for the processes themselves.
 - **Two replaced tests were weaker.** One no longer covered a new program that cannot be run at all, and one no longer checked that the new copy is kept before its workers start. Both cases are tested again.
   The replacement for B18's script checks the harm itself, and stands.
