@@ -239,7 +239,7 @@ mod tests {
         for (field, key) in [20, 30].into_iter().cartesian_product(0..9) {
             row.edit_maps(|maps| maps.put(FieldId(field), &[key], Some(&[0])));
         }
-        partition.entities.write(&entity, &row, 0);
+        partition.entities.write(&entity, &row);
         let (mut saving, mut rest) = (SavingAgain::default(), Changes::default());
         saving.add([(0, ENTRY)]);
         saving.save_piece(&mut [(&mut partition, &mut Changes::default())], 200);
@@ -248,9 +248,9 @@ mod tests {
             row.edit_maps(|maps| maps.put(FieldId(20), &[key], None));
         }
         let mut later = Partition::empty(0, Secret::PUBLIC);
-        later.entities.write(&entity, &row, 0);
+        later.entities.write(&entity, &row);
         saving.save_piece(&mut [(&mut later, &mut rest)], 1 << 20);
-        assert_eq!((rest.iter().count(), &rest.whole_kinds[..]), (9, &[ENTRY][..]));
+        assert_eq!((rest.to_vec().len(), &rest.whole_kinds[..]), (9, &[ENTRY][..]));
     }
 
     #[test]
