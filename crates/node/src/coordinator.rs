@@ -175,10 +175,20 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
 }
 
 async fn propose(shared: &Shared, log: &dyn Log) {
+    let mut irreplaceable = Vec::new();
     loop {
         let interval = shared.coordinator.lock().poll_interval();
         timeout(interval, shared.death.notified()).await.ok();
         let proposal = shared.coordinator.lock().poll(shared.started.elapsed());
+        let known = std::mem::replace(
+            &mut irreplaceable,
+            shared.coordinator.lock().irreplaceable().to_vec(),
+        );
+        for (name, fault) in irreplaceable.iter().filter(|it| !known.contains(it)) {
+            warn!(
+                "keeping {name} ({fault}), since the others could not hold the state; add workers"
+            );
+        }
         if let Some(proposal) = proposal {
             let noise_ms = shared.coordinator.lock().noise().as_millis();
             info!(noise_ms, "proposing {proposal}");

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::segment::Segment;
 use crate::slice::Slice;
-use crate::{Error, Snapshots};
+use crate::{Error, Snapshots, Spawner};
 
 /// Takes a live entry's key and value. It is usually [`SchemaCheck::check`].
 pub type Check = Arc<dyn Fn(&[u8], &[u8]) -> Result<(), Unreadable> + Send + Sync>;
@@ -53,20 +53,22 @@ impl Snapshots {
             pin!(batches.map(|batch| self.fill(batch)).buffered(self.tuning.batches_ahead));
         let mut next = batches.try_next().await?;
         while let Some(batch) = next {
-            let check = Arc::clone(check);
-            let checking =
-                self.spawner.run(move || batch.iter().try_for_each(|it| check_slice(it, &check)));
+            let (check, spawner) = (Arc::clone(check), Arc::clone(&self.spawner));
+            let checking = self
+                .spawner
+                .run(move || batch.iter().try_for_each(|it| check_slice(it, &check, &*spawner)));
             ((), next) = try_join(checking, batches.try_next()).await?;
         }
         Ok(())
     }
 }
 
-fn check_slice(slice: &Slice, check: &Check) -> Result<(), Error> {
+fn check_slice(slice: &Slice, check: &Check, spawner: &dyn Spawner) -> Result<(), Error> {
     let mut checked = Ok(());
     slice.merge(|(key, value)| {
         if let (Ok(()), Some(value)) = (&checked, value) {
             checked = check(key, value);
+            spawner.advanced();
         }
         Ok(())
     })?;

@@ -1,7 +1,8 @@
 //! Shows that a load is making progress, however slow the store and however large the partition.
 //!
 //! Each successful read and each finished piece of work is a step, and both are bounded by the size
-//! of a slice. An attempt's steps count only once it has got further than every earlier attempt, so
+//! of a slice. So is each entry that an upgrade checks.
+//! An attempt's steps count only once it has got further than every earlier attempt, so
 //! a load that keeps failing at the same place shows no progress.
 
 use std::sync::Arc;
@@ -55,6 +56,10 @@ impl Spawner for Attempt {
             work();
             load.step(&steps);
         }));
+    }
+
+    fn advanced(&self) {
+        self.load.step(&self.steps);
     }
 }
 

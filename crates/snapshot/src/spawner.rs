@@ -6,6 +6,9 @@ pub trait Spawner: Send + Sync + 'static {
     /// Runs `work`, now or later. The work takes tens of milliseconds of CPU time, and never
     /// blocks.
     fn spawn(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// Work that runs the application's code may take much longer. It calls this as it advances.
+    fn advanced(&self) {}
 }
 
 /// Runs the work at once, on the caller's thread.

@@ -166,6 +166,28 @@ fn a_worker_with_a_tenth_of_a_cpu_is_evicted_within_one_and_a_half_seconds() {
 }
 
 #[test]
+fn a_machine_that_loses_half_of_its_time_is_relieved_within_three_seconds_and_returns() {
+    // The first machine also writes the cuts.
+    for places in [0..2, 2..4] {
+        under_load(3, 12, async move |world| {
+            let view = || world.log.borrow().control.view_number();
+            let (before, slow) = (view(), members(world)[places].to_vec());
+            let slow_down = |times| {
+                slow.iter().for_each(|it| world.live_worker(*it).unwrap().slowdown.set(times));
+            };
+            slow_down(2);
+            within(world, 3000, "relief", || view() > before).await;
+            world.sleep_random(6000..6001).await;
+            let staying = members(world);
+            assert!(staying.len() == 4 && slow.iter().all(|it| !staying.contains(it)));
+            slow_down(1);
+            within(world, 8000, "the return", || members(world).len() == WORKERS).await;
+            assert_eq!(view(), before + 2);
+        });
+    }
+}
+
+#[test]
 fn a_worker_with_50_ms_of_delay_is_evicted_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let delay = NetworkFault::Delay(Node::Worker(2), Duration::from_millis(25));

@@ -79,6 +79,9 @@ struct Kind {
     /// Let one worker hold up the others for good, while its probes pass. `--mixed` leaves this out
     #[arg(long)]
     stalls: bool,
+    /// Let the log or the store fail all workers alike, now and then. `--mixed` leaves this out too
+    #[arg(long)]
+    flaky: bool,
     /// Erase data that an upgrade has dropped, as a purge does. `--mixed` leaves this out too
     #[arg(long)]
     erasures: bool,
@@ -109,6 +112,7 @@ impl Kind {
             Self { handovers: true, .. } => epochwright_sim::handovers,
             Self { shared_reads: true, .. } => epochwright_sim::shared_reads,
             Self { stalls: true, .. } => epochwright_sim::stalls,
+            Self { flaky: true, .. } => epochwright_sim::flaky,
             Self { erasures: true, .. } => epochwright_sim::erasures,
             Self { pieces: true, .. } => epochwright_sim::pieces,
             Self { fickle: true, .. } => epochwright_sim::fickle,

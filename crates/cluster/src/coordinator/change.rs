@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::detector::{Evidence, Symptom};
 use super::heartbeats::ClusterHealth;
+use super::room::Room;
 use super::{Coordinator, Fault, Imbalance, Reason};
-use crate::tuning::Backoff;
 use crate::tuning::TUNING;
 use crate::{Activity, Member};
+
+type Faults<'a> = Vec<(&'a Member, Symptom)>;
 
 #[derive(Debug, PartialEq)]
 pub(super) struct Change {
@@ -34,7 +37,7 @@ impl Gathering {
     pub(super) fn last_arrival(&mut self, now: Duration, bootstrap: &Change) -> Duration {
         let known = self.names.len();
         self.names.extend(bootstrap.members.iter().map(|member| member.name.clone()));
-        if self.names.len() > known && now - self.began < TUNING.views.max_gathering {
+        if self.names.len() > known && now - self.began < 4 * TUNING.views.bootstrap_timeout {
             self.last_arrival = now;
         }
         self.last_arrival
@@ -49,7 +52,9 @@ impl Coordinator {
         if health.heard.iter().any(|member| member.condition.view > health.number) {
             return None;
         }
-        let faults = self.suspicions.examine(now, &health);
+        let mut faults = self.detector.examine(now, &health);
+        let slow = faults.extract_if(.., |(_, symptom)| symptom.evidence == Evidence::LostTime);
+        self.relief.examine(now, &health, &Vec::from_iter(slow.map(|(member, _)| member)));
         self.probation.put_off(&self.moves.stuck_newcomers(now, &health));
         let ready = self.probation.examine(now, &health);
         if let Some(change) = self.failed_upgrade(&health, !faults.is_empty()) {
@@ -61,11 +66,14 @@ impl Coordinator {
         let (ready, others): (Vec<_>, Vec<_>) =
             ready.into_iter().partition(|spare| spare.version == health.version);
         self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &health));
-        self.eviction(&health, faults)
+        let kept = self.keep_for_room(&health, &mut faults);
+        self.irreplaceable = named(&kept);
+        self.eviction(&health, &faults)
             .or_else(|| self.renewal(&health))
             .or_else(|| self.add_memory(&health, &ready))
             .or_else(|| self.upgrade(now, &health, &others))
             .or_else(|| self.resize(&health, ready))
+            .or_else(|| self.relieve(now, &health))
             .or_else(|| self.rebalance(&health))
     }
 
@@ -100,41 +108,75 @@ impl Coordinator {
         (!members.is_empty()).then_some(Change { members, reason: Reason::Bootstrap, delay })
     }
 
-    fn eviction(
-        &self,
-        health: &ClusterHealth<'_>,
-        mut faults: Vec<(&Member, Fault)>,
-    ) -> Option<Change> {
+    /// Removes from `faults` the members that must stay, and returns those that stay for lack of room.
+    fn keep_for_room<'a>(&self, health: &ClusterHealth<'_>, faults: &mut Faults<'a>) -> Faults<'a> {
         // An evicted worker drops its partitions. One that still runs epochs may yet save them.
-        faults.retain(|(_, fault)| !(fault.lets_epochs_run() && health.misses_checkpoint()));
+        faults.retain(|(_, symptom)| !(symptom.lets_epochs_run() && health.misses_checkpoint()));
+        let room = |faults: &Faults<'_>| Room::of(&self.survivors(health, faults), health);
+        let mut kept = Faults::new();
+        if !faults.is_empty() && room(faults) < Room::Enough {
+            kept.extend(faults.extract_if(.., |(_, symptom)| symptom.lets_epochs_run()));
+        }
+        // Nothing commits either way, but a member that recovers still has its partitions.
+        if !faults.is_empty() && room(faults) == Room::None {
+            kept.extend(faults.extract_if(.., |(_, symptom)| symptom.fault != Fault::Dead));
+        }
+        kept
+    }
+
+    /// The members of the view that evicts the workers in `faults`.
+    fn survivors(&self, health: &ClusterHealth<'_>, faults: &Faults<'_>) -> Vec<Member> {
+        let is_evicted = |member: &Member| faults.iter().any(|(faulty, _)| *faulty == member);
+        let mut members: Vec<Member> =
+            health.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
+        let nobody_left = members.is_empty();
+        let is_new = |spare: &&Member| members.iter().all(|member| member.name != spare.name);
+        let spares = health.spares_of(health.version).filter(is_new).cloned();
+        let (successors, others): (Vec<_>, Vec<_>) = spares.partition(|spare| {
+            faults.iter().any(|(faulty, _)| faulty.name == spare.name)
+                && !self.probation.was_evicted(spare)
+        });
+        members.extend(successors);
+        // Other spares make survivors give up partitions, and lengthen the recovery.
+        let stops_commits = faults.iter().any(|(_, symptom)| !symptom.lets_epochs_run());
+        if nobody_left || (stops_commits && Room::of(&members, health) == Room::None) {
+            members.extend(others);
+        }
+        members
+    }
+
+    fn eviction(&self, health: &ClusterHealth<'_>, faults: &Faults<'_>) -> Option<Change> {
         // Without the store no worker could take over, while the member may still come back.
         if faults.is_empty() || !health.any_worker(|worker| worker.self_check.reaches_store) {
             return None;
         }
-        let is_evicted = |member: &Member| faults.iter().any(|(faulty, _)| *faulty == member);
-        let mut members: Vec<Member> =
-            health.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
-        let alive = faults.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
+        let (members, evicted) = (self.survivors(health, faults), named(faults));
+        let alive = evicted.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
+        debug_assert!(faults.iter().all(|(faulty, _)| !members.contains(faulty)));
+        debug_assert!(alive == 0 || Room::of(&members, health) > Room::None);
+        // A coordinator on the larger side of a network partition acts first.
         let delay = if alive > members.len() {
-            TUNING.views.minority_delay
+            TUNING.views.proposal_timeout
         } else {
             TUNING.views.eviction_delay
         };
-        // Other spares would make survivors give up partitions, and lengthen the recovery.
-        let is_successor = |spare: &Member| {
-            faults.iter().any(|(faulty, _)| faulty.name == spare.name)
-                && !self.probation.was_evicted(spare)
-        };
-        let nobody_left = members.is_empty();
-        let spares = health.spares_of(health.version);
-        members.extend(spares.filter(|spare| nobody_left || is_successor(spare)).cloned());
-        let named = faults.iter().map(|(member, fault)| (member.name.clone(), *fault));
-        let reason = Reason::Eviction(named.collect());
-        (!members.is_empty()).then_some(Change { members, reason, delay })
+        (!members.is_empty()).then_some(Change {
+            members,
+            reason: Reason::Eviction(evicted),
+            delay,
+        })
+    }
+
+    fn relieve(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Change> {
+        let members = self.relief.staying(now, health, self.probation.resting)?;
+        debug_assert!(2 * members.len() > health.members.len(), "most members stay");
+        let slow = health.members.iter().filter(|member| !members.contains(member));
+        let reason = Reason::Relief(slow.map(|member| member.name.clone()).collect());
+        self.is_settled().then_some(Change { members, reason, delay: TUNING.views.eviction_delay })
     }
 
     fn renewal(&self, health: &ClusterHealth<'_>) -> Option<Change> {
-        (health.any_is(Activity::NeedsView) && !self.suspicions.suspects_a_link()).then(|| Change {
+        (health.any_is(Activity::NeedsView) && !self.detector.suspects_a_link()).then(|| Change {
             members: health.members.to_vec(),
             reason: Reason::Renewal,
             delay: backed_off(TUNING.views.renewal_delay, self.views_since_cut),
@@ -165,10 +207,11 @@ impl Coordinator {
 
     fn rebalance(&self, health: &ClusterHealth<'_>) -> Option<Change> {
         let imbalance = self.balance.imbalance.filter(|_| self.is_settled())?;
+        // A return to equal counts gains less.
         let delay = if imbalance == Imbalance::Load {
             TUNING.views.rebalance_delay
         } else {
-            TUNING.views.equal_counts_delay
+            2 * TUNING.views.rebalance_delay
         };
         Some(Change {
             members: health.members.to_vec(),
@@ -178,11 +221,20 @@ impl Coordinator {
     }
 
     pub(super) fn is_settled(&self) -> bool {
-        self.views_since_cut == 0 && !self.suspicions.suspects_a_link()
+        self.views_since_cut == 0 && !self.detector.suspects_a_link()
     }
+}
+
+/// Each member's name, with its gravest fault.
+fn named(faults: &Faults<'_>) -> Vec<(String, Fault)> {
+    let mut named =
+        Vec::from_iter(faults.iter().map(|(it, symptom)| (it.name.clone(), symptom.fault)));
+    named.sort();
+    named.dedup_by(|later, first| later.0 == first.0);
+    named
 }
 
 /// The delay grows with each view that produces no cut, so that some view gets time to recover.
 fn backed_off(delay: Duration, views: u32) -> Duration {
-    Backoff { base: delay, factor: 2, max: 8 * delay }.after(views.saturating_sub(1) as usize)
+    delay * (1 << views.saturating_sub(1).min(3))
 }

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::tuning::TUNING;
-use crate::{
-    Activity, Condition, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber,
-};
+use crate::{Activity, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber};
 
 #[derive(Debug)]
 pub(super) struct Entry {
@@ -25,9 +23,6 @@ pub(super) struct Entry {
     pub(super) read_at: Duration,
     /// When its present wait began.
     waits_since: Duration,
-    /// When it began its part of the checkpoint in flight, and when it was last heard without having
-    /// saved that.
-    saving: [Duration; 2],
     hung_up: bool,
 }
 
@@ -40,11 +35,6 @@ impl Entry {
 
     pub(super) fn has_long_waited(&self, now: Duration) -> bool {
         now - self.waits_since >= TUNING.detection.standstill
-    }
-
-    /// The longest that its part of the checkpoint in flight may have taken, or has taken so far.
-    pub(super) fn save_time(&self) -> Duration {
-        self.saving[1] - self.saving[0] + TUNING.detection.interval
     }
 
     pub(super) fn has_passed_store_test(&self) -> bool {
@@ -84,12 +74,6 @@ impl HeartbeatTable {
                 });
             let replayed =
                 if has_replayed { now } else { old.map_or(Duration::ZERO, |it| it.replayed) };
-            let epoch = |condition: Condition| condition.checkpoint.map(|it| it.epoch);
-            let saving = match in_view.filter(|old| epoch(old.heartbeat.condition) == epoch(new)) {
-                Some(old) if new.checkpoint.is_some_and(|it| it.is_saved) => old.saving,
-                Some(old) => [old.saving[0], now],
-                None => [now; 2],
-            };
             let entry = Entry {
                 heartbeat,
                 first_heard,
@@ -100,7 +84,6 @@ impl HeartbeatTable {
                 replayed,
                 read_at,
                 waits_since,
-                saving,
                 hung_up: false,
             };
             self.entries.insert(entry.heartbeat.member.incarnation, entry);
@@ -200,7 +183,12 @@ impl<'a> ClusterHealth<'a> {
     /// The member's entry, unless that is too old to judge it by. A few late heartbeats must not
     /// restart the timing of a stall.
     pub(super) fn lately(&self, member: &Member) -> Option<&Entry> {
-        self.entry(member).filter(|_| self.unheard_for(member) < TUNING.detection.unheard)
+        self.entry(member).filter(|_| self.unheard_for(member) < TUNING.detection.overdue)
+    }
+
+    /// However old that is.
+    pub(super) fn last_heartbeat(&self, worker: &Member) -> Option<&Heartbeat> {
+        self.entry(worker).map(|entry| &entry.heartbeat)
     }
 
     pub(super) fn has_hung_up(&self, member: &Member) -> bool {

@@ -6,15 +6,15 @@
 //! and a replay. In order of urgency, a coordinator
 //!
 //! 1. bootstraps a view from the spares, if there is no view or none of its members can be heard;
-//! 2. evicts members that have failed one of the `checks`, or held up the others (`stalls`), for
-//!    long enough (`suspicion`);
+//! 2. evicts the members that the `detector` finds faulty, if the rest have `room` for the state;
 //! 3. renews the view for a member that needs a new one;
 //! 4. hands the cluster over to another version of the application, if an operator has asked for
 //!    that (`versions`). Every other change admits only spares of the members' version;
 //! 5. admits spares that have been healthy for long enough (`probation`), and releases members that
 //!    were told to stop, once cuts are being made again. This is not urgent, so it is prepared
 //!    first (`moves`);
-//! 6. moves partitions among the same members, in the same way, if that evens out the load
+//! 6. releases, in the same way, the members whose machine makes them late (`relief`);
+//! 7. moves partitions among the same members, in the same way, if that evens out the load
 //!    (`balance`).
 //!
 //! Two rules keep coordinators from fighting. First, a coordinator's own failure to hear a worker
@@ -26,14 +26,13 @@
 
 mod balance;
 mod change;
-mod checks;
+mod detector;
 mod heartbeats;
 mod moves;
 mod probation;
 mod proposal;
-mod slowness;
-mod stalls;
-mod suspicion;
+mod relief;
+mod room;
 mod versions;
 
 use std::ops::Range;
@@ -44,11 +43,13 @@ use epochwright_engine::Secret;
 use self::balance::Balance;
 pub use self::balance::Imbalance;
 use self::change::{Change, Gathering};
+use self::detector::Detector;
+pub use self::detector::{Cause, Fault};
 use self::heartbeats::HeartbeatTable;
 use self::moves::Moves;
-use self::probation::Probation;
-pub use self::proposal::{Fault, Proposal, Reason};
-use self::suspicion::Suspicions;
+use self::probation::{Departure, Probation};
+pub use self::proposal::{Proposal, Reason};
+use self::relief::Relief;
 use crate::health::awake::AwakeClock;
 use crate::tuning::TUNING;
 use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
@@ -85,7 +86,10 @@ pub struct Coordinator {
     /// The last request for an upgrade, and when it was read.
     upgrade: Option<(Upgrade, Duration)>,
     heartbeats: HeartbeatTable,
-    suspicions: Suspicions,
+    detector: Detector,
+    relief: Relief,
+    /// The faulty members that stay, since the others could not hold the state.
+    irreplaceable: Vec<(String, Fault)>,
     probation: Probation,
     moves: Moves,
     balance: Balance,
@@ -114,7 +118,9 @@ impl Coordinator {
             last_running: None,
             upgrade: None,
             heartbeats: HeartbeatTable::default(),
-            suspicions: Suspicions::new(),
+            detector: Detector::default(),
+            relief: Relief::default(),
+            irreplaceable: Vec::new(),
             probation: Probation::default(),
             moves: Moves::default(),
             balance: Balance::default(),
@@ -137,7 +143,7 @@ impl Coordinator {
         if let Some(unread) = &mut self.unread {
             unread.start = offset + 1;
         }
-        self.suspicions.blame.record(now, offset);
+        self.detector.waits.record(now, offset);
         let is_member = |it| self.log.view().is_some_and(|view| view.members.contains(it));
         let is_takeover =
             matches!(record, ControlRecord::View(view) if !view.members.iter().any(is_member));
@@ -164,9 +170,10 @@ impl Coordinator {
                 self.views_since_cut += 1;
                 self.takeovers_since_cut += u32::from(is_takeover);
                 self.pending = None;
-                self.probation
-                    .view_changed(now, view, is_live, |it| self.suspicions.has_stalled(it));
-                self.suspicions.view_changed(now, view);
+                self.probation.view_changed(now, view, is_live, |worker| {
+                    Departure::of(self.relief.is_slow(worker), self.detector.suspected(worker))
+                });
+                self.detector.view_changed(now, view);
             }
             ControlRecord::Cut(cut) => {
                 if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
@@ -174,10 +181,7 @@ impl Coordinator {
                 }
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.has_seen_live_cut |= is_live;
-                self.suspicions.cut(now);
-                if cut.checkpoint.is_some() {
-                    self.suspicions.store.checkpoint_announced();
-                }
+                self.detector.cut(now);
                 // A cut needs every member, so they are all alive, even if this coordinator cannot
                 // hear them.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Bootstrap);
@@ -199,19 +203,22 @@ impl Coordinator {
     /// Whether workers should run a CPU probe, so that one worker's slow probe can be compared with
     /// theirs.
     pub fn wants_cpu_probes(&self) -> bool {
-        self.heartbeats
-            .present()
-            .any(|it| it.self_check.cpu_probe_slowdown > Some(TUNING.detection.slowdown))
+        self.detector.wants_cpu_probes || self.probation.wants_cpu_probes
     }
 
     /// The size of the late part for which this worker should test the store, if any.
     pub fn wants_large_test(&self, incarnation: u64) -> Option<u64> {
-        self.suspicions.blame.large_tests.get(&incarnation).copied()
+        self.detector.saves.large_tests.get(&incarnation).copied()
     }
 
     /// The longest recent stall that ended by itself. No timeout is less than a few times this.
     pub fn noise(&self) -> Duration {
-        self.suspicions.noise
+        self.detector.noise.level
+    }
+
+    /// The members that should be evicted, and stay since the others could not hold the state.
+    pub fn irreplaceable(&self) -> &[(String, Fault)] {
+        &self.irreplaceable
     }
 
     pub fn view(&self) -> Option<&View> {
@@ -221,7 +228,7 @@ impl Coordinator {
     pub fn poll(&mut self, now: Duration) -> Option<Proposal> {
         let now = self.clock.read(now);
         self.heartbeats.advance(now);
-        self.suspicions.note_stall(std::mem::take(&mut self.clock.pause));
+        self.detector.noise.note_stall(std::mem::take(&mut self.clock.pause));
         let wanted = if self.is_caught_up() { self.wanted_change(now) } else { None };
         let bootstrap = wanted.as_ref().filter(|change| change.reason == Reason::Bootstrap);
         self.gathering.take_if(|_| bootstrap.is_none() || self.pending.is_none());
@@ -253,24 +260,27 @@ impl Coordinator {
             (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
             (_, Some(view)) => self.balance.plan(view, change.members.clone()),
         };
-        let record =
-            if matches!(change.reason, Reason::Upgrade | Reason::Resize | Reason::Imbalance(_)) {
-                self.moves.next_record(
-                    now,
-                    &self.heartbeats.health(self.log.view()),
-                    &change.members,
-                    plan,
-                )?
-            } else {
-                *due = now + TUNING.views.proposal_timeout;
-                ControlRecord::View(plan())
-            };
+        let record = if matches!(
+            change.reason,
+            Reason::Upgrade | Reason::Resize | Reason::Relief(_) | Reason::Imbalance(_)
+        ) {
+            self.moves.next_record(
+                now,
+                &self.heartbeats.health(self.log.view()),
+                &change.members,
+                matches!(change.reason, Reason::Relief(_)),
+                plan,
+            )?
+        } else {
+            *due = now + TUNING.views.proposal_timeout;
+            ControlRecord::View(plan())
+        };
         Some(Proposal { record, reason: change.reason.clone() })
     }
 
     fn test_log(&mut self, now: Duration) -> Option<Proposal> {
         let is_due =
-            std::mem::take(&mut self.suspicions.blame.doubts_log) && now >= self.next_log_test;
+            std::mem::take(&mut self.detector.waits.doubts_log) && now >= self.next_log_test;
         let record = ControlRecord::View(self.log.view().filter(|_| is_due)?.clone());
         self.next_log_test = now + TUNING.detection.standstill;
         Some(Proposal { record, reason: Reason::LogTest })
@@ -280,7 +290,7 @@ impl Coordinator {
     pub fn poll_interval(&self) -> Duration {
         let delay = self.pending.as_ref().map(|(change, _)| change.delay);
         let usual =
-            TUNING.views.poll_interval / if self.suspicions.is_anyone_silent() { 4 } else { 1 };
+            TUNING.views.poll_interval / if self.detector.noise.is_anyone_silent() { 4 } else { 1 };
         delay.map_or(usual, |delay| delay.min(usual))
     }
 

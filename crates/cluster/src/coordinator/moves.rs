@@ -66,12 +66,14 @@ impl Moves {
         (self.current, self.quiet_until) = (Some(seen), now);
     }
 
-    /// What to append now, if anything, on the way to a view with these members.
+    /// What to append now, if anything, on the way to a view with these members. An urgent move
+    /// waits only briefly for a recent checkpoint.
     pub(super) fn next_record(
         &mut self,
         now: Duration,
         health: &ClusterHealth<'_>,
         members: &[Member],
+        is_urgent: bool,
         plan: impl Fn() -> View,
     ) -> Option<ControlRecord> {
         // A view that does not fit, or cannot be loaded, would stop all commits. It is never forced.
@@ -96,7 +98,7 @@ impl Moves {
                     && !is_dead_end(seen) =>
             {
                 let detour = seen.around_stuck_members(now, health);
-                detour.map(ControlRecord::Intent).or_else(|| seen.follow_up(now, health))
+                detour.map(ControlRecord::Intent).or_else(|| seen.follow_up(now, health, is_urgent))
             }
             _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
         }?;
@@ -208,13 +210,22 @@ impl SeenIntent {
             && !view.members.iter().any(|member| self.is_stuck_newcomer(now, member, health))
     }
 
-    fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
+    fn follow_up(
+        &self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+        is_urgent: bool,
+    ) -> Option<ControlRecord> {
         let view = &self.intent.view;
         let has_been_ready = |time| self.ready_since.is_some_and(|since| now - since >= time);
         let is_overdue = has_been_ready(TUNING.views.ready_timeout);
         let is_prepared = |member| self.is_prepared(member, health);
         let has_waited = (is_overdue && view.adds_to(health.members))
-            || has_been_ready(TUNING.views.intent_timeout)
+            || has_been_ready(if is_urgent {
+                TUNING.views.resize_delay
+            } else {
+                TUNING.views.intent_timeout
+            })
             || self.is_overdue_growth(now, health);
         // Only worker 0 knows when another version can take over.
         if has_waited && view.version() == health.version {
@@ -222,7 +233,7 @@ impl SeenIntent {
         }
         let fits = !health.any_worker(|worker| worker.condition.lacks_memory);
         let ready = (self.intent.ready && fits) || view.members.iter().all(is_prepared);
-        (ready != self.intent.ready || now - self.last_read >= TUNING.views.intent_interval)
+        (ready != self.intent.ready || now - self.last_read >= TUNING.views.repeat_interval)
             .then(|| ControlRecord::Intent(Intent { view: view.clone(), ready }))
     }
 }

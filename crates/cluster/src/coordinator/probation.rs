@@ -6,21 +6,47 @@
 //! planned view, which restarts every preload. Once a spare has passed, its speed is no longer
 //! checked, since its own preload may slow it.
 //!
+//! A worker that was relieved must be nearly as fast as the members, unless they need it. Its wait can
+//! grow to minutes, since some machines are slow only under load.
+//!
 //! Every spare fails for a moment after a new view, and that does not restart its time. Otherwise
 //! each worker that rejoined would make the others wait all over again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::detector::{Baseline, Evidence, Fault, Symptom};
 use super::heartbeats::ClusterHealth;
-use super::slowness::Baseline;
 use crate::health::watchlist::sample;
 use crate::tuning::TUNING;
-use crate::{Heartbeat, Member, StoreTest, View};
+use crate::{Activity, Heartbeat, Member, StoreTest, View};
+
+/// Why a member left the view.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Departure {
+    Other,
+    /// It was evicted before it could be relieved.
+    HeldBack,
+    Stalled,
+    Relieved,
+}
+
+impl Departure {
+    pub(super) fn of(is_relieved: bool, symptoms: impl Iterator<Item = Symptom>) -> Self {
+        let reasons = symptoms.map(|Symptom { fault, evidence }| match evidence {
+            Evidence::LostTime => Self::HeldBack,
+            _ if evidence >= Evidence::Wait || fault == Fault::TooSmall => Self::Stalled,
+            _ => Self::Other,
+        });
+        reasons.fold(if is_relieved { Self::Relieved } else { Self::Other }, Self::max)
+    }
+}
 
 #[derive(Debug, Default)]
 struct Record {
-    failures: usize,
+    /// For how long it must be healthy. It doubles with each failure.
+    term: Duration,
+    was_relieved: bool,
     was_evicted: bool,
     member_since: Option<Duration>,
     healthy_since: Option<Duration>,
@@ -34,6 +60,10 @@ pub(super) struct Probation {
     records: BTreeMap<u64, Record>,
     /// Until then a spare may not have read the newest view, or have reached its members.
     settles_at: Duration,
+    /// How many spares have been relieved.
+    pub(super) resting: usize,
+    /// Whether one of those must be compared with new CPU probes of the members.
+    pub(super) wants_cpu_probes: bool,
 }
 
 impl Probation {
@@ -43,9 +73,9 @@ impl Probation {
         now: Duration,
         view: &View,
         is_live: bool,
-        has_stalled: impl Fn(u64) -> bool,
+        departure: impl Fn(u64) -> Departure,
     ) {
-        self.settles_at = now + TUNING.detection.reconnect;
+        self.settles_at = now + TUNING.detection.standstill;
         for member in &view.members {
             self.records.entry(member.incarnation).or_default().member_since.get_or_insert(now);
         }
@@ -53,15 +83,30 @@ impl Probation {
             record.has_passed = false;
             let has_left = view.members.iter().all(|member| member.incarnation != *worker);
             if let Some(since) = record.member_since.take_if(|_| has_left) {
-                let (calm, least) = if has_stalled(*worker) {
-                    (TUNING.detection.stall_relapse, TUNING.detection.stall_failures)
+                let (departure, tuning) = (departure(*worker), &TUNING.detection);
+                // A spare's probes may not show such a fault, and each relapse costs seconds.
+                let (calm, least) = match departure {
+                    Departure::Relieved | Departure::Stalled => {
+                        (5 * tuning.calm, 4 * tuning.standstill)
+                    }
+                    Departure::HeldBack | Departure::Other => (tuning.calm, tuning.standstill),
+                };
+                let was_relieved = matches!(departure, Departure::HeldBack | Departure::Relieved);
+                let longest = if departure == Departure::Relieved {
+                    tuning.memory
                 } else {
-                    (TUNING.detection.calm, 1)
+                    tuning.max_probation
                 };
                 let has_relapsed = is_live && now - since < calm;
-                let failures = least.max(if has_relapsed { record.failures + 1 } else { 1 });
-                *record =
-                    Record { failures, was_evicted: true, last_seen: now, ..Record::default() };
+                let term =
+                    if has_relapsed { (2 * record.term).clamp(least, longest) } else { least };
+                *record = Record {
+                    term,
+                    was_relieved,
+                    was_evicted: true,
+                    last_seen: now,
+                    ..Record::default()
+                };
             }
         }
     }
@@ -70,7 +115,7 @@ impl Probation {
     pub(super) fn put_off(&mut self, spares: &[u64]) {
         for spare in spares {
             let record = self.records.entry(*spare).or_default();
-            record.failures = record.failures.max(TUNING.views.stuck_preload_failures);
+            record.term = record.term.max(TUNING.detection.max_probation);
             (record.healthy_since, record.has_passed) = (None, false);
         }
     }
@@ -87,19 +132,29 @@ impl Probation {
     ) -> Vec<&'a Member> {
         let (mut healthy, mut ready) = (Vec::new(), Vec::new());
         let baseline = std::cell::LazyCell::new(|| Baseline::of(health));
+        let is_short_handed = health
+            .heard
+            .iter()
+            .map(|it| it.condition)
+            .any(|it| it.leaving || it.lacks_memory || it.activity == Activity::OutOfMemory);
+        self.resting = 0;
         for spare in &health.spares {
             let record = self.records.entry(spare.member.incarnation).or_default();
             let elapsed = now - std::mem::replace(&mut record.last_seen, now);
+            self.resting += usize::from(record.was_relieved);
+            let is_resting = record.was_relieved && !is_short_handed;
             let can_save =
                 !matches!(spare.self_check.store_test, StoreTest::Open | StoreTest::Failed);
             if !can_save || spare.condition.lacks_memory || !reaches_all(spare, health) {
                 continue;
             }
             healthy.push(spare.member.incarnation);
-            if record.has_passed || baseline.keeps_up(spare) {
-                let term =
-                    record.failures.checked_sub(1).map(|it| TUNING.detection.rejoin.after(it));
-                record.has_passed = Some(now - *record.healthy_since.get_or_insert(now)) >= term;
+            if record.has_passed
+                || (baseline.keeps_up(spare) && (!is_resting || baseline.has_recovered(spare)))
+            {
+                let is_needed = record.was_relieved && is_short_handed;
+                record.has_passed |=
+                    now - *record.healthy_since.get_or_insert(now) >= record.term || is_needed;
                 ready.extend(record.has_passed.then_some(&spare.member));
             } else if let Some(since) = &mut record.healthy_since {
                 // A crowded machine slows every worker now and then. So the term runs backwards
@@ -110,11 +165,17 @@ impl Probation {
         self.records.retain(|worker, record| {
             if !healthy.contains(worker) {
                 let has_dropped_out = std::mem::take(&mut record.has_passed);
-                record.failures += usize::from(has_dropped_out);
+                if has_dropped_out {
+                    let doubled = (2 * record.term).min(TUNING.detection.max_probation);
+                    record.term = record.term.max(doubled).max(TUNING.detection.standstill);
+                }
                 record.healthy_since.take_if(|_| has_dropped_out || now >= self.settles_at);
             }
             record.member_since.is_some() || now - record.last_seen < TUNING.detection.memory
         });
+        // Once in each calm period is enough, and costs the members little.
+        self.wants_cpu_probes =
+            self.resting > 0 && now.as_secs().is_multiple_of(TUNING.detection.calm.as_secs());
         ready
     }
 }

@@ -39,6 +39,8 @@ pub struct Condition {
     pub lacks_memory: bool,
     /// Its memory for state.
     pub state_bytes: u64,
+    /// All of its memory.
+    pub memory_bytes: u64,
     /// It is running, and knows that the store has lost part of the newest checkpoint.
     pub misses_checkpoint: bool,
     /// It is running, and some member has told it that it reaches neither the log nor a coordinator.
@@ -66,8 +68,13 @@ pub struct ProbeReport {
 /// What a worker has measured of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SelfCheck {
+    /// One of its last three probes of the log was answered.
     pub reaches_log: bool,
     pub reaches_store: bool,
+    /// The very last one was not, or late. That is no fault, but shows that the service is flaky.
+    pub has_missed_log_probe: bool,
+    pub has_missed_store_probe: bool,
+    pub has_missed_store_test: bool,
     pub store_test: StoreTest,
     /// The test that a coordinator has asked for during the checkpoint in flight.
     pub large_test: StoreTest,
@@ -80,6 +87,8 @@ pub struct SelfCheck {
     pub preload_progress: u64,
     /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.
     pub starved: bool,
+    /// The share of the last half second or so in which it was ready to run, and did not.
+    pub lost_time: f32,
     /// Wall time divided by CPU time in its last CPU probe, a short loop that is the same on every
     /// worker.
     pub cpu_probe_slowdown: Option<f32>,
@@ -93,6 +102,8 @@ pub struct Load {
     pub view: ViewNumber,
     /// The fraction of the time that its engine was busy.
     pub busy: f32,
+    /// The memory that any owner of its partitions would need for them.
+    pub held_bytes: u64,
     /// The work per second of each partition that had any.
     pub work: Vec<(PartitionId, f32)>,
 }

@@ -96,6 +96,8 @@ pub struct Liveness {
     late_ticks: u8,
     /// When it last had to wait long for a CPU.
     starved: Option<Duration>,
+    /// The shares of its time that its engine has waited for a CPU, and that its ticks were late.
+    lost_time: [Share; 2],
     cpu_probe_began: Option<Duration>,
     cpu_probe_slowdown: Option<f32>,
     probed_while_starved: bool,
@@ -189,7 +191,7 @@ impl Liveness {
         let large_test = self.store_tests.begin_large(condition);
         let answered =
             self.reached.get(&Service::Log).map_or(self.heard_at, |at| self.heard_at.max(*at));
-        let is_cut_off = now - answered >= TUNING.detection.cut_off;
+        let is_cut_off = now - answered >= TUNING.detection.blocking;
         let is_cut_off = (std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off)
             .then_some(is_cut_off);
         self.last_tick = now;
@@ -212,8 +214,9 @@ impl Liveness {
     fn begin_cpu_probe(&mut self, now: Duration) -> bool {
         let was_slow = self.cpu_probe_slowdown > Some(TUNING.detection.slowdown);
         let seems_starved = self.seems_starved(now);
-        let is_urgent = was_slow || (seems_starved && !self.probed_while_starved);
-        let interval = TUNING.detection.cpu_probe_interval * if is_urgent { 1 } else { 3 };
+        let is_compared = self.is_cpu_probe_wanted && self.lost_time() > TUNING.detection.lost_time;
+        let is_urgent = was_slow || is_compared || (seems_starved && !self.probed_while_starved);
+        let interval = TUNING.detection.pulse * if is_urgent { 1 } else { 3 };
         let is_wanted = was_slow || self.starved > self.cpu_probe_began || self.is_cpu_probe_wanted;
         let is_due = self.cpu_probe_began.is_none_or(|began| is_wanted && now - began >= interval);
         if is_due {
@@ -221,6 +224,11 @@ impl Liveness {
             self.probed_while_starved = seems_starved;
         }
         is_due
+    }
+
+    /// The share of the last half second or so in which this worker was ready to run, and did not.
+    pub fn lost_time(&self) -> f32 {
+        self.lost_time[0].mean.max(self.lost_time[1].mean)
     }
 
     fn seems_starved(&self, now: Duration) -> bool {
@@ -281,6 +289,7 @@ impl Liveness {
 
     /// Records how long the engine's thread has run, and waited for a CPU, since the last call.
     pub fn worked(&mut self, now: Duration, ran: Duration, waited: Duration) {
+        self.lost_time[0].add(now, waited);
         if waited >= TUNING.detection.tick && ran + waited > ran.mul_f32(TUNING.detection.slowdown)
         {
             self.starved = Some(self.clock.read(now));
@@ -290,7 +299,9 @@ impl Liveness {
     /// Records how late a tick was. That reveals a process that is often stopped, even if it has
     /// little to do.
     pub fn overslept(&mut self, now: Duration, by: Duration) {
-        self.late_ticks = self.late_ticks << 1 | u8::from(by > TUNING.detection.late_timer);
+        let is_late = by > TUNING.detection.late_timer;
+        self.lost_time[1].add(now, if is_late { by } else { Duration::ZERO });
+        self.late_ticks = self.late_ticks << 1 | u8::from(is_late);
         if self.late_ticks.count_ones() >= u8::BITS / 2 {
             self.starved = Some(self.clock.read(now));
         }
@@ -303,13 +314,17 @@ impl Liveness {
     pub fn heartbeat(&mut self, now: Duration, condition: Condition) -> Heartbeat {
         let now = self.clock.read(now);
         self.beat += 1;
-        let reaches = |service: Service| {
+        let has_answered = |service: Service, intervals: f32| {
             let (interval, _) = service.interval_and_timeout();
-            self.reached.get(&service).is_some_and(|at| now - *at <= 3 * interval)
+            self.reached.get(&service).is_some_and(|at| now - *at <= interval.mul_f32(intervals))
         };
         let self_check = SelfCheck {
-            reaches_log: reaches(Service::Log),
-            reaches_store: reaches(Service::Store),
+            reaches_log: has_answered(Service::Log, 3.0),
+            reaches_store: has_answered(Service::Store, 3.0),
+            has_missed_log_probe: !has_answered(Service::Log, 1.5),
+            has_missed_store_probe: !has_answered(Service::Store, 1.5),
+            has_missed_store_test: self.store_tests.has_missed_one(now),
+            lost_time: self.lost_time(),
             store_test: self.store_tests.result(now),
             large_test: self.store_tests.large_result(condition),
             lacks_gateway: self.lacks_gateway,
@@ -329,6 +344,23 @@ impl Liveness {
         let (member, load, peers) = (self.me.clone(), self.load.clone(), peers.collect());
         let Self { beat, view_fingerprint, .. } = *self;
         Heartbeat { member, beat, view_fingerprint, condition, self_check, load, peers, time: None }
+    }
+}
+
+/// A moving average of the share of the time that something took.
+#[derive(Debug, Default)]
+struct Share {
+    mean: f32,
+    updated: Duration,
+}
+
+impl Share {
+    /// It took `part` of the time since the last call.
+    fn add(&mut self, now: Duration, part: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated, now));
+        let before = TUNING.detection.fresh;
+        self.mean =
+            (before.mul_f32(self.mean) + part.min(elapsed)).div_duration_f32(before + elapsed);
     }
 }
 

@@ -21,6 +21,8 @@ pub(super) struct StoreTests {
     checkpoint: (Option<Epoch>, Duration),
     is_needed: bool,
     next: Duration,
+    /// The start of the first test since the last that passed.
+    unanswered_since: Option<Duration>,
     /// Whether the last test passed, and when it ended.
     last: Option<(bool, Duration)>,
     /// The last large test, and the checkpoint during which it began.
@@ -36,20 +38,26 @@ impl StoreTests {
             if seen.0 != epoch {
                 *seen = (epoch, now);
             }
-            epoch.is_some() && now - seen.1 >= TUNING.detection.store_test_timeout
+            epoch.is_some() && now - seen.1 >= TUNING.detection.overdue
         };
         let is_member = condition.activity != Activity::Spare;
         self.is_needed |= is_late(&mut self.epoch, is_member.then_some(condition.epoch))
             | is_late(&mut self.checkpoint, condition.checkpoint.map(|it| it.epoch));
         let is_due = self.is_needed && now >= self.next;
         if is_due {
-            self.next = now + TUNING.detection.store_test_interval;
+            self.unanswered_since.get_or_insert(now);
+            self.next = now + TUNING.detection.standstill;
         }
         is_due
     }
 
     pub(super) fn finish(&mut self, now: Duration, has_passed: bool) {
         (self.last, self.is_needed) = (Some((has_passed, now)), !has_passed);
+        self.unanswered_since.take_if(|_| has_passed);
+    }
+
+    pub(super) fn has_missed_one(&self, now: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since > TUNING.detection.standstill / 2)
     }
 
     /// Returns the size of the large test to begin now, if any.
@@ -75,7 +83,7 @@ impl StoreTests {
     }
 
     pub(super) fn result(&self, now: Duration) -> StoreTest {
-        let max_age = TUNING.detection.store_test_interval + TUNING.detection.store_test_timeout;
+        let max_age = TUNING.detection.standstill + TUNING.detection.overdue;
         match self.last.filter(|(_, at)| now - *at <= max_age) {
             Some((true, _)) => StoreTest::Passed,
             Some((false, _)) => StoreTest::Failed,

@@ -16,7 +16,6 @@ mod views;
 mod worker;
 
 pub use detection::Service;
-pub(crate) use detection::{Backoff, timeout};
 pub use settings::Settings;
 
 /// The cluster's fixed tuning values.

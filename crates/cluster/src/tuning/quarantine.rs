@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use epochwright_engine::Epoch;
 
-use crate::ViewNumber;
-
 pub(crate) struct Quarantine {
     /// How long a request stays a suspect after its last crash report. Few epochs pass while a call
     /// blocks the cluster, so this need only outlast the epochs that a rollback undoes.
@@ -75,7 +73,7 @@ pub(crate) struct Quarantine {
     /// again.
     pub(crate) append_timeout: Duration,
     /// For how many views a worker remembers when it began to run, in order to time strike delays.
-    pub(crate) remembered_views: ViewNumber,
+    pub(crate) remembered_views: u64,
     /// Reads that wait to be screened are shed beyond this size, which bounds their memory.
     pub(crate) max_read_bytes: usize,
     /// After a replay this long, isolated retries and input wait for a checkpoint, since another

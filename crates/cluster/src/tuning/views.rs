@@ -12,9 +12,6 @@ pub struct Views {
     /// The wait before the view of a fresh start, so that workers that started together are all in
     /// it.
     pub(crate) start_delay: Duration,
-    /// The wait before evicting a live majority, so that a coordinator on the larger side of a
-    /// network partition acts first.
-    pub(crate) minority_delay: Duration,
     /// The wait before renewing the view for a member that needs a new one. That member has often
     /// just lost a peer, whose eviction brings a new view anyway.
     pub(crate) renewal_delay: Duration,
@@ -24,19 +21,14 @@ pub struct Views {
     /// How long load must be uneven before partitions move, since even a prepared move causes a
     /// pause.
     pub(crate) rebalance_delay: Duration,
-    /// Placement returns to equal partition counts once those would have balanced the load for this
-    /// long. It is longer, since that move gains less.
-    pub(crate) equal_counts_delay: Duration,
     /// The wait for further spares after the last one arrived, if their number is unknown or one of
     /// them outlived the members.
     pub(crate) bootstrap_delay: Duration,
     /// How long a bootstrap waits for expected workers, or for a cut from members that may still be
     /// alive.
     pub(crate) bootstrap_timeout: Duration,
-    /// Spares that arrive this long after the first no longer delay a bootstrap.
-    pub(crate) max_gathering: Duration,
-    /// How often a coordinator repeats its intent, so that it does not expire.
-    pub(crate) intent_interval: Duration,
+    /// How often a coordinator repeats its intent, and a command its lease, so that they do not expire.
+    pub repeat_interval: Duration,
     /// An intent expires after this long without a repeat, so that nobody has to withdraw it.
     pub(crate) intent_ttl: Duration,
     /// A view that adds workers is appended once it has been ready for this long, however old the
@@ -52,8 +44,6 @@ pub struct Views {
     pub(crate) max_intent_timeout: Duration,
     /// A newcomer whose preload has made no progress for this long lets the other changes go ahead.
     pub(crate) stuck_preload: Duration,
-    /// It then waits as after this many failures.
-    pub(crate) stuck_preload_failures: usize,
     /// A member whose preload has made none for this long leaves its gains to the others. That is
     /// sooner, since a mistake costs only some balance.
     pub(crate) stuck_member_preload: Duration,
@@ -63,8 +53,6 @@ pub struct Views {
     /// Such a request expires after this long without a repeat. It is the pause that a dead drain
     /// command causes.
     pub(crate) request_ttl: Duration,
-    /// How often a command repeats its lease.
-    pub lease_interval: Duration,
     /// A lease expires after this much of the cluster's time without a repeat. It outlasts a short
     /// outage of the command, and bounds how long a dead command keeps garbage in the store.
     pub lease_ttl: Duration,
@@ -97,15 +85,12 @@ pub(super) const VIEWS: Views = Views {
     proposal_timeout: Duration::from_millis(500),
     eviction_delay: Duration::from_millis(8),
     start_delay: Duration::from_millis(30),
-    minority_delay: Duration::from_millis(600),
     renewal_delay: Duration::from_millis(150),
     resize_delay: Duration::from_millis(400),
     rebalance_delay: Duration::from_secs(10),
-    equal_counts_delay: Duration::from_secs(20),
     bootstrap_delay: Duration::from_secs(1),
     bootstrap_timeout: Duration::from_secs(3),
-    max_gathering: Duration::from_secs(12),
-    intent_interval: Duration::from_secs(1),
+    repeat_interval: Duration::from_secs(1),
     intent_ttl: Duration::from_secs(3),
     ready_timeout: Duration::from_secs(3),
     intent_timeout: Duration::from_secs(120),
@@ -113,10 +98,8 @@ pub(super) const VIEWS: Views = Views {
     max_intent_timeout: Duration::from_secs(3600),
     request_interval: Duration::from_millis(200),
     stuck_preload: Duration::from_secs(45),
-    stuck_preload_failures: 6,
     stuck_member_preload: Duration::from_secs(20),
     request_ttl: Duration::from_secs(2),
-    lease_interval: Duration::from_secs(1),
     lease_ttl: Duration::from_secs(30),
     planned_view_ttl: Duration::from_secs(10),
     handover_relaxation: 0.1,

@@ -213,6 +213,7 @@ impl Worker {
             prepared: self.preloads.prepared(&self.context),
             lacks_memory: self.memory_guard.is_intent_too_large(&self.context),
             state_bytes: self.context.settings.state_bytes as u64,
+            memory_bytes: self.context.settings.memory_bytes as u64,
             misses_checkpoint: activity == Activity::Running
                 && StoreWatch::knows_of_loss(&self.context),
             is_anyone_cut_off: activity == Activity::Running && self.context.is_anyone_cut_off,

@@ -2,7 +2,10 @@
 
 mod balance;
 mod placement;
+mod relief;
 mod rig;
+mod room;
+mod shared_faults;
 mod silence;
 mod stalls;
 mod starvation;

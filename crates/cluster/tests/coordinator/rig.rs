@@ -46,6 +46,7 @@ pub(crate) struct Worker {
     pub(crate) engine: EngineState,
     /// No intent that has it as a member fits in its memory.
     pub(crate) lacks_memory: bool,
+    /// Half of its memory.
     pub(crate) state_bytes: u64,
     pub(crate) misses_checkpoint: bool,
     /// Whether it has saved its part of a checkpoint that is in flight.
@@ -87,6 +88,8 @@ pub(crate) struct Rig {
     workers_a_machine: usize,
     /// The work of each partition. If it is set every engine is busy, and otherwise none is.
     pub(crate) work: Option<Vec<f32>>,
+    /// The size of the state, of which each member holds an equal share.
+    pub(crate) held_bytes: u64,
 }
 
 impl Rig {
@@ -121,6 +124,7 @@ impl Rig {
             incarnations: 0,
             workers_a_machine: usize::MAX,
             work: None,
+            held_bytes: 0,
         }
     }
 
@@ -292,7 +296,7 @@ impl Rig {
         let epoch = self.checkpoints + 1;
         let part = |is_saved| CheckpointPart { epoch, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
-        let condition = Condition { wait: worker.wait, ..condition };
+        let condition = Condition { wait: worker.wait, memory_bytes: 2 * state_bytes, ..condition };
         worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);
@@ -301,7 +305,7 @@ impl Rig {
         }
         if tick.cpu_probe {
             let length = TUNING.detection.cpu_probe.div_f64(worker.cpu_probe_share);
-            worker.cpu_probe_ends = Some(now + length.min(TUNING.detection.cpu_probe_interval));
+            worker.cpu_probe_ends = Some(now + length.min(TUNING.detection.pulse));
         }
         if worker.large_test_ends.take_if(|end| *end <= now).is_some() {
             worker.liveness.large_test_finished(!worker.fails_large_tests);
@@ -387,7 +391,8 @@ impl Rig {
             };
             let (busy, work) =
                 self.work.as_ref().map(|work| (1.0, owned(work))).unwrap_or_default();
-            worker.liveness.set_load(Load { view: view.number, busy, work });
+            let held_bytes = self.held_bytes / view.members.len() as u64;
+            worker.liveness.set_load(Load { view: view.number, busy, held_bytes, work });
         }
     }
 

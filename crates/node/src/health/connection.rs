@@ -57,7 +57,7 @@ impl Connection {
 
     async fn connect(&self) -> io::Result<Frames> {
         let mut frames = framed(
-            timeout(CLUSTER_TUNING.detection.reconnect, self.links.dial(&self.address)).await??,
+            timeout(CLUSTER_TUNING.detection.standstill, self.links.dial(&self.address)).await??,
         );
         if let Some(handshake) = &self.handshake {
             exchange(&mut frames, handshake.clone()).await?;
@@ -71,5 +71,5 @@ async fn exchange(frames: &mut Frames, question: Bytes) -> io::Result<BytesMut> 
         frames.send(question).await?;
         frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)?
     };
-    timeout(CLUSTER_TUNING.detection.reconnect, round_trip).await?
+    timeout(CLUSTER_TUNING.detection.standstill, round_trip).await?
 }

@@ -4,7 +4,6 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::TUNING;
-use nix::time::{ClockId, clock_gettime};
 
 /// How long a thread has run, and how long it has waited in the kernel's run queue, since it
 /// started.
@@ -14,12 +13,17 @@ pub(super) fn ran_and_waited(schedstat: &Path) -> Option<[Duration; 2]> {
     Some([times.next()??, times.next()??])
 }
 
-/// Spins briefly. Returns the elapsed time divided by the CPU time that the thread got.
+/// Spins briefly. Returns the elapsed time divided by the time for which the thread ran.
+///
+/// A guest's kernel may count the time that its host took away as the thread's own. So the loop times
+/// itself: it has not run during any gap between two readings of the clock.
 pub(super) fn cpu_probe() -> f32 {
-    let cpu = || Duration::from(clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("a clock"));
-    let (began, before) = (Instant::now(), cpu());
-    while cpu() - before < TUNING.detection.cpu_probe
-        && began.elapsed() < TUNING.detection.cpu_probe_interval
-    {}
-    began.elapsed().div_duration_f32(cpu() - before)
+    const GAP: Duration = Duration::from_micros(100);
+    let began = Instant::now();
+    let (mut elapsed, mut ran) = (Duration::ZERO, Duration::ZERO);
+    while ran < TUNING.detection.cpu_probe && elapsed < TUNING.detection.pulse {
+        let before = std::mem::replace(&mut elapsed, began.elapsed());
+        ran += GAP.min(elapsed - before);
+    }
+    elapsed.div_duration_f32(ran)
 }

@@ -129,6 +129,10 @@ impl HealthReporter {
         self.shared.liveness.lock().set_load(load);
     }
 
+    pub(crate) fn lost_time(&self) -> f32 {
+        self.shared.liveness.lock().lost_time()
+    }
+
     pub(crate) fn set_has_gateway(&self, has_gateway: bool) {
         self.shared.liveness.lock().set_has_gateway(has_gateway);
     }
@@ -230,7 +234,7 @@ impl HealthReporter {
             loop {
                 shared.store_test_is_due.notified().await;
                 let testing = small_test(TUNING.detection.test_bytes as u64);
-                if let Ok(passed) = timeout(TUNING.detection.store_test_timeout, testing).await {
+                if let Ok(passed) = timeout(TUNING.detection.overdue, testing).await {
                     shared.liveness.lock().store_tested(shared.started.elapsed(), passed);
                 }
             }

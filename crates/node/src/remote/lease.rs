@@ -36,7 +36,7 @@ impl HeldLease {
             loop {
                 // If this append fails, the next one replaces it.
                 drop(repeated.append());
-                sleep(CLUSTER_TUNING.views.lease_interval).await;
+                sleep(CLUSTER_TUNING.views.repeat_interval).await;
             }
         });
         Self { shared, _repeating: AbortOnDropHandle::new(repeating) }
@@ -55,6 +55,6 @@ impl HeldLease {
 
     /// Without this, or if the log does not take it soon, the lease expires by itself.
     pub(crate) async fn release(self) {
-        drop(timeout(CLUSTER_TUNING.views.lease_interval, self.change(Purpose::Released)).await);
+        drop(timeout(CLUSTER_TUNING.views.repeat_interval, self.change(Purpose::Released)).await);
     }
 }

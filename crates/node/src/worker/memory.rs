@@ -38,6 +38,7 @@ impl MemoryArgs {
     pub(super) fn divide(&self, settings: &mut Settings) {
         let limit =
             self.limit().map_or(usize::MAX, |limit| limit as usize).max(TUNING.memory.base_bytes);
+        settings.memory_bytes = limit;
         settings.state_bytes = (limit - TUNING.memory.base_bytes) / 2;
         settings.retention.reply_bytes = ((self.reply_memory as usize) << 20).min(limit / 16);
         settings.retention.repeat_bytes = settings.retention.repeat_bytes.min(limit / 32);

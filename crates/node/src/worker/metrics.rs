@@ -42,6 +42,7 @@ struct Instruments {
     timer_lateness_seconds: Histogram,
     timer_overdue_seconds: Gauge<f64, AtomicU64>,
     busy: Gauge<f64, AtomicU64>,
+    lost_time: Gauge<f64, AtomicU64>,
     work: Gauge<f64, AtomicU64>,
     unsaved_bytes: Gauge,
     live_bytes: Gauge,
@@ -132,6 +133,11 @@ impl Default for Metrics {
                 "How long the oldest pending timer has been due",
             ),
             busy: new(r, "busy", "The fraction of the last second in which the engine was busy"),
+            lost_time: new(
+                r,
+                "lost_time",
+                "The recent fraction of the time in which the worker was ready to run, and did not",
+            ),
             work: new(
                 r,
                 "work",
@@ -304,6 +310,10 @@ impl Metrics {
             Observation::Dropped { bytes } => _ = m.values_dropped_bytes.inc_by(*bytes as u64),
             Observation::ValueUnreadable { .. } => self.found_damage(),
         }
+    }
+
+    pub(super) fn set_lost_time(&self, share: f32) {
+        self.0.lost_time.set(share.into());
     }
 
     pub(super) fn found_damage(&self) {

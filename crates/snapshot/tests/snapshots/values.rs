@@ -1,7 +1,8 @@
 //! Fetching a large value: it must be the right one, wherever it has moved, and take few requests.
 
+use epochwright_cluster::ProgressCounter;
 use epochwright_engine::{Absent, Partition, Placement, Secret};
-use epochwright_snapshot::{Check, Error, Tuning};
+use epochwright_snapshot::{Check, Error, LoadProgress, Tuning};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::executor::block_on;
@@ -131,6 +132,23 @@ fn a_check_sees_each_live_value_once_and_then_only_the_changes() {
     let last = std::slice::from_ref(last);
     block_on(cluster.snapshots.check_changes(last, &[0, 1], &check)).unwrap();
     assert_eq!(Vec::from_iter(entries.try_iter()), [(key("f", 1), noise(7))]);
+}
+
+#[test]
+fn a_check_shows_progress_after_each_entry() {
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    (0..100).for_each(|entity| cluster.write(0, key("f", entity), Some(noise(entity))));
+    cluster.checkpoint();
+
+    let (counter, (seen, counts)) = (ProgressCounter::default(), mpsc::channel());
+    let snapshots = LoadProgress::new(&counter).attempt(&cluster.snapshots);
+    let check: Check = Arc::new(move |_, _| {
+        seen.send(counter.read()).unwrap();
+        Ok(())
+    });
+    block_on(snapshots.check(cluster.announced.last().unwrap(), &[0], &check)).unwrap();
+    let counts = Vec::from_iter(counts.try_iter());
+    assert!(counts.len() == 100 && counts.is_sorted_by(|a, b| a < b), "{counts:?}");
 }
 
 fn noise(seed: u32) -> Vec<u8> {

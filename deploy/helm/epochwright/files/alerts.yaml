@@ -73,6 +73,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A worker is close to saturation. Add workers, unless it is the only busy one."
+      - alert: EpochwrightMachineSlow
+        expr: >-
+          avg_over_time(epochwright_worker_lost_time{cluster!=""}[5m]) > 0.15
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A worker's machine often keeps it from running. Look for a CPU limit, other processes or other tenants."
       - alert: EpochwrightLogSlow
         expr: >-
           sum by (cluster) (rate(epochwright_worker_confirm_seconds_sum{cluster!=""}[2m]))

@@ -78,7 +78,7 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
         }
         if service == Service::Store
             && me.tests_store.take()
-            && round_trip.is_some_and(|it| 2 * it < TUNING.detection.store_test_timeout)
+            && round_trip.is_some_and(|it| 2 * it < TUNING.detection.overdue)
         {
             liveness.store_tested(now, world.can_write_to_store(me.node));
         }

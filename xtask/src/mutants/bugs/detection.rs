@@ -15,11 +15,11 @@ pub(super) const AREA: Area = Area {
 const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a worker that holds up the others is not evicted",
-        edits: &[("cluster/src/coordinator/suspicion.rs", "self.since.extend(stalled);", "drop(stalled);")],
+        edits: &[("cluster/src/coordinator/detector/mod.rs", "found.extend(self.waits.examine(now, health));", "self.waits.examine(now, health);")],
     },
     Mutant {
         bug: "the first worker is blamed when the log takes no appends from anyone",
-        edits: &[("cluster/src/coordinator/stalls.rs", "waits && quiet < timeout", "waits")],
+        edits: &[("cluster/src/coordinator/detector/waits.rs", "waits && quiet < timeout", "waits")],
     },
     Mutant {
         bug: "waiting workers of any version restart a cluster that has lost its members",
@@ -35,15 +35,15 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "one prober is enough for a quick eviction",
-        edits: &[("cluster/src/coordinator/checks.rs", "nth_back(1)", "nth_back(0)")],
+        edits: &[("cluster/src/coordinator/detector/probes.rs", "nth_back(1)", "nth_back(0)")],
     },
     Mutant {
         bug: "a prober that hears a worker does not clear it",
-        edits: &[("cluster/src/coordinator/checks.rs", "lasted.min(report.silence + health.unheard_for(prober))", "lasted")],
+        edits: &[("cluster/src/coordinator/detector/probes.rs", "lasted.min(report.silence + health.unheard_for(prober))", "lasted")],
     },
     Mutant {
         bug: "a coordinator that hears a minority evicts quickly",
-        edits: &[("cluster/src/coordinator/checks.rs", "2 * audible.count()", "99 * audible.count()")],
+        edits: &[("cluster/src/coordinator/detector/probes.rs", "2 * audible.count()", "99 * audible.count()")],
     },
     Mutant {
         bug: "a recovering worker is evicted quickly",
@@ -51,27 +51,27 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "stalls do not lengthen timeouts",
-        edits: &[("cluster/src/coordinator/suspicion.rs", ".max(TUNING.detection.noise_factor * self.noise)", "")],
+        edits: &[("cluster/src/coordinator/detector/mod.rs", ".max(TUNING.detection.noise_factor * self.noise.level)", "")],
     },
     Mutant {
         bug: "false alarms do not lengthen timeouts",
-        edits: &[("cluster/src/coordinator/suspicion.rs", ".after(alarms)", ".after(0)")],
+        edits: &[("cluster/src/coordinator/detector/mod.rs", "self.recoveries.are_common(case)", "false")],
     },
     Mutant {
         bug: "the workers of one machine are evicted one by one",
-        edits: &[("cluster/src/coordinator/suspicion.rs", "at(0.5)", "at(1.0)")],
+        edits: &[("cluster/src/coordinator/detector/mod.rs", "*level >= 0.5", "*level >= 1.0")],
     },
     Mutant {
         bug: "the spokes of a silent hub go on reading the control log slowly",
         edits: &[("cluster/src/worker/control_relay.rs", "hub.incarnation == peer", "false")],
     },
     Mutant {
-        bug: "an eviction that brought cuts back delays finding a worker without the log",
-        edits: &[("cluster/src/coordinator/suspicion.rs", "!it.was_eviction ||", "true ||")],
+        bug: "an evicted worker that has not recovered delays finding a worker without the log",
+        edits: &[("cluster/src/coordinator/detector/recoveries.rs", "it.member.incarnation == worker", "it.beat > 0")],
     },
     Mutant {
-        bug: "suspicions that overlap each raise an alarm",
-        edits: &[("cluster/src/coordinator/suspicion.rs", "since < last.raised", "false")],
+        bug: "failures that overlap each count as an episode",
+        edits: &[("cluster/src/coordinator/detector/recoveries.rs", "*since >= episodes.last_ended", "true")],
     },
     Mutant {
         bug: "a slow CPU probe is not compared with new probes of the others",
@@ -96,5 +96,37 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a spare waits for any checkpoint",
         edits: &[("cluster/src/coordinator/moves.rs", "is_overdue && ", "false && ")],
+    },
+    Mutant {
+        bug: "a worker that passes for a moment is a witness",
+        edits: &[("cluster/src/coordinator/detector/witnesses.rs", "within > (now - start).mul_f32(slack)", "failure.end == now")],
+    },
+    Mutant {
+        bug: "one witness counts for as much as many",
+        edits: &[("cluster/src/coordinator/detector/witnesses.rs", "timeout * rest / witnesses", "timeout")],
+    },
+    Mutant {
+        bug: "a worker that has missed a probe is never a witness",
+        edits: &[("cluster/src/coordinator/detector/witnesses.rs", "TUNING.detection.witness_slack", "0.0")],
+    },
+    Mutant {
+        bug: "a late upload is blamed although nobody has written as much",
+        edits: &[("cluster/src/coordinator/detector/saves.rs", "passed == 0", "false")],
+    },
+    Mutant {
+        bug: "a worker that still commits is evicted although the others lack room",
+        edits: &[("cluster/src/coordinator/change.rs", "room(faults) < Room::Enough", "false")],
+    },
+    Mutant {
+        bug: "a worker that is only busy is relieved",
+        edits: &[("cluster/src/coordinator/detector/slowness.rs", "Some(usual * factor)", "None")],
+    },
+    Mutant {
+        bug: "a relieved worker returns while it is still slow",
+        edits: &[("cluster/src/coordinator/probation.rs", "baseline.has_recovered(spare)", "true")],
+    },
+    Mutant {
+        bug: "one slow worker after another is relieved",
+        edits: &[("cluster/src/coordinator/change.rs", "self.probation.resting", "0")],
     },
 ];

@@ -43,7 +43,10 @@ impl LoadMeter {
             meter.busy_permille = (busy * 1000.0) as u32;
             let rate = |(partition, work)| (partition, work as f32 / seconds);
             let work = cx.engine.take_work().into_iter().map(rate).collect();
-            let load = Load { view: cx.history.view_number(), busy, work };
+            // A worker with more partitions keeps fewer replies of each in memory.
+            let held =
+                cx.engine.partitions().map(|it| (it.fixed_bytes() - it.reply_bytes()) as u64);
+            let load = Load { view: cx.history.view_number(), busy, held_bytes: held.sum(), work };
             cx.effects.push_back(Effect::Observe(Observation::Load(load)));
         }
         meter.busy_permille

@@ -57,7 +57,7 @@ impl Pulse {
     fn tick(&mut self, is_in_call: bool, stat: &File, health: &HealthReporter) {
         self.elapsed += TUNING.guard.watchdog_tick;
         self.saw_call |= is_in_call;
-        if self.elapsed >= CLUSTER_TUNING.detection.engine_pulse
+        if self.elapsed >= CLUSTER_TUNING.detection.pulse
             && let Some(usage) = Usage::read(stat)
         {
             let is_computing = usage.is_runnable || usage.cpu > self.cpu;

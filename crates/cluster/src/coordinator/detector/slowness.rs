@@ -10,29 +10,34 @@
 //!   when it appears starved. Appearing starved is not enough: the scheduler of a crowded machine
 //!   favours threads that sleep often, and so starves exactly the worker with the hot key. A slow
 //!   probe makes the other workers run one too.
+//!
+//! A worker that is far behind in either is evicted. One that loses a good part of its time, and whose
+//! CPU probes confirm that, is only [relieved](crate::coordinator::relief) of its work.
 
 use std::time::Duration;
 
-use super::heartbeats::ClusterHealth;
+use crate::coordinator::heartbeats::ClusterHealth;
 use crate::tuning::TUNING;
 use crate::{Heartbeat, Member};
 
 /// The median member's measures.
-pub(super) struct Baseline<'a> {
+pub(in crate::coordinator) struct Baseline<'a> {
     health: &'a ClusterHealth<'a>,
     lag: Option<Duration>,
     round_trip: Option<Duration>,
     slowdown: Option<f32>,
+    lost_time: f32,
 }
 
 impl<'a> Baseline<'a> {
-    pub(super) fn of(health: &'a ClusterHealth<'a>) -> Self {
+    pub(in crate::coordinator) fn of(health: &'a ClusterHealth<'a>) -> Self {
         let self_check = || health.heard.iter().map(|member| member.self_check);
         Self {
             health,
             lag: median(health.members.iter().map(|member| lag(health, member))),
             round_trip: median(self_check().map(|it| it.round_trip)),
             slowdown: median(self_check().map(|it| it.cpu_probe_slowdown)),
+            lost_time: median(self_check().map(|it| Some(it.lost_time))).unwrap_or_default(),
         }
     }
 
@@ -48,9 +53,36 @@ impl<'a> Baseline<'a> {
                 && own.cpu_probe_slowdown > self.slowdown.map(|it| it * TUNING.detection.slowdown))
     }
 
+    /// Whether its machine makes it late, while most members get a CPU when they need one.
+    pub(super) fn is_held_back(&self, member: &Heartbeat) -> bool {
+        let factor = TUNING.detection.held_back;
+        self.loses_time(member)
+            && self.slowdown.is_some_and(|usual| {
+                usual < factor && member.self_check.cpu_probe_slowdown > Some(usual * factor)
+            })
+    }
+
+    /// Whether a relieved worker is at most half as far behind as would get it relieved again.
+    pub(crate) fn has_recovered(&self, spare: &Heartbeat) -> bool {
+        let limit = self.slowdown.unwrap_or(1.0) * TUNING.detection.held_back.midpoint(1.0);
+        spare.self_check.cpu_probe_slowdown <= Some(limit)
+    }
+
+    /// Probes take CPU time from the calls, so they are run only when some member stands out.
+    pub(super) fn wants_cpu_probes(&self) -> bool {
+        self.health.heard.iter().any(|it| {
+            self.loses_time(it)
+                || it.self_check.cpu_probe_slowdown > Some(TUNING.detection.slowdown)
+        })
+    }
+
+    fn loses_time(&self, member: &Heartbeat) -> bool {
+        member.self_check.lost_time > TUNING.detection.lost_time + 2.0 * self.lost_time
+    }
+
     /// A spare must do clearly better than the eviction threshold, or it would join and be evicted
     /// repeatedly.
-    pub(super) fn keeps_up(&self, spare: &Heartbeat) -> bool {
+    pub(crate) fn keeps_up(&self, spare: &Heartbeat) -> bool {
         let lag = median(spare.peers.iter().map(|report| report.round_trip));
         let limit = TUNING.detection.slowdown.max(2.0 * self.slowdown.unwrap_or_default());
         !is_far_above(lag.map(|lag| 2 * lag), self.lag.max(self.round_trip))

@@ -1,0 +1,71 @@
+//! Chooses the slow members that should hand their work to the others.
+//!
+//! Every step waits for every member, so a machine that keeps its workers from running for part of the
+//! time delays every call. Those workers still commit, so they are not evicted. They leave in a planned
+//! move, and with their partitions go their shards and their places as hub or writer of cuts. They are
+//! spares until `probation` finds that they have recovered.
+//!
+//! Relief needs room. The others must have the memory and the CPU time, and at most a third of the
+//! workers are out at once, since there is always a next slowest.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::heartbeats::ClusterHealth;
+use super::room::Room;
+use crate::Member;
+use crate::tuning::TUNING;
+
+#[derive(Debug, Default)]
+pub(super) struct Relief {
+    /// By incarnation, when each member or its machine was last found slow. That is remembered for a
+    /// while, since the move itself slows the others.
+    slow: BTreeMap<u64, Duration>,
+    /// Set when a move did not fit after all. Each such attempt gets calls refused for a moment.
+    paused_until: Duration,
+}
+
+impl Relief {
+    pub(super) fn examine(&mut self, now: Duration, health: &ClusterHealth<'_>, slow: &[&Member]) {
+        self.slow.retain(|worker, found| {
+            health.member(*worker).is_some() && now - *found < TUNING.detection.blocking
+        });
+        for found in slow {
+            let is_beside = |other: &&Member| other.machine() == found.machine();
+            let machine = || health.members.iter().filter(is_beside);
+            // The rest of a slow machine would be found a little later, and cost another move.
+            if 2 * slow.iter().copied().filter(is_beside).count() >= machine().count() {
+                self.slow.extend(machine().map(|it| (it.incarnation, now)));
+            }
+            self.slow.insert(found.incarnation, now);
+        }
+        if !self.slow.is_empty() && health.heard.iter().any(|it| it.condition.lacks_memory) {
+            self.paused_until = now + TUNING.detection.memory;
+        }
+    }
+
+    pub(super) fn is_slow(&self, worker: u64) -> bool {
+        self.slow.contains_key(&worker)
+    }
+
+    /// The members that stay, if some should leave. `resting` workers have been relieved already.
+    pub(super) fn staying(
+        &self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+        resting: usize,
+    ) -> Option<Vec<Member>> {
+        if self.slow.is_empty() || now < self.paused_until {
+            return None;
+        }
+        let staying = health.members.iter().filter(|it| !self.is_slow(it.incarnation));
+        let staying = Vec::from_iter(staying.cloned());
+        let busy = staying.iter().map(|it| health.heard_from(it).map_or(1.0, |it| it.load.busy));
+        let (before, after) = (health.members.len() as f64, staying.len() as f64);
+        let busy_after = f64::from(busy.sum::<f32>()) / after * before / after;
+        (3 * (self.slow.len() + resting) <= health.members.len() + resting
+            && busy_after <= TUNING.placement.busy
+            && Room::of(&staying, health) == Room::Enough)
+            .then_some(staying)
+    }
+}
