@@ -1,5 +1,7 @@
 # One suspicion and one backoff
 
+[One detector](one-detector.md) has since replaced the alarms, and the comparison with other workers.
+
 ## The problem
 
 One frozen worker took the sale's p99 over a minute from 50 ms to between 838 and 929. Of the pause of 1.1 s,

@@ -25,5 +25,7 @@ We also read the code for a third way, and did not build it: a replay that keeps
 A worker's part of a checkpoint is one object, which `Writer::encode` builds in memory and stores with one request, and preloads and mirrors rely on that object holding all the changes. So the values would all be in memory again,
 unless they compress, as those of the script happen to. A redo holds its batches in memory in the same way. A fix therefore also needs checkpoints of several objects, which is a new format of snapshots.
 
+**Evictions.** A coordinator [no longer evicts live workers](../one-detector.md#room) if the state, with its unsaved values, exceeds the memory of the rest. That does not help when the workers have died.
+
 **Attacked.** An independent check tried writes instead of reads. One worker of 512 MiB passed its limit while it replayed 1.4 GB
 that eight had written, 480 MB of it in one epoch.

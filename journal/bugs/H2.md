@@ -25,11 +25,13 @@ The two earlier tests of a slow store now also tell the rig that large tests fai
 A checkpoint that is over 8 s late can cost the store one more write as large as its late part, of at most 32 MiB. If that fails, each other member makes one too, all at once. A tester allocates as many zeros. The object can then stay that large until the next small test.
 The heartbeat and its answer each have one more field.
 
-**Still open.** Several workers whose large writes hang go one at a time, 13 to 22 s apart, if each inherits the only large part. `workers_whose_large_writes_hang_are_all_gone_in_time_although_each_inherits_the_large_part` shows that, and is expected to fail.
-We do not evict a member for a failed large test. On a store that is just fast enough for one of several testers, that would evict healthy workers.
-If the large writes of all members hang, that counts as a slow store, and the late worker stays for up to two minutes.
-`a_worker_whose_large_writes_hang_goes_in_time_although_those_of_all_others_hang_too` shows that, and is expected to fail. It cannot pass along with the test of a slow store until something tells the two apart.
-A store so slow that a part takes over two minutes still gets its worker evicted. So does a link that is so full that the worker fails its small test.
+**Closed later.** Two cases stayed open until [one detector](../one-detector.md) replaced these rules.
+Several workers whose large writes hang went 13 to 22 s apart, if each inherited the only large part. A failed large test still evicts nobody, since a store may be just fast enough for one of several testers. But if at least half of the testers passed, and the part of one that failed is late within 12 s, it goes after 1.5 s.
+The three workers of `workers_whose_large_writes_hang_are_all_gone_in_time_although_each_inherits_the_large_part` are now gone after 24 s.
+If the large writes of all members hung, the late worker stayed for two minutes, and a test wanted it gone in 30 s. That test was wrong: its heir would hang too. Now it stays until some other member has written as much, so the estimate of the store's rate and its limit of two minutes are gone.
+`nobody_goes_if_the_large_writes_of_all_workers_hang` shows that.
+
+**Limits.** A link that is so full that the worker fails its small test still gets it evicted.
 
 **Attacked.** An independent check tried a store that is slow for the largest part. Its worker was evicted, and then each heir in turn. Now members that pass their tests are spared after such a part, until a checkpoint is prompt: `a_store_that_is_slow_for_the_largest_part_does_not_evict_its_heirs_in_turn`.
 Only the auditing worker reported a lost checkpoint, so a coordinator that could not hear it evicted a worker that might hold the only copy. Now all members report it: `a_coordinator_that_cannot_hear_the_first_worker_still_learns_of_a_lost_checkpoint`.

@@ -1,0 +1,51 @@
+# One failure detector
+
+## The problem
+
+There were two detectors, one for [probes](suspicion.md) and one for [stalls](bugs/H1.md), with 18 reasons. Each reason had its own timeout, and its own way to ask
+whether the others had the same fault. Nearly all asked about one moment: does *some* worker pass now? On a flaky store some worker always does, so [92 of 94 were evicted](bugs/H55.md).
+We had met that mistake [on a starved machine](failure-detection.md#evictions-that-do-not-help), and had answered it only with a backoff.
+
+## Witnesses
+
+Probes, waits and saves now only list symptoms. There are five faults: dead, silent, blocking, too small and slow. One rule judges them all. Time counts against a member only while
+it fails throughout and the same other workers, its *witnesses*, do not. We weighed these rules on paper:
+
+| a member is blamed while | why not |
+|---|---|
+| most workers pass at each moment | With 60% of requests failing, four workers in five still pass one of their last three probes. And three of five without the store [must go](bugs/H5.md). |
+| one worker has passed without a break | Among 96 somebody is lucky for 1.5 s. |
+| half have passed without a break | A log that is a little late for everyone would hide a worker that has lost it, while nothing commits. |
+| **half have never failed for over an eighth as long** | Chosen. A real fault grows without bound and chance does not, so it needs no rate of errors as a threshold. |
+
+Fewer witnesses need a longer time in proportion, up to 24 s for one. Without that limit, one healthy worker of 96 would wait for minutes, and commits must resume in 30 s.
+
+That rule alone was not enough for the short timeouts, which cover only six to nine probes. The table counts the runs, of 100, that evicted anybody in 200 rounds of probes.
+The service failed 20, 40, 60, 80 or 95% of the rounds of each worker, in 20 runs each. This is the coordinators' test rig, which hides single missed probes, and had no checkpoint in flight.
+
+| | store: 2, 3, 4, 8 workers | log: 2, 3, 4, 8 workers |
+|---|---|---|
+| a short timeout needs witnesses that missed nothing meanwhile | 40, 17, 13, 14 | 6, 0, 2, 0 |
+| and that have failed at most once in 12 s | 13, 3, 2, 4 | 1, 0, 0, 0 |
+| **and for the store, seven workers in eight must be such witnesses** | **12, 1, 1, 1** | **1, 0, 1, 0** |
+
+So the rule is sound for a long fault, and only likely to be right in the first seconds. One worker that misses six probes while the others miss none cannot be told from a real cut, which must go in 3.3 s.
+The last row also stopped counting a worker that had not yet read a new view as failing. With that mistake, two evictions in a row left no witnesses for a third.
+
+An upload or a load can be held up by one request and its retry, which says little. So those symptoms count only from 12 s after any other worker's last trouble with the store.
+
+## What went
+
+- The alarms and their factors. A failed probe has a short timeout and a long one. It gets the long one once others have twice failed and recovered.
+- The count of late checkpoints after an outage of the store, and the extra time after one of the log. Both follow from the witnesses' histories.
+- The estimate of the store's rate, and its limit of two minutes. See [H2](bugs/H2.md).
+- The table of timeouts, with 11 rows of three numbers. Every long timeout is now a multiple of one value, 6 s. The other values of detection went from 40 to 29, and those of views from 30 to 25.
+  We had aimed to halve those too. Merging more would have tied together values that are equal only by chance.
+
+Noise and the shrinking timeouts of stalls stay. Each has tests that no simpler rule of ours passed on paper. The code did not get shorter.
+
+## Room
+
+An evicted worker drops its partitions, so an eviction can turn a slow cluster into one that cannot start. Members now report the size of what they hold, and all workers their memory.
+The size is an estimate, so the two kinds of mistake get different margins. A worker that still commits stays unless the state fits in half of each survivor's memory.
+One that stops commits stays only if the state exceeds all the memory that is left, spares included, since a pessimistic guess would stop the cluster for nothing. A dead worker always goes.
