@@ -125,6 +125,7 @@ impl Detector {
         }
         self.stalled_for += longest;
         self.view_began = now;
+        self.witnesses.view_changed(now);
     }
 
     pub(super) fn cut(&mut self, now: Duration) {

@@ -76,6 +76,15 @@ impl Witnesses {
         }
     }
 
+    /// A new view ends all waits, which is no recovery. A worker that was failing is judged afresh.
+    pub(super) fn view_changed(&mut self, now: Duration) {
+        for history in self.0.values_mut().flatten() {
+            if history.failing_since.take().is_some() {
+                history.known_since = now;
+            }
+        }
+    }
+
     /// The share of `timeout` that counts against a worker whose symptom has `lasted` until now.
     pub(super) fn suspicion(
         &self,
