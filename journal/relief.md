@@ -1,0 +1,32 @@
+# Relieving a slow machine
+
+## The problem
+
+Every step waits for every worker. One VM of twelve that lost 3.3 of its 8 cores to other tenants held the sale's p99 at 480 to 1,000 ms for minutes. On one machine, stopping one worker of twelve for 12 ms in every 18
+took the p50 from 15 to 167 ms. [The detector](suspicion.md#a-starved-worker) evicted only a worker that was over three times slower than the others.
+
+## What shows a slow machine
+
+| measure | verdict |
+|---|---|
+| Who closes each step | Not built. The owner of the promoter's wallet closes steps too, and its heir would be next. Between machines only hubs are seen, and a spare closes no step, so it could not show that it had recovered. |
+| CPU probes all the time | A probe of 25 ms every 750 costs each worker 3% of a core. |
+| Lost time alone: the engine's waits for a CPU, or late timers | A crowded machine starves the busiest thread first, which [we had already measured](failure-detection.md#slow-is-not-busy). |
+| **Lost time that stands out starts CPU probes, which must confirm it** | Chosen. It costs nothing while no worker stands out, and work cannot cause it. |
+
+It is one more symptom of [the detector](one-detector.md), so it needs witnesses like any other. A guest may count stolen time as a thread's own, so the probe now finds the gaps in its own loop, and no longer reads a CPU clock.
+We have not tried that on a VM that loses time to other tenants. A CPU that always runs, but slowly, is not found.
+
+## What happens then
+
+The slow workers leave in a planned move, and become spares. A smaller share of the partitions would not do: a worker that is stopped holds up the step however little it has to do.
+Leaving also ends its places as reader, hub and writer of cuts, with no code of its own.
+
+A planned view waits for a recent checkpoint, and a slow worker makes every checkpoint old. So a relief is forced 400 ms after its preloads are ready.
+
+Three rules stop it from flapping. A worker leaves at 1.5 times the usual probe, and returns at 1.25. Its wait doubles from 4 s to five minutes with each relapse, since a CPU quota shows only under load.
+And at most a third of the workers are out, because on shared hosts the next slowest takes the place of the slowest. A worker that was evicted as slow before it could be relieved must pass the same stricter probe.
+
+## Measured
+
+On 32 cores at a load average of 100 to 155, we stopped one real worker of twelve for 12 ms in every 18, in three runs. Nobody was relieved, and rightly: in the run that recorded it, all workers lost 24 to 50% of their time, and their probes took three to five times too long.
