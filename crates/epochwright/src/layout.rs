@@ -46,7 +46,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Resul
     }
 }
 
-/// Like [`decode`], but [`Parts::Refuse`] also compares the value with what is stored.
+/// Like `decode`, but `Parts::Refuse` also compares the value with what is stored.
 pub fn decode_whole<T: Value>(bytes: &[u8], unknown: Parts) -> Result<T, String> {
     let value = match decode(bytes, unknown) {
         // Serde's ignored parts cannot be tracked under a key such as a tuple. The comparison needs no help.

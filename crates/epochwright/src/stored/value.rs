@@ -1,8 +1,8 @@
 //! What a stored type declares about itself.
 //!
 //! A declaration follows the type's definition: its members and variants in their order, each with its
-//! names and its own [`Type`]. It says nothing of MessagePack or of upgrades. The [shape](super::shape)
-//! and the [proof of a round trip](super::proof) are both worked out from it.
+//! names and its own [`Type`]. It says nothing of MessagePack or of upgrades. The shape
+//! and the proof of a round trip are both worked out from it.
 
 use std::any::{TypeId, type_name};
 
