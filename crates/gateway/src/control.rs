@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use epochwright_cluster::time::Date;
 use epochwright_cluster::{ControlLog, ControlRecord, Member};
 use epochwright_engine::Epoch;
-use epochwright_log::{Log, LogError, Stream};
+use epochwright_log::{Log, LogError, ReplicaStatus, Stream};
 use futures::TryStreamExt;
 use serde::Serialize;
 use tokio::sync::watch;
@@ -108,6 +108,8 @@ pub(crate) struct Status {
     time: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) time_standstill: Option<Standstill>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) log_replicas: Vec<ReplicaStatus>,
 }
 
 #[derive(Serialize)]
@@ -123,6 +125,10 @@ pub(crate) struct WorkerStatus {
 }
 
 impl Status {
+    pub(crate) fn with_log(self, log_replicas: Vec<ReplicaStatus>) -> Self {
+        Self { log_replicas, ..self }
+    }
+
     pub(crate) fn of(control: &ControlLog) -> Self {
         let (view, cut) = (control.view(), control.last_cut());
         let workers = view.into_iter().flat_map(|view| {
@@ -134,6 +140,7 @@ impl Status {
         let (time, record) = (cut.map_or(0, |cut| cut.stamp.time), control.time());
         let standstill = record.standstill.zip(record.advice(time));
         Self {
+            log_replicas: Vec::new(),
             time: Date(time).to_string(),
             time_standstill: standstill
                 .map(|(it, message)| Standstill { code: it.code(), message }),

@@ -4,6 +4,7 @@
 mod documented;
 
 use epochwright_engine::Function;
+use epochwright_log::ReplicaStatus;
 use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -96,6 +97,9 @@ impl Metrics {
         }
         let help = "Total busy time of all engines, in seconds per second; use it for autoscaling";
         registry.register("busy_workers", help, ConstGauge::new(status.busy_workers));
+        if !status.log_replicas.is_empty() {
+            register_log(registry.sub_registry_with_prefix("log"), &status.log_replicas);
+        }
 
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register(
@@ -150,6 +154,23 @@ impl Metrics {
     }
 }
 
+fn register_log(registry: &mut Registry, replicas: &[ReplicaStatus]) {
+    let healthy = replicas.iter().filter(|replica| replica.state.is_healthy()).count() as u64;
+    let most = |of: fn(&ReplicaStatus) -> u64| replicas.iter().map(of).max().unwrap_or_default();
+    for (name, help, value) in [
+        ("healthy_replicas", "Replicas of the log that are up to date", healthy),
+        ("term", "The number of the log's newest election", most(|it| it.term)),
+        ("entries", "Appends and other commands that the log has received", most(|it| it.entries)),
+        (
+            "unsynced_bytes",
+            "The most bytes that wait for one replica's disk",
+            most(|it| it.unsynced_bytes),
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -161,7 +182,10 @@ mod tests {
         metrics.resent("overdue", 1);
         let backpressure = Backpressure::new(std::time::Instant::now());
         let events = Events::new(tokio::sync::watch::channel(Default::default()).1);
-        let registry = metrics.registry(&backpressure, &events, &Status::of(&Default::default()));
+        let (address, state) = (String::new(), epochwright_log::ReplicaState::Leader);
+        let replica = ReplicaStatus { address, state, term: 1, entries: 2, unsynced_bytes: 0 };
+        let status = Status::of(&Default::default()).with_log(vec![replica]);
+        let registry = metrics.registry(&backpressure, &events, &status);
         documented::assert_documented(&registry, "Gateway");
     }
 }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 const WARM_UP: Duration = Duration::from_secs(3);
 const CONTROL_INTERVAL: Duration = Duration::from_micros(3333);
+const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 const CONTROL_BYTES: usize = 200;
 
 #[derive(Parser)]
@@ -34,6 +35,9 @@ struct Args {
     megabytes_per_second: f64,
     #[arg(long, default_value_t = 12)]
     control_readers: usize,
+    /// Append only input
+    #[arg(long)]
+    no_cuts: bool,
     #[arg(long, default_value_t = 15)]
     seconds: u64,
 }
@@ -87,8 +91,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         f64::from(args.writers * u32::from(args.shards)) / interval.as_secs_f64();
     let size = (args.megabytes_per_second * 1e6 / batches_per_second) as usize;
     let control = vec![Stream::Control];
-    let mut writers =
-        vec![write(log.clone(), control, CONTROL_INTERVAL, CONTROL_BYTES, end, &control_acks)];
+    let cuts = || write(log.clone(), control, CONTROL_INTERVAL, CONTROL_BYTES, end, &control_acks);
+    let mut writers = Vec::from_iter((!args.no_cuts).then(cuts));
+    for &stream in shards.iter().chain([&Stream::Control]) {
+        tokio::spawn(keep_trimming(log.clone(), stream));
+    }
     for _ in 0..args.writers {
         writers.push(write(
             connect(&args.log).await?,
@@ -113,6 +120,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         log.trim(stream, log.bounds(stream).await?.end).await?;
     }
     Ok(())
+}
+
+/// Trims as the workers do, a little behind the end.
+async fn keep_trimming(log: Arc<dyn Log>, stream: Stream) -> Result<(), LogError> {
+    loop {
+        let end = log.bounds(stream).await?.end;
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        log.trim(stream, end).await?;
+    }
 }
 
 /// Times what a recovery has to do: open readers, and make a new worker's first append.

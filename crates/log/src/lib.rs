@@ -142,8 +142,13 @@ pub trait Log: Send + Sync {
     /// not do that, because it deletes only whole files, and never the newest.
     ///
     /// The caller then waits for [`Roll::append_after`], appends a record, has the stream trimmed
-    /// past that record, and waits for [`Roll::deleted_after`].
+    /// past that record, waits for [`Roll::deleted_after`], and calls [`Log::confirm_deletion`].
     async fn roll(&self, stream: Stream) -> Result<Roll, LogError>;
+
+    /// Waits for any running replica that is late with its deletions, if this log can tell.
+    async fn confirm_deletion(&self) -> Result<(), LogError> {
+        Ok(())
+    }
 }
 
 /// The two waits of [`Log::roll`].

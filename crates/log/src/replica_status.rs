@@ -33,15 +33,4 @@ impl ReplicaState {
     pub fn is_healthy(self) -> bool {
         matches!(self, ReplicaState::Leader | ReplicaState::Follower)
     }
-
-    pub fn name(self) -> &'static str {
-        match self {
-            ReplicaState::Leader => "leader",
-            ReplicaState::Follower => "follower",
-            ReplicaState::CatchingUp => "catching_up",
-            ReplicaState::Waiting => "waiting",
-            ReplicaState::DiskFailing => "disk_failing",
-            ReplicaState::Unreachable => "unreachable",
-        }
-    }
 }

@@ -78,6 +78,10 @@ pub(crate) struct ReplicaTuning {
     pub(crate) cheap_copy_bytes: usize,
     /// How often segments are retired, and trims reach the channels' files.
     pub(crate) tidy_interval: Duration,
+    /// A retired segment is shortened by this much at a time.
+    pub(crate) deletion_step_bytes: u64,
+    /// The pause after each such step. It is divided among the waiting segments, so deletion keeps up.
+    pub(crate) deletion_pause: Duration,
     /// How much of the journal is also in memory. Readers that keep up never touch the disk.
     pub(crate) recent_bytes: usize,
     /// A replica takes no more entries while this much waits for its disk. At half, a leader hands over.
@@ -185,6 +189,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         closed_segments: 1..=12,
         cheap_copy_bytes: 4 << 20,
         tidy_interval: Duration::from_millis(200),
+        deletion_step_bytes: 1 << 20,
+        deletion_pause: Duration::from_millis(15),
         recent_bytes: 32 << 20,
         max_unsynced_bytes: 256 << 20,
         max_merged_requests: 64,

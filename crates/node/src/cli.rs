@@ -62,7 +62,7 @@ enum Command<S: Subcommands> {
     Credentials(epochwright_link::IssueArgs),
     /// Add, revoke or list named tokens
     Token(epochwright_link::NamedTokenArgs),
-    /// Run the embedded log's server
+    /// Run the embedded log's server, alone or as one of three replicas
     Log(epochwright_log::embedded::ServerArgs),
     /// Serve the HTTP API
     Gateway(epochwright_gateway::Args),

@@ -173,6 +173,13 @@ fn table(status: &Value) -> String {
         let name = worker["name"].as_str().unwrap_or_default();
         format!("  {name:<12} {} partitions", worker["partitions"])
     }));
+    if let Some(replicas) = status["log_replicas"].as_array() {
+        lines.push(format!("log         {} replicas", replicas.len()));
+        lines.extend(replicas.iter().map(|replica| {
+            let text = |name| replica[name].as_str().unwrap_or_default();
+            format!("  {:<12} {}", text("state"), text("address"))
+        }));
+    }
     let functions = status["functions"].as_array().map_or(&[][..], Vec::as_slice);
     lines.extend([String::new(), crate::function_table::render(functions)]);
     if let Some(advice) = status["time_standstill"]["message"].as_str() {

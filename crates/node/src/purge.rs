@@ -235,6 +235,7 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
     let deleted_after = rolls.iter().map(|roll| roll.deleted_after).max().unwrap_or_default();
     eprintln!("Log: trimmed. Waiting {deleted_after:.0?}, until it has deleted the old files.");
     sleep(deleted_after).await;
+    until_available(|| log.confirm_deletion()).await?;
     eprintln!("Log: done.");
     Ok(())
 }

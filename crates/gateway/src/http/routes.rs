@@ -159,7 +159,8 @@ impl Frontend {
         }
         let id = || id.ok_or_else(|| Refusal::bad_request(UNREADABLE_ID));
         let reply = |(status, line): Reply| whole(status, JSON, line);
-        let status = || Status::of(&self.control.borrow());
+        let replicas = || self.events.log.get().map(|log| log.replicas()).unwrap_or_default();
+        let status = || Status::of(&self.control.borrow()).with_log(replicas());
         let query = head.uri.query().unwrap_or_default();
         Ok(match route {
             Route::Call(path, is_read) => {

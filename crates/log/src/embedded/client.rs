@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::appender::Appender;
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
-use super::topics::TopicClient;
+use super::topics::{TopicClient, TopicRequest};
 use super::wire::{self, Action, Remote, Request};
 use super::{frame, leader_watch};
 use crate::address::AttemptError;
@@ -97,6 +97,16 @@ impl Log for Client {
         let () = ask_within(TUNING.replica.erasure_timeout, &self.server, &request).await?;
         Ok(Roll { deleted_after: TUNING.deletion_margin, ..Roll::default() })
     }
+
+    async fn confirm_deletion(&self) -> Result<(), LogError> {
+        erase(&self.server, self.identity).await
+    }
+}
+
+/// Returns once no running server has the bytes of a trimmed record.
+pub(super) async fn erase(server: &Remote, identity: Identity) -> Result<(), LogError> {
+    let request = Request::Topics(identity, TopicRequest::Erase);
+    ask_within(TUNING.replica.erasure_timeout, server, &request).await
 }
 
 pub(super) async fn ask<T: DeserializeOwned>(
@@ -107,7 +117,7 @@ pub(super) async fn ask<T: DeserializeOwned>(
 }
 
 /// Any such request can be repeated, and is, while replicas may be electing a leader.
-pub(super) async fn ask_within<T: DeserializeOwned>(
+async fn ask_within<T: DeserializeOwned>(
     limit: Duration,
     server: &Remote,
     request: &Request,

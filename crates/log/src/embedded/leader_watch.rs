@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use epochwright_link::Links;
+use rand::seq::IteratorRandom;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -91,7 +93,7 @@ async fn follow(links: Links, mut addresses: Vec<String>, servers: &watch::Sende
         }
         let Some((address, report)) = news.recv().await else { return };
         reports.insert(address, report);
-        let Some((informant, best)) = best(&reports) else {
+        let Some(best) = best(&reports) else {
             let unreachable = |it: &mut ReplicaStatus| it.state = ReplicaState::Unreachable;
             servers.send_modify(|servers| servers.replicas.iter_mut().for_each(unreachable));
             reached = Instant::now();
@@ -110,7 +112,11 @@ async fn follow(links: Links, mut addresses: Vec<String>, servers: &watch::Sende
             reached = Instant::now();
         } else if reached.elapsed() > TUNING.replica.unreachable_leader {
             reached = Instant::now();
-            tasks.spawn(ask_to_take_over(links.clone(), informant.clone()));
+            // At random, so that clients that miss different replicas settle on the third.
+            let followers = reports.iter().filter(|(_, report)| report.is_some());
+            if let Some((follower, _)) = followers.choose(&mut rand::rng()) {
+                tasks.spawn(ask_to_take_over(links.clone(), follower.clone()));
+            }
             while tasks.try_join_next().is_some() {}
         }
     }
@@ -118,10 +124,10 @@ async fn follow(links: Links, mut addresses: Vec<String>, servers: &watch::Sende
 
 /// The report with the newest election, preferably the leader's own. One replica that has another
 /// log's folder is outvoted.
-fn best(reports: &Reports) -> Option<(&String, &Report)> {
-    let all = || reports.iter().filter_map(|(address, report)| Some((address, report.as_ref()?)));
-    all().max_by_key(|(_, report)| {
-        let is_seconded = all().any(|(_, other)| {
+fn best(reports: &Reports) -> Option<&Report> {
+    let all = || reports.values().flatten();
+    all().max_by_key(|report| {
+        let is_seconded = all().any(|other| {
             other.number != report.number
                 && other.identity.is_some()
                 && other.identity == report.identity
@@ -170,9 +176,20 @@ async fn listen(
     }
 }
 
+/// The first answer of the replica at `address`, whether or not it leads.
+pub(super) async fn ask<T: DeserializeOwned>(
+    links: &Links,
+    address: &str,
+    request: Request,
+) -> Result<T, LogError> {
+    within(TUNING.embedded.heartbeat, async {
+        open(links, address, request).await?.0.answer().await
+    })
+    .await
+}
+
 async fn ask_to_take_over(links: Links, address: String) {
-    let ask = async { open(&links, &address, Request::TakeOver).await?.0.answer::<()>().await };
-    let answer = within(TUNING.embedded.heartbeat, ask).await;
+    let answer = ask::<()>(&links, &address, Request::TakeOver).await;
     tracing::debug!(
         address,
         ?answer,

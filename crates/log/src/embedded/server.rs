@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_link::{Links, when_port_is_free};
+use epochwright_link::when_port_is_free;
 use tokio::net::TcpListener;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
@@ -18,8 +18,8 @@ use super::requests::{Backend, Requests};
 use super::settings::{ServerArgs, Settings};
 use super::stale_copy::StaleCopyAlarm;
 use super::store::Store;
+use crate::LogAddress;
 use crate::tuning::TUNING;
-use crate::{DEFAULT_RETENTION, LogAddress};
 
 /// Serves until the process is killed, which is safe at any moment.
 pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
@@ -55,15 +55,7 @@ pub struct Server {
 impl Server {
     /// Recovers the lone log in `dir`, or creates one with `shards` shards, and then listens.
     pub async fn start(listen: &str, dir: &Path, shards: u16) -> io::Result<Server> {
-        let settings = Settings {
-            links: Links::default(),
-            listen: listen.into(),
-            dir: dir.into(),
-            shards,
-            event_retention: DEFAULT_RETENTION,
-            replication: None,
-        };
-        Self::open(&settings, false).await
+        Self::open(&Settings::lone(listen, dir, shards), false).await
     }
 
     async fn open(settings: &Settings, is_damaged: bool) -> io::Result<Server> {

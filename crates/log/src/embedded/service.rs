@@ -52,7 +52,7 @@ pub(super) trait Service: Send + Sync {
     /// See [`Log::roll`](crate::Log::roll).
     async fn roll(&self, stream: Stream) -> Result<(), LogError>;
 
-    /// Returns once the bytes of the topics' trimmed records are on no running server's disk.
+    /// Returns once the bytes of trimmed records are on no running server's disk.
     async fn erase_trimmed(&self) -> Result<(), LogError>;
 
     async fn topics(&self) -> Result<Vec<String>, LogError>;

@@ -1,6 +1,6 @@
 //! The server's command line.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -48,6 +48,20 @@ pub(super) struct Settings {
 pub(super) struct Replication {
     pub(super) number: usize,
     pub(super) addresses: [String; REPLICAS],
+}
+
+impl Settings {
+    /// Those of a server without replicas and without TLS.
+    pub(super) fn lone(listen: &str, dir: &Path, shards: u16) -> Settings {
+        Settings {
+            links: Links::default(),
+            listen: listen.into(),
+            dir: dir.into(),
+            shards,
+            event_retention: DEFAULT_RETENTION,
+            replication: None,
+        }
+    }
 }
 
 impl ServerArgs {

@@ -29,7 +29,7 @@ pub(crate) struct WorkerArgs {
     /// addresses, as containers do [default: the host of its address]
     #[arg(long, env = "EPOCHWRIGHT_MACHINE", value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     pub(super) machine: Option<String>,
-    /// embedded://HOST:PORT, or kafka://HOST:PORT,HOST:PORT[/PREFIX]
+    /// embedded://HOST:PORT,... or kafka://HOST:PORT,...[/PREFIX]
     #[arg(long)]
     pub(super) log: LogAddress,
     /// An absolute folder, or s3://BUCKET[/PREFIX][?endpoint=URL]

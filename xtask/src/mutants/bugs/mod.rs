@@ -13,6 +13,7 @@ mod maps;
 mod outputs;
 mod protocol;
 mod recovery;
+mod replicas;
 mod restores;
 mod shared_reads;
 mod store;
@@ -44,4 +45,5 @@ pub(super) const AREAS: &[Area] = &[
     detection::AREA,
     transcripts::AREA,
     store::AREA,
+    replicas::AREA,
 ];

@@ -46,8 +46,7 @@ impl Archive {
     /// Also returns whether the witness confirms that the journal has lost nothing.
     pub(super) fn open(store: Arc<Store>, health: Arc<Health>) -> io::Result<(Arc<Archive>, bool)> {
         let summary = folder::load_or_save(&store.folder.file("summary"), Summary::default())?;
-        let (journal, is_whole) =
-            Journal::open(store.folder.clone(), summary.head.applied, health)?;
+        let (journal, is_whole) = Journal::open(store.folder.clone(), &summary, health)?;
         let ledger = Mutex::new(summary.clone().into());
         let saved = Mutex::new(Saved { summary, is_known_to_raft: true });
         Ok((

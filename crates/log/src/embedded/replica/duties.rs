@@ -29,6 +29,7 @@ impl Replica {
             Err(error) = work => tracing::error!("the replica starts again: {error:#}"),
             () = self.await_rebuild() => return,
         }
+        self.resign();
         if self.health.damaged.is_cancelled() {
             self.await_rebuild().await;
         }

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::command::{LogId, Vote};
 use crate::embedded::folder::Identity;
 
+/// A replica's newest vote and entry.
+pub(super) type Promises = (Option<Vote>, Option<LogId>);
+
 /// What a replica remembers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Standing {
@@ -56,6 +59,15 @@ impl Bar {
     pub(super) fn is_met_by(self, last: Option<LogId>) -> bool {
         last >= self.0
     }
+
+    pub(super) fn lower_to(&mut self, newer: Bar) {
+        self.0 = self.0.min(newer.0);
+    }
+}
+
+/// Whether a disk has all that its [witness](super::witness) has noted, and so needs no guard.
+pub(super) fn has_kept(disk: Promises, noted: Promises) -> bool {
+    disk.0 >= noted.0 && disk.1 >= noted.1
 }
 
 pub(super) fn are_different_logs(one: Option<Identity>, other: Option<Identity>) -> bool {

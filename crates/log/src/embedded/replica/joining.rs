@@ -65,12 +65,14 @@ impl Replica {
                 if let Ok(Admission { bar: newer, .. }) = self.ask_for_admission().await
                     && let Some(bar) = &mut *self.bar.lock()
                 {
-                    bar.0 = bar.0.min(newer.0);
+                    bar.lower_to(newer);
                 }
             }
         };
         tokio::select! { () = reach => {}, () = lower => {} }
-        journal.change(Change::BeginWitness).await?;
+        if self.bar.lock().is_some() {
+            journal.change(Change::BeginWitness).await?;
+        }
         *self.bar.lock() = None;
         let folder = self.archive.store.folder.clone();
         spawn_blocking(move || rebuild::finish(folder.root())).await??;
@@ -113,6 +115,7 @@ impl Replica {
         if let Err(Refusal::Replaced(holder)) = &answer
             && self.raft.get().is_none()
             && self.standing().is_empty()
+            && !self.peers.is_at_work(holder).await
         {
             self.peers.update(|seats| seats.succeed(self.peers.own, holder))?;
         }

@@ -16,10 +16,11 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::command::{Entry, Index, LogId, Types, Vote, command_of, weight_of};
+use super::guard::Promises;
 use super::health::Health;
 use super::journal_writer::{Change, Job, JournalWriter};
-use super::ledger::Place;
-use super::witness::{Promises, Witness};
+use super::ledger::{Place, Summary};
+use super::witness::Witness;
 use crate::embedded::folder::{self, Folder, damage};
 use crate::embedded::frame;
 use crate::embedded::log_path::LogPath;
@@ -32,6 +33,8 @@ pub(super) struct Journal(Arc<Shared>);
 
 struct Shared {
     path: LogPath,
+    /// Raft applies the entries up to this one a few at a time when it starts, and all others at once.
+    committed_at_start: Option<LogId>,
     tail: Mutex<Tail>,
     synced: watch::Receiver<Confirmed>,
     jobs: mpsc::UnboundedSender<Job>,
@@ -50,13 +53,13 @@ struct Tail {
 }
 
 impl Journal {
-    /// Opens the entries after `purged`. Also returns whether the witness confirms that none is lost.
+    /// Opens the entries after `summary`. Also returns whether the witness confirms that none is lost.
     pub(super) fn open(
         folder: Arc<Folder>,
-        purged: Option<LogId>,
+        summary: &Summary,
         health: Arc<Health>,
     ) -> io::Result<(Journal, bool)> {
-        let path = folder.file("journal");
+        let (path, purged) = (folder.file("journal"), summary.head.applied);
         StreamFiles::create(&path)?;
         folder::sync_parent(&path)?;
         let mut files = StreamFiles::recover(path.clone())?.rolled_by_caller();
@@ -68,11 +71,14 @@ impl Journal {
         }
         files.skip_to(purged.next_index())?;
         let (synced, bounds) = (files.subscribe(), files.confirmed().bounds());
-        let mut last = purged;
-        if !bounds.is_empty() {
-            let newest = read_synced(&synced, bounds.end - 1..bounds.end);
-            last = newest.map_err(|error| damage(&path, error))?.pop().map(|entry| entry.log_id);
-        }
+        let id_at = |index: Index| {
+            let entries =
+                read_synced(&synced, index..index + 1).map_err(|error| damage(&path, error));
+            entries.map(|mut entries| entries.pop().map(|entry| entry.log_id))
+        };
+        let mut last = id_at(bounds.end.saturating_sub(1))?.or(purged);
+        let found = summary.committed.map_or(Ok(None), |committed| id_at(committed.index))?;
+        let committed_at_start = found.filter(|_| found == summary.committed);
         if last < purged {
             files.truncate(bounds.start)?;
             last = purged;
@@ -87,7 +93,18 @@ impl Journal {
         let tail =
             Mutex::new(Tail { vote, purged, last, recent: VecDeque::new(), recent_bytes: 0 });
         let room = Arc::new(Semaphore::new(TUNING.replica.max_unsynced_bytes));
-        Ok((Journal(Arc::new(Shared { path, tail, synced, jobs, room, health })), is_whole))
+        Ok((
+            Journal(Arc::new(Shared {
+                path,
+                committed_at_start,
+                tail,
+                synced,
+                jobs,
+                room,
+                health,
+            })),
+            is_whole,
+        ))
     }
 
     /// The newest vote and entry, synced or not.
@@ -110,8 +127,7 @@ impl Journal {
     /// Deletes the files of purged entries, and returns the index before which none is on the disk.
     pub(super) async fn delete_purged(&self) -> io::Result<Index> {
         let (path, oldest) = (self.0.path.clone(), self.0.synced.borrow().segments()[0].start);
-        let delete =
-            move || StreamFiles::files_before(&path, oldest)?.iter().try_for_each(fs::remove_file);
+        let delete = move || delete_gradually(&StreamFiles::files_before(&path, oldest)?);
         spawn_blocking(delete).await?.map(|()| oldest)
     }
 
@@ -124,43 +140,80 @@ impl Journal {
 
     /// The first of these entries, about one batch of them. It has none that were purged.
     async fn batch(&self, wanted: Range<Index>) -> io::Result<Vec<Entry>> {
-        let older = {
-            let tail = self.0.tail.lock();
-            let end = tail.last.next_index();
-            let wanted = wanted.start.max(tail.purged.next_index())..wanted.end.min(end);
-            let oldest_recent = end - tail.recent.len() as u64;
-            if wanted.is_empty() {
-                return Ok(Vec::new());
-            }
-            if wanted.start >= oldest_recent {
-                let at = |index| (index - oldest_recent) as usize;
-                let mut bytes = 0;
-                let fits = |entry: &&Entry| {
-                    let has_room = bytes < TUNING.read_batch_bytes;
-                    bytes += weight_of(entry);
-                    has_room
-                };
-                let entries = tail.recent.range(at(wanted.start)..at(wanted.end));
-                return Ok(entries.take_while(fits).cloned().collect());
-            }
-            wanted.start..wanted.end.min(oldest_recent)
-        };
+        let recent = self.0.tail.lock().batch(wanted);
+        match recent {
+            Ok(entries) => Ok(entries),
+            Err(older) => self.read_older(vec![older]).await,
+        }
+    }
+
+    async fn read_older(&self, ranges: Vec<Range<Index>>) -> io::Result<Vec<Entry>> {
         let synced = self.0.synced.clone();
-        let read = spawn_blocking(move || read_synced(&synced, older)).await?;
-        read.inspect_err(|error| self.0.health.report_damage(error))
+        let read = move || ranges.into_iter().map(|range| read_synced(&synced, range)).collect();
+        let batches: io::Result<Vec<_>> = spawn_blocking(read).await?;
+        let batches = batches.inspect_err(|error| self.0.health.report_damage(error))?;
+        Ok(batches.into_iter().flatten().collect())
     }
 
     /// The records at `places`, from `from` on. They end early at an entry that has been purged.
     pub(super) async fn records(&self, places: &[Place], from: Offset) -> io::Result<Vec<Record>> {
+        let (mut older, mut recent) = (Vec::new(), Vec::new());
+        {
+            let tail = self.0.tail.lock();
+            for place in places {
+                match tail.batch(place.index..place.index + 1) {
+                    Ok(entries) => recent.extend(entries),
+                    Err(range) => older.push(range),
+                }
+            }
+        }
+        let older = if older.is_empty() { Vec::new() } else { self.read_older(older).await? };
+        let found = places.iter().zip(older.iter().chain(&recent));
         let mut records = Vec::new();
-        for place in places {
-            let Some(entry) = self.batch(place.index..place.index + 1).await?.pop() else { break };
-            let held = command_of(&entry).into_iter().flat_map(|command| command.records());
+        for (place, entry) in found.take_while(|(place, entry)| place.index == entry.log_id.index) {
+            let held = command_of(entry).into_iter().flat_map(|command| command.records());
             let wanted = place.offsets.clone().zip(held).filter(|(offset, _)| *offset >= from);
             records.extend(wanted.map(|(offset, bytes)| Record { offset, bytes: bytes.clone() }));
         }
         Ok(records)
     }
+}
+
+impl Tail {
+    /// A batch from the start of `wanted`, or else the part of `wanted` that is only on the disk.
+    fn batch(&self, wanted: Range<Index>) -> Result<Vec<Entry>, Range<Index>> {
+        let end = self.last.next_index();
+        let wanted = wanted.start.max(self.purged.next_index())..wanted.end.min(end);
+        let oldest = end - self.recent.len() as u64;
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        } else if wanted.start < oldest {
+            return Err(wanted.start..wanted.end.min(oldest));
+        }
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let has_room = bytes < TUNING.read_batch_bytes;
+            bytes += weight_of(entry);
+            has_room
+        };
+        let entries =
+            self.recent.range((wanted.start - oldest) as usize..(wanted.end - oldest) as usize);
+        Ok(entries.take_while(fits).cloned().collect())
+    }
+}
+
+/// A disk that discards a whole segment at once stalls every sync meanwhile.
+fn delete_gradually(paths: &[LogPath]) -> io::Result<()> {
+    let step = TUNING.replica.deletion_step_bytes;
+    for path in paths {
+        let file = fs::File::options().write(true).open(path)?;
+        for steps_left in (1..file.metadata()?.len().div_ceil(step)).rev() {
+            file.set_len(steps_left * step)?;
+            thread::sleep(TUNING.replica.deletion_pause / paths.len() as u32);
+        }
+        fs::remove_file(path)?;
+    }
+    Ok(())
 }
 
 fn read_synced(
@@ -176,7 +229,11 @@ fn read_synced(
         }
         (wanted.start, synced.plan_read(wanted).map_err(io::Error::other)?)
     };
-    let (mut frames, end) = read()?;
+    let (mut frames, end) = match read() {
+        // Its file is being deleted.
+        Err(_) if first < synced.borrow().bounds().start => return Ok(Vec::new()),
+        read => read?,
+    };
     let decode = |index| {
         let record = frame::decode(&mut frames).filter(|record| record.offset == index);
         let entry = record.and_then(|record| postcard::from_bytes(&record.bytes).ok());
@@ -237,6 +294,10 @@ impl RaftLogStorage<Types> for Journal {
 
     async fn get_log_reader(&mut self) -> Journal {
         self.clone()
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        Ok(self.0.committed_at_start)
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {

@@ -14,8 +14,9 @@ use openraft::storage::IOFlushed;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::command::{Command, Entry, LogId, Types, Vote, command_of};
+use super::guard::Promises;
 use super::health::Health;
-use super::witness::{Promises, Witness};
+use super::witness::Witness;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::stream_files::StreamFiles;
 use crate::tuning::TUNING;

@@ -24,6 +24,8 @@ use crate::{LogError, Offset, Stream};
 pub(super) struct Summary {
     pub(super) head: Head,
     pub(super) channels: BTreeMap<Channel, Bounds>,
+    /// A later entry that is known to be committed.
+    pub(super) committed: Option<LogId>,
 }
 
 /// All of a ledger but its channels.
@@ -60,7 +62,7 @@ pub(super) struct Place {
 }
 
 impl From<Summary> for Ledger {
-    fn from(Summary { head, channels }: Summary) -> Self {
+    fn from(Summary { head, channels, .. }: Summary) -> Self {
         let extent = |(channel, bounds)| (channel, Extent { bounds, ..Extent::default() });
         Ledger { head, channels: channels.into_iter().map(extent).collect(), erase_before: 0 }
     }
@@ -132,7 +134,7 @@ impl Ledger {
             let end = later.map_or(bounds.end, |place| place.offsets.start);
             (channel.clone(), bounds.start.min(end)..end)
         });
-        Summary { head, channels: channels.collect() }
+        Summary { head, channels: channels.collect(), committed: self.head.applied }
     }
 
     /// Notes that the records of the entries before `end` are now read from their channels' files.

@@ -25,6 +25,10 @@ mod peer_server;
 mod peers;
 mod rebuild;
 mod seats;
+#[cfg(test)]
+mod simulation;
+#[cfg(test)]
+mod storage_tests;
 mod witness;
 
 use std::io::{self, ErrorKind};

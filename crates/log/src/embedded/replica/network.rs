@@ -118,7 +118,12 @@ impl RaftNetworkV2<Types> for Peer {
                     Ok(answer.map(|answer| (answer.map_err(Into::into), (incoming, awaited))))
                 });
             let send = async move {
+                let mut sent = None;
                 while let Some(request) = requests.next().await {
+                    // Followers serve nobody, so news of a commit can wait for the next message.
+                    if sent.replace(request.last_log_id()) == Some(request.last_log_id()) {
+                        continue;
+                    }
                     awaited.lock().get_or_insert_with(|| (None, Instant::now())).0 =
                         request.last_log_id();
                     outgoing.send(&Some(request)).await?;

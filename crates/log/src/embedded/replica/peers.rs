@@ -13,10 +13,11 @@ use super::archive::Archive;
 use super::command::{Types, Vote};
 use super::ledger::Summary;
 use super::seats::{REPLICAS, Seat, Seats};
-use crate::LogError;
 use crate::embedded::folder::{self, Identity};
+use crate::embedded::leader_watch::{self, Report};
 use crate::embedded::wire::{self, Connection, Request, within};
 use crate::tuning::TUNING;
+use crate::{LogError, ReplicaState};
 use epochwright_link::Links;
 
 /// Opens a connection between replicas. It is answered with a [`Refusal`], or with none.
@@ -31,7 +32,7 @@ pub(in crate::embedded) struct Hello {
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub(super) enum Refusal {
-    #[error("this replica has been replaced by the one at {}; stop it", .0.address)]
+    #[error("the replica at {} has this one's number. Stop this one, or stop that one and empty this one's folder", .0.address)]
     Replaced(Seat),
     #[error(
         "the replicas disagree about their numbers; give all the same --replicas, in one order"
@@ -124,6 +125,14 @@ impl Peers {
             holder if holder.address == hello.seat.address => Ok(tokens[hello.from].clone()),
             holder => Err(Refusal::Replaced(holder.clone())),
         }
+    }
+
+    /// A replacement never displaces a replica that works, as one started by mistake would.
+    pub(super) async fn is_at_work(&self, holder: &Seat) -> bool {
+        let report =
+            leader_watch::ask::<Report>(&self.links, &holder.address, Request::Watch).await;
+        report
+            .is_ok_and(|report| report.number == self.own && report.state != ReplicaState::Waiting)
     }
 
     pub(super) async fn dial(&self, to: usize) -> Result<Connection, Refusal> {

@@ -9,11 +9,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use super::command::{LogId, Vote};
+use super::guard::{Promises, has_kept};
 use crate::embedded::frame;
-
-/// The newest vote and entry that are synced.
-pub(super) type Promises = (Option<Vote>, Option<LogId>);
 
 pub(super) struct Witness {
     path: PathBuf,
@@ -34,14 +31,16 @@ impl Witness {
         Witness { path: witness_path(folder), nonce, file: None }
     }
 
-    /// Whether a disk with these promises has all that it ever made. If not, the note is removed.
-    pub(super) fn confirms(&mut self, (vote, last): Promises) -> bool {
+    /// Whether a disk with these promises has all that it ever made. Only then do the notes go on.
+    pub(super) fn confirms(&mut self, disk: Promises) -> bool {
         let note = fs::read(&self.path).ok().and_then(|note| frame::decode(&mut note.into()));
         let note = note.filter(|note| note.offset == self.nonce);
         let noted = note.and_then(|note| postcard::from_bytes::<Promises>(&note.bytes).ok());
-        let is_whole = noted.is_some_and(|noted| vote >= noted.0 && last >= noted.1);
-        if !is_whole {
-            self.resign();
+        let is_whole = noted.is_some_and(|noted| has_kept(disk, noted));
+        if is_whole {
+            self.begin(disk)
+        } else {
+            self.resign()
         }
         is_whole
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::TopicRequest;
-use crate::embedded::client::{ask, ask_within};
+use crate::embedded::client::{ask, erase};
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::wire::{self, Bounds, Incoming, Outgoing, Remote, Request};
@@ -103,8 +103,7 @@ impl Topics for TopicClient {
     }
 
     async fn await_erasure(&self, _: &str) -> Result<(), LogError> {
-        ask_within(TUNING.replica.erasure_timeout, &self.server, &self.request(TopicRequest::Erase))
-            .await
+        erase(&self.server, self.identity).await
     }
 }
 
