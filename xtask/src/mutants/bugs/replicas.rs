@@ -14,6 +14,10 @@ const SEATS: &str = "log/src/embedded/replica/seats.rs";
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
+        bug: "a returning replica asks its peers only once",
+        edits: &[(GUARD, ".max(second[it].last)", "")],
+    },
+    Mutant {
         bug: "a returning replica compares itself with the peer that lags",
         edits: &[(GUARD, "one.last.max(other.last)", "one.last.min(other.last)")],
     },

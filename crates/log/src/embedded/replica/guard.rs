@@ -77,8 +77,17 @@ pub(super) fn are_different_logs(one: Option<Identity>, other: Option<Identity>)
 /// Decides on the answers that both peers gave after this replica had started. Later answers may
 /// replace them, and must: an entry that set the bar can be lost before it is committed.
 ///
+/// The `second` round of questions begins after the `first` has ended. One round can miss an entry, if a
+/// follower answers before it gets it, and the leader answers after a crash has taken its unsynced copy.
+///
 /// If none of the three has a history, nobody is barred, and the first leader founds the log.
-pub(super) fn admit(own: Standing, peers: [Standing; 2]) -> Result<Admission, TooManyLost> {
+pub(super) fn admit(
+    own: Standing,
+    first: [Standing; 2],
+    second: [Standing; 2],
+) -> Result<Admission, TooManyLost> {
+    let peers =
+        [0, 1].map(|it| Standing { last: first[it].last.max(second[it].last), ..second[it] });
     let identity = own.identity.or(peers[0].identity);
     // A folder of another log has taken the place of this log's.
     let [one, other] = peers.map(|peer| match are_different_logs(identity, peer.identity) {

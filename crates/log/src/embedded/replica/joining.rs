@@ -98,16 +98,17 @@ impl Replica {
     }
 
     async fn ask_for_admission(&self) -> anyhow::Result<Admission> {
-        let peers = self.ask_both().await?;
-        guard::admit(self.standing(), peers).map_err(|TooManyLost| anyhow!(TOO_MANY_LOST))
+        let seats = self.peers.seats();
+        let (first, second) = (self.ask_both().await?, self.ask_both().await?);
+        // Both must have accepted the same claim, or one could still be working with a rival.
+        ensure!(seats == self.peers.seats(), "a replica has moved");
+        guard::admit(self.standing(), first, second).map_err(|TooManyLost| anyhow!(TOO_MANY_LOST))
     }
 
     pub(super) async fn ask_both(&self) -> anyhow::Result<[Standing; 2]> {
-        let (seats, [one, other]) = (self.peers.seats(), self.peers.others());
+        let [one, other] = self.peers.others();
         let (one, other) = tokio::join!(self.ask_one(one, other), self.ask_one(other, one));
-        let standings = [one?, other?];
-        ensure!(seats == self.peers.seats(), "a replica has moved");
-        Ok(standings)
+        Ok([one?, other?])
     }
 
     async fn ask_one(&self, peer: usize, third: usize) -> anyhow::Result<Standing> {

@@ -13,10 +13,12 @@ use self::process::{Disk, Message, Process};
 use super::command::LogId;
 use super::seats::{REPLICAS, Seat, Seats};
 
+const MAX_MACHINES: usize = 5;
+
 /// A machine's address is its place in the world's list.
 struct Machine {
     process: Process,
-    /// It counts the process's starts. An answer reaches only the process that asked.
+    /// It counts the process's starts and its rounds of questions. Either voids the answers that it awaits.
     life: u32,
     configured: Seats,
     old_copy: Option<Disk>,
@@ -40,17 +42,18 @@ struct World {
     /// The newest machine for each seat.
     holders: [usize; REPLICAS],
     network: Vec<Packet>,
-    cut_off: Option<usize>,
+    /// One bit for each pair of machines that cannot talk.
+    cut_links: u32,
     committed: Vec<LogId>,
     has_lost_two: bool,
-    /// Two empty replicas want one seat. Either may displace the other, which is the loss of a disk.
-    is_contested: bool,
+    /// Set once two empty replicas want one seat. Either may displace the other, which is the loss of a disk.
+    spares_disks: bool,
 }
 
 impl World {
     fn new(seed: u64) -> World {
         let (random, holders) = (StdRng::seed_from_u64(seed), [0, 1, 2]);
-        let (machines, network, cut_off, committed, has_lost_two, is_contested) =
+        let (machines, network, cut_links, committed, has_lost_two, spares_disks) =
             Default::default();
         let mut world = World {
             seed,
@@ -58,10 +61,10 @@ impl World {
             machines,
             holders,
             network,
-            cut_off,
+            cut_links,
             committed,
             has_lost_two,
-            is_contested,
+            spares_disks,
         };
         (0..REPLICAS).for_each(|number| world.add_machine(number));
         world
@@ -86,7 +89,9 @@ impl World {
         action: impl FnOnce(&mut Process) -> Option<Message>,
     ) -> Option<Message> {
         let machine = &mut self.machines[at];
+        let round = machine.process.round;
         let message = action(&mut machine.process);
+        machine.life += u32::from(machine.process.round != round);
         machine.process.settle();
         // A new replica that has heard of no election is as empty as one that has lost its disk.
         machine.has_lost &= !machine.process.is_whole() || machine.process.disk.vote.is_none();
@@ -121,15 +126,27 @@ impl World {
         let (sender, receiver) = (self.machines[from].process.number, &self.machines[to]);
         let is_awaited = receiver.life == askers_life
             && receiver.process.disk.seats.held[sender].address == seat.address;
-        if self.cut_off.is_some_and(|it| it == from || it == to) || (is_answer && !is_awaited) {
+        let is_cut = self.cut_links >> (from.min(to) * MAX_MACHINES + from.max(to)) & 1 == 1;
+        if is_cut || (is_answer && !is_awaited) {
             return;
         }
+        let before = receiver.process.disk.clone();
         let answer = self.act(to, |process| match is_answer || process.learn(sender, &seat) {
             true => process.receive(sender, message),
             false => Some(Message::Replaced(process.disk.seats.held[sender].clone())),
         });
         if let Some(message) = answer {
             let seat = self.machines[to].process.seat().clone();
+            // The worst moment to forget a promise is right after it.
+            let odds = if matches!(message, Message::Granted(_)) { 2 } else { 30 };
+            let are_safe = self.machines.iter().all(|machine| !machine.has_lost);
+            if are_safe
+                && !self.spares_disks
+                && self.holders.contains(&to)
+                && self.random.random_ratio(1, odds)
+            {
+                self.restart(to, Some(before), true);
+            }
             self.network.push(Packet {
                 from: to,
                 to: from,
@@ -159,14 +176,15 @@ impl World {
             0..70 if !self.network.is_empty() => self.deliver(),
             0..80 => self.broadcast(any, |process| process.propose(coin)),
             80..88 => self.broadcast(any, |process| (!process.is_whole()).then_some(Message::Ask)),
+            88..96 if !self.random.random_ratio(1, 1 + (self.seed % 3) as u32 * 2) => {}
             88..93 => self.broadcast(any, Process::stand),
-            93..96 => self.cut_off = coin.then_some(any),
+            93..96 => self.cut_links = self.random.random::<u32>() & self.random.random::<u32>(),
             96 => self.machines[any].old_copy = Some(self.machines[any].process.disk.clone()),
             97 if self.random.random_ratio(1, 4) => {
                 (0..self.machines.len()).for_each(|at| self.restart(at, None, false));
             }
             97 => self.restart(any, None, coin),
-            _ if self.is_contested => {}
+            _ if self.spares_disks => {}
             _ => self.lose_a_disk(coin),
         }
     }
@@ -187,8 +205,8 @@ impl World {
         }
         match self.random.random_range(0..8) {
             0..3 => self.restart(victim, self.empty_disk(victim, coin), false),
-            3 if self.machines.len() < 5 => {
-                self.is_contested = self.machines[victim].has_lost;
+            3 if self.machines.len() < MAX_MACHINES => {
+                self.spares_disks = self.machines[victim].has_lost;
                 self.add_machine(number);
             }
             _ => self.restart(victim, self.machines[victim].old_copy.clone(), coin),
@@ -196,7 +214,7 @@ impl World {
     }
 
     fn heal(&mut self) {
-        self.cut_off = None;
+        (self.cut_links, self.spares_disks) = (0, true);
         let before = self.committed.len();
         for _ in 0..200 {
             let at = self.random.random_range(0..self.machines.len());
@@ -222,7 +240,7 @@ impl World {
 
 #[test]
 fn no_committed_entry_is_lost_and_the_log_goes_on() {
-    let seeds = std::env::var("SEEDS").map_or(3000, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("SEEDS").map_or(10_000, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let mut world = World::new(seed);
         (0..1500).for_each(|_| world.step());

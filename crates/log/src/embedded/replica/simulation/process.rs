@@ -35,6 +35,8 @@ pub(super) struct Process {
     has_joined: bool,
     bar: Option<Bar>,
     answers: [Option<Standing>; REPLICAS],
+    first_round: Option<[Standing; 2]>,
+    pub(super) round: u32,
     is_candidate: bool,
     /// How many entries each follower has, if this is the leader.
     matched: Option<[usize; REPLICAS]>,
@@ -65,8 +67,19 @@ impl Process {
         disk.journal.truncate(disk.synced);
         let witness = witness.filter(|&noted| guard::has_kept(disk.promises(), noted));
         let (has_joined, bar) = (witness.is_some(), witness.is_none().then(Bar::default));
-        let (answers, is_candidate, matched) = Default::default();
-        Process { number, disk, witness, has_joined, bar, answers, is_candidate, matched }
+        let (answers, first_round, round, is_candidate, matched) = Default::default();
+        Process {
+            number,
+            disk,
+            witness,
+            has_joined,
+            bar,
+            answers,
+            first_round,
+            round,
+            is_candidate,
+            matched,
+        }
     }
 
     pub(super) fn describe(&self) -> String {
@@ -138,7 +151,7 @@ impl Process {
             Message::Standing(standing, seats) => self.compare(from, standing, &seats),
             Message::Replaced(holder) if !self.has_joined && self.disk.standing().is_empty() => {
                 self.disk.seats.succeed(self.number, &holder);
-                self.answers = Default::default();
+                self.next_round(None);
             }
             _ if !self.has_joined => {}
             Message::Elect(vote, _) | Message::Append(vote, _) if Some(vote) < self.disk.vote => {
@@ -174,23 +187,30 @@ impl Process {
         None
     }
 
-    /// Returns whether `seat` is that replica's. The answers of a replica that has moved are void.
+    /// Returns whether `seat` is that replica's. If a replica has moved, all answers are void.
     pub(super) fn learn(&mut self, number: usize, seat: &Seat) -> bool {
         let before = self.disk.seats.clone();
         let holds = self.disk.seats.learn(number, seat);
         if self.disk.seats != before {
-            self.answers[number] = None;
+            self.next_round(None);
         }
         holds
     }
 
+    /// Returns the answers of the round before the one that has ended with `answers`.
+    fn next_round(&mut self, answers: Option<[Standing; 2]>) -> Option<[Standing; 2]> {
+        (self.round, self.answers) = (self.round + 1, Default::default());
+        std::mem::replace(&mut self.first_round, answers)
+    }
+
     fn compare(&mut self, from: usize, standing: Standing, seats: &[Seat; REPLICAS]) {
         let third = REPLICAS - from - self.number;
-        self.learn(third, &seats[third]);
         self.answers[from] = Some(standing);
-        let Some(other) = self.answers[third] else { return };
-        self.answers = Default::default();
-        let Ok(admission) = guard::admit(self.disk.standing(), [standing, other]) else { return };
+        self.learn(third, &seats[third]);
+        let answers = [1, 2].map(|step| self.answers[(self.number + step) % REPLICAS]);
+        let [Some(one), Some(other)] = answers else { return };
+        let Some(first) = self.next_round(Some([one, other])) else { return };
+        let Ok(admission) = guard::admit(self.disk.standing(), first, [one, other]) else { return };
         if self.has_joined {
             self.bar.iter_mut().for_each(|bar| bar.lower_to(admission.bar));
         } else {
