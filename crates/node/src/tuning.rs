@@ -231,8 +231,8 @@ pub(crate) struct StoreTuning {
     pub(crate) scrub_rate: f64,
     /// The least time between their requests, on average, since a store is often limited by those.
     pub(crate) scrub_request_gap: Duration,
-    /// A small state is scrubbed only this often.
-    pub(crate) scrub_round_gap: Duration,
+    /// A small state is scrubbed only this often, in a new view and in an old one. S3 charges for requests.
+    pub(crate) scrub_round_gap: [Duration; 2],
     /// An idle cluster cleans its store this often, which bounds how long a delayed upload stays.
     pub(crate) max_clean_gap: Duration,
     /// A worker that has not seen worker 0's first snapshot for this long suspects another store.
@@ -273,7 +273,7 @@ pub(crate) struct PacingTuning {
     /// one is that much smaller.
     pub(crate) late_spread_divisor: u32,
     /// In each round, each worker has one slot in which to begin a step of a merge. It matches the
-    /// usual time between checkpoints.
+    /// shortest time between checkpoints.
     pub(crate) round: Duration,
     /// The start of a round is left free for the checkpoint.
     pub(crate) first_slot: Duration,
@@ -286,8 +286,11 @@ pub(crate) struct PacingTuning {
     pub(crate) min_copying_rate: f64,
     /// A minor compaction is paced to take no longer, however far behind it is. Every new view
     /// abandons the running one, so a longer one might never finish while machines come and go.
-    pub(crate) max_minor_time: Duration,
-    /// After this long without a checkpoint, there are no calls that compaction could delay.
+    /// In an old view it may take most of the time until the next is due.
+    pub(crate) max_minor_time: [Duration; 2],
+    /// Between their bounds, such times are this fraction of the view's age.
+    pub(crate) view_age_divisor: u32,
+    /// After this long without a checkpoint, there are few calls that compaction could delay.
     pub(crate) idle_after: Duration,
     /// The least rate in such an idle cluster.
     pub(crate) idle_compaction_rate: f64,
@@ -512,7 +515,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         damage_pause: Duration::from_secs(4),
         scrub_rate: 8e6,
         scrub_request_gap: Duration::from_millis(50),
-        scrub_round_gap: Duration::from_secs(5),
+        scrub_round_gap: [Duration::from_secs(5), Duration::from_secs(120)],
         max_clean_gap: Duration::from_secs(5),
         first_worker_wait: Duration::from_secs(1),
     },
@@ -535,8 +538,9 @@ pub(crate) const TUNING: Tuning = Tuning {
         compaction_factor: 1.5,
         min_compaction_rate: 2e6,
         min_copying_rate: 6e6,
-        max_minor_time: Duration::from_secs(3),
-        idle_after: Duration::from_secs(2),
+        max_minor_time: [Duration::from_secs(3), Duration::from_secs(18)],
+        view_age_divisor: 2,
+        idle_after: Duration::from_secs(5),
         idle_compaction_rate: 64e6,
         workers_at_full_rate: 8.0,
         prompt_checkpoint: Duration::from_millis(250),

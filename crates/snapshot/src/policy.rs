@@ -174,11 +174,20 @@ impl Policy {
         manifest.segments().filter(|s| self.awaits_minor(s)).map(|s| s.object).collect()
     }
 
+    /// Whether a stack's unmerged segments may keep far more garbage in the store than their own size.
+    fn may_hide_garbage(&self, id: StackId, stack: &[Segment]) -> bool {
+        stack.iter().skip_while(|it| !self.awaits_minor(it)).any(|it| {
+            let frees_more = id.kind == kind::FIELD || it.tombstones > 0 || it.expiry.is_some();
+            frees_more || !self.awaits_minor(it)
+        })
+    }
+
     fn plan_minor(&self, manifest: &Manifest) -> Vec<Task> {
         let mut tasks = Vec::new();
         let enough = self.tuning.minor_checkpoints;
-        let overdue =
-            self.checkpoints >= self.last_minor_at + self.tuning.max_unmerged_checkpoints();
+        let overdue = self.checkpoints
+            >= self.last_minor_at + self.tuning.max_unmerged_checkpoints()
+            && manifest.stacks().any(|(id, stack)| self.may_hide_garbage(id, stack));
         if self.unmerged_objects(manifest).len() < enough
             && !overdue
             && !self.purge_needs_minor(manifest)

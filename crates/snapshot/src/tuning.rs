@@ -43,7 +43,7 @@ pub struct Tuning {
     /// Objects are rewritten while their dead segments add more than this to the live ones, so that
     /// an idle partition cannot pin large objects.
     pub pinned_percent: u64,
-    /// The time between a busy cluster's checkpoints. The limits that are counted in checkpoints also
+    /// The shortest usual time between checkpoints. The limits that are counted in checkpoints also
     /// count this much time as one, so that they are reached in an idle cluster too.
     pub usual_checkpoint_gap: Duration,
     /// A backup or a restore begins no further object while it holds this many slices in memory. It is
@@ -100,8 +100,8 @@ impl Tuning {
         self.slice_bytes / 4
     }
 
-    /// A minor compaction is due after this many checkpoints, however few had changes, because a
-    /// major compaction cannot look past unmerged segments.
+    /// A minor compaction is due after this many checkpoints, however few had changes, if those may
+    /// hide garbage. A major compaction cannot look past unmerged segments.
     pub(crate) fn max_unmerged_checkpoints(&self) -> u64 {
         4 * self.minor_checkpoints as u64
     }

@@ -69,7 +69,7 @@ impl RunConfig {
     pub(crate) fn draw(rng: &mut SeededRng) -> Self {
         let millis = |rng: &mut SeededRng, choices| Duration::from_millis(pick(rng, choices));
         let usual = Settings::default();
-        Self {
+        let mut config = Self {
             workers: Self::draw_workers(rng),
             hosts: pick(rng, &[1, 2, 3, usize::MAX]),
             coordinators: pick(rng, &[1, 2, 3]),
@@ -117,7 +117,12 @@ impl RunConfig {
             has_additions: false,
             shares_reads: false,
             fickle_one_in: 0,
+        };
+        // A shorter gap than the usual one is fixed, as an operator's is, so that faults meet checkpoints.
+        if config.settings.checkpoint_gap < usual.checkpoint_gap {
+            config.settings.max_checkpoint_gap = config.settings.checkpoint_gap;
         }
+        config
     }
 
     /// Half of the runs begin as an earlier release would, without outputs, and most of those stay so.

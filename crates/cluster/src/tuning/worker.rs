@@ -74,11 +74,16 @@ pub(crate) struct Worker {
     /// A preload that did not fit waits this many times as long as a load, since it is not urgent
     /// and each attempt gets calls refused for a moment.
     pub(crate) preload_pause_factor: u32,
-    /// A cluster that has run more epochs than this since its checkpoint is active even without
-    /// writes. An idle one runs fewer.
-    pub(crate) max_idle_epochs: u32,
+    /// A checkpoint is due once this fraction of [`Settings::unsaved_time`](super::Settings::unsaved_time)
+    /// or of any worker's [`unsaved_bytes`](super::Settings::unsaved_bytes) is used. The rest is for an
+    /// outage of the store. `journal/checkpoints-by-work.md` has the measurements.
+    pub(crate) checkpoint_divisor: u32,
+    /// It is also due after this many epochs, since every worker holds their cuts. An idle cluster runs fewer.
+    pub(crate) checkpoint_epochs: u32,
+    /// Changes wait for a checkpoint at most this fraction of the view's age.
+    pub(crate) view_age_divisor: u32,
     /// The longest time between checkpoints while a command waits for them, whatever gap the
-    /// operator has set. It is the usual gap.
+    /// operator has set. It is the usual shortest gap.
     pub(crate) max_lease_gap: Duration,
     /// How much of what the store has lost is saved again in one checkpoint. Epochs wait while it is copied.
     pub(crate) save_again_bytes: usize,
@@ -127,7 +132,9 @@ pub(super) const WORKER: Worker = Worker {
     max_slow_fetch_bytes: limits::FIELD_BYTES,
     min_value_divisor: 8,
     preload_pause_factor: 6,
-    max_idle_epochs: 200,
+    checkpoint_divisor: 8,
+    checkpoint_epochs: 1000,
+    view_age_divisor: 4,
     max_lease_gap: Duration::from_millis(500),
     save_again_bytes: 16 << 20,
 };

@@ -48,7 +48,8 @@ pub(crate) struct WorkerArgs {
     pub(super) memory: MemoryArgs,
     #[command(flatten)]
     pub(super) limits: Limits,
-    /// The time between checkpoints, which is about what a recovery replays [default: 500ms]
+    /// A fixed time between checkpoints [default: 500ms to 30s, by the work that a recovery would
+    /// repeat]
     #[arg(long, env = "EPOCHWRIGHT_CHECKPOINT_GAP", value_parser = humantime::parse_duration)]
     checkpoint_gap: Option<Duration>,
     /// The most megabytes per second that a compaction may read. 0 turns compaction off, so the
@@ -79,7 +80,9 @@ impl WorkerArgs {
         settings.record_bytes = epochwright_log::MAX_RECORD_BYTES;
         settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
         self.memory.divide(&mut settings);
-        settings.checkpoint_gap = self.checkpoint_gap.unwrap_or(settings.checkpoint_gap);
+        if let Some(gap) = self.checkpoint_gap {
+            (settings.checkpoint_gap, settings.max_checkpoint_gap) = (gap, gap);
+        }
         settings.compaction_rate =
             self.compaction_rate.map_or(settings.compaction_rate, |mb| f64::from(mb) * 1e6);
         settings

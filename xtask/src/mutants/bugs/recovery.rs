@@ -32,7 +32,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a redo forgets the deferred calls",
-        edits: &[("engine/src/state/partition/redo.rs", "deferred = calls", "deferred = calls.and(None)")],
+        edits: &[("engine/src/state/partition/redo.rs", "deferred = Some(calls)", "deferred = Some(calls).and(None)")],
     },
     Mutant {
         bug: "a piece of an output is taken for input",

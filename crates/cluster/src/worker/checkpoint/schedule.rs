@@ -4,6 +4,11 @@
 //! 2. Each worker stores its snapshot once the epoch is confirmed, and reports that in every later
 //!    status.
 //! 3. The cut of the first epoch in which all workers have reported announces the checkpoint.
+//!
+//! A checkpoint makes nothing durable that the log has not. It only shortens a recovery, and frees memory
+//! and the log. So one is due when the work since the last has used a fixed share of its limits, or when
+//! something waits for it. Otherwise the gap grows with the view's age, since a view that has just begun
+//! is the likeliest to end.
 
 use std::time::Duration;
 
@@ -11,8 +16,8 @@ use epochwright_engine::Epoch;
 
 use crate::CheckpointPart;
 use crate::tuning::TUNING;
-use crate::worker::Settings;
 use crate::worker::epoch::status::EpochStatus;
+use crate::worker::{Context, Pressure, Settings};
 
 #[derive(Default)]
 pub(crate) struct CheckpointSchedule {
@@ -22,8 +27,12 @@ pub(crate) struct CheckpointSchedule {
     /// When this view's last checkpoint was taken. The first is due at once, so that a second
     /// failure need not replay the same epochs.
     last_taken: Option<Duration>,
+    first_taken: Option<Duration>,
+    last_epoch: Epoch,
     taken_before: Option<Duration>,
     changed: bool,
+    /// Some worker has asked for the next checkpoint, for the sake of its store or its memory.
+    is_asked_for: bool,
     epochs_since: u32,
     /// The time taken by the epochs in the checkpoint in flight, and by those after it.
     time_in_flight: Duration,
@@ -54,10 +63,19 @@ impl CheckpointSchedule {
     /// When to take the next, unless one is in flight.
     pub(crate) fn due(&self, settings: &Settings) -> Option<Duration> {
         // Reads change nothing, but a recovery would still have to go through their epochs.
-        let is_active = self.changed
-            || self.is_wanted_by_lease
-            || self.epochs_since > TUNING.worker.max_idle_epochs;
-        let gap = if is_active { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
+        let has_much_work = self.epochs_since > TUNING.worker.checkpoint_epochs
+            || (self.changed
+                && self.time_since > settings.unsaved_time / TUNING.worker.checkpoint_divisor);
+        let gap = if has_much_work || self.is_asked_for || self.is_wanted_by_lease {
+            settings.checkpoint_gap
+        } else if self.changed {
+            let age = self.last_taken.unwrap_or_default() - self.first_taken.unwrap_or_default();
+            (age / TUNING.worker.view_age_divisor)
+                .min(settings.max_checkpoint_gap)
+                .max(settings.checkpoint_gap)
+        } else {
+            settings.idle_checkpoint_gap
+        };
         let gap = if self.is_wanted_for_change || self.is_wanted_for_memory {
             gap.min(settings.handover_gap)
         } else if self.is_wanted_by_lease {
@@ -79,6 +97,19 @@ impl CheckpointSchedule {
 
     pub(crate) fn note_changes(&mut self) {
         self.changed = true;
+    }
+
+    /// Makes the next checkpoint due after the shortest gap.
+    pub(crate) fn ask(&mut self) {
+        (self.changed, self.is_asked_for) = (true, true);
+    }
+
+    /// Whether this worker should ask for a checkpoint to free memory. It cannot tell until the last
+    /// one has freed its own.
+    pub(crate) fn would_free_memory(&self, cx: &Context) -> bool {
+        let share = cx.settings.unsaved_bytes / TUNING.worker.checkpoint_divisor as usize;
+        let allowed = if cx.pressure == Pressure::Low { share } else { 0 };
+        cx.history.base() >= self.last_epoch && cx.engine.unsaved_bytes() > allowed
     }
 
     pub(crate) fn note_time(&mut self, took: Duration) {
@@ -104,7 +135,8 @@ impl CheckpointSchedule {
     pub(crate) fn taken(&mut self, epoch: Epoch, now: Duration) {
         assert!(self.flight.is_none(), "two checkpoints in flight");
         (self.flight, self.changed) = (Some((epoch, Part::Saving)), false);
-        self.epochs_since = 0;
+        (self.last_epoch, self.epochs_since, self.is_asked_for) = (epoch, 0, false);
+        self.first_taken.get_or_insert(now);
         self.time_in_flight = std::mem::take(&mut self.time_since);
         self.taken_before = self.last_taken.replace(now);
     }
@@ -164,5 +196,58 @@ impl CheckpointSchedule {
         let (epoch, _) = self.flight.take_if(|_| status.saved == workers)?;
         (self.time_in_flight, self.backlog) = (Duration::ZERO, self.time_since);
         Some(epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The gaps between checkpoints in ten minutes of epochs, in ms. `each` acts in every epoch.
+    fn gaps(settings: &Settings, period: u64, each: impl Fn(&mut CheckpointSchedule)) -> Vec<u64> {
+        let (mut schedule, mut times) = (CheckpointSchedule::default(), Vec::new());
+        for epoch in 1..600_000 / period {
+            let now = Duration::from_millis(epoch * period);
+            schedule.completed(&EpochStatus { saved: 1, ..Default::default() }, 1);
+            schedule.note_time(Duration::from_millis(10));
+            each(&mut schedule);
+            if schedule.due(settings).is_some_and(|due| due <= now) {
+                schedule.taken(epoch, now);
+                times.push(epoch * period);
+            }
+        }
+        times.windows(2).map(|pair| pair[1] - pair[0]).collect()
+    }
+
+    #[test]
+    fn the_gap_follows_the_work_once_a_view_has_lasted() {
+        for (period, last) in [(10, 3010), (50, 15_050), (125, 30_000)] {
+            let gaps = gaps(&Settings::default(), period, CheckpointSchedule::note_changes);
+            assert!(gaps.is_sorted(), "{gaps:?}");
+            assert_eq!((gaps[0], gaps[gaps.len() - 1]), (500, last));
+        }
+    }
+
+    #[test]
+    fn whatever_waits_for_a_checkpoint_gets_one_soon() {
+        let reasons: [fn(&mut CheckpointSchedule); 4] = [
+            CheckpointSchedule::ask,
+            |it| it.is_wanted_by_lease = true,
+            |it| it.is_wanted_for_change = true,
+            |it| it.is_wanted_for_memory = true,
+        ];
+        for reason in reasons {
+            assert!(gaps(&Settings::default(), 125, reason).into_iter().max().unwrap() <= 500);
+        }
+    }
+
+    #[test]
+    fn an_operators_gap_holds_at_any_load() {
+        let gap = Duration::from_secs(5);
+        let fixed =
+            Settings { checkpoint_gap: gap, max_checkpoint_gap: gap, ..Settings::default() };
+        for period in [10, 125] {
+            assert_eq!(gaps(&fixed, period, CheckpointSchedule::note_changes), [5000; 119]);
+        }
     }
 }

@@ -39,8 +39,8 @@ pub(crate) struct EpochStatus {
     pub(crate) hands_over: bool,
     /// The partitions and kinds that this checkpoint begins to save again.
     pub(crate) lost: Vec<(PartitionId, u8)>,
-    /// Some worker has more to save again, and so asks for another checkpoint.
-    pub(crate) saves_again: bool,
+    /// Some worker has more to save again, or memory to free, and so asks for another checkpoint.
+    pub(crate) wants_checkpoint: bool,
     /// Some worker knows that the store would not do for a recovery, so the cluster drains.
     pub(crate) is_store_unsound: bool,
     /// Some worker reaches neither the log nor a coordinator, so the others report that for it.
@@ -80,7 +80,7 @@ impl Merge for PeerSummary {
         ours.checkpoint |= theirs.checkpoint;
         ours.hands_over |= theirs.hands_over;
         ours.lost.extend(&theirs.lost);
-        ours.saves_again |= theirs.saves_again;
+        ours.wants_checkpoint |= theirs.wants_checkpoint;
         ours.is_store_unsound |= theirs.is_store_unsound;
         ours.is_cut_off |= theirs.is_cut_off;
         ours.busy_permille += theirs.busy_permille;

@@ -25,6 +25,7 @@ pub(super) struct Pacer {
     /// The time of the last checkpoint, and the recent checkpoint rate in bytes per second.
     recent: Arc<Mutex<(Instant, f64)>>,
     slowdown: Arc<Mutex<f64>>,
+    view_began: Instant,
     /// The slots before this time are taken.
     free_from: Arc<Mutex<Instant>>,
 }
@@ -39,6 +40,7 @@ impl Pacer {
             minor_rate: 0.0,
             recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
             slowdown: Arc::new(Mutex::new(1.0)),
+            view_began: Instant::now(),
             free_from: Arc::new(Mutex::new(Instant::now())),
         }
     }
@@ -71,6 +73,12 @@ impl Pacer {
             .clamp(1.0, TUNING.pacing.max_slowdown);
     }
 
+    /// A time within `bounds` that grows with the view's age. A view that has lasted will probably go
+    /// on, so its background work need not hurry.
+    pub(super) fn by_age(&self, [least, most]: [Duration; 2]) -> Duration {
+        (self.view_began.elapsed() / TUNING.pacing.view_age_divisor).clamp(least, most)
+    }
+
     pub(super) fn allows_merging(&self) -> bool {
         self.max_compaction_bytes > 0.0
     }
@@ -93,7 +101,7 @@ impl Pacer {
 
     fn for_minor(&self, bytes: u64) -> Self {
         Self {
-            minor_rate: bytes as f64 / TUNING.pacing.max_minor_time.as_secs_f64(),
+            minor_rate: bytes as f64 / self.by_age(TUNING.pacing.max_minor_time).as_secs_f64(),
             ..self.clone()
         }
     }
@@ -162,7 +170,7 @@ mod tests {
         let rest = |limit| Pacer::new(0, 96, limit).for_minor(6_000_000).rest(6_000_000);
         assert_eq!(
             [f64::INFINITY, 1e6].map(rest),
-            [TUNING.pacing.max_minor_time, Duration::from_secs(6)]
+            [TUNING.pacing.max_minor_time[0], Duration::from_secs(6)]
         );
     }
 

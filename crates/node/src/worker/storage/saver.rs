@@ -97,7 +97,7 @@ impl Saver {
                 next_step = Instant::now() + reading.max(tuning.scrub_request_gap) * workers;
                 if step.ends_round {
                     next_step = next_step.max(next_round);
-                    next_round = next_step + tuning.scrub_round_gap;
+                    next_round = next_step + self.pacer.by_age(tuning.scrub_round_gap);
                 }
                 if step.met_damage {
                     self.metrics.found_damage();
