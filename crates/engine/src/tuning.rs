@@ -94,6 +94,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     reads: Reads {
         max_held_bytes: 2 * crate::limits::TRANSACTION_BYTES,
+        fetches_before_comparing_keys: 32,
         max_sent_bytes: 16 << 20,
         max_unsent_replies: 1 << 20,
         identity_period_micros: 3_600_000_000,
@@ -341,6 +342,9 @@ pub(crate) struct Run {
 pub(crate) struct Reads {
     /// The memory for one worker's unfinished reads: twice the largest possible read.
     pub(crate) max_held_bytes: usize,
+    /// A read that has fetched copies this often is tested for keys that differ in each run. The test takes
+    /// three runs, which is then a tenth of the read's work.
+    pub(crate) fetches_before_comparing_keys: u32,
     /// The bytes of copies that a worker sends in one step. The rest wait, so that reads cannot
     /// make a step long.
     pub(crate) max_sent_bytes: usize,

@@ -17,13 +17,12 @@ use super::budget::Budget;
 use super::copies::Copies;
 use super::policy::{self, DeferReason};
 use super::{Attempt, Message, Status};
-use crate::Abort;
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::map::Spans;
 use crate::model::transaction::{Order, PackedTransaction};
-use crate::run::{CopyRequest, RunMode};
+use crate::run::{CopyRequest, RunMode, unstable_keys};
 use crate::state::State;
 use crate::step::failure::Cause;
 use crate::tuning::TUNING;
@@ -152,7 +151,7 @@ impl Serial {
                 && attempt.transaction.history.stalls >= TUNING.commit.stalls_before_comparing_keys
                 && cx.runner.has_unstable_keys(&attempt.transaction, |key| self.copies.read(key))
             {
-                attempt.status = Status::Finished(Err(unstable_keys()));
+                attempt.status = Status::Finished(Err(unstable_keys().into()));
                 attempt.footprint = Default::default();
             } else {
                 attempt.defer_or_shed(reason, cx);
@@ -294,12 +293,6 @@ impl Serial {
             }
         }
     }
-}
-
-fn unstable_keys() -> Box<Abort> {
-    let message = "each run of this call goes to other entities; make their keys from arguments, \
-                   fields, or the entity's own time and random numbers";
-    Box::new(Abort { code: "not_deterministic".into(), message: message.into() })
 }
 
 fn blocks_on_store(attempt: &Attempt, missing: &MissingInput, cx: &Context) -> bool {

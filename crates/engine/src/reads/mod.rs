@@ -258,7 +258,17 @@ impl Reads {
         );
         self.reports.note_run(&read.transaction, &mut run, (took, position), cx);
         let step = read.learn(&run, cx);
+        let own = |key: &EntityKey| self.versions.get(key, snapshot.epoch, present.epoch, cx.state);
+        let is_unstable = matches!(step, Step::Fetch)
+            && mode != RunMode::NoGuessing
+            && read.count_fetch()
+            && (cx.runner)
+                .with(time, &mut self.guesses, |it| read.has_unstable_keys(it, own, cx.state));
         match (step, cx.runner.discard(run)) {
+            _ if is_unstable => {
+                let crate::Abort { code, message } = &crate::run::unstable_keys();
+                self.answer(read.waiter, &Answer::Aborted { position, code, message });
+            }
             (Step::Fetch, _) => self.keep(read),
             (Step::Restart, _) => self.keep(read.restarted()),
             (Step::Shed, _) | (Step::Finish, None) => self.answer(read.waiter, &Answer::Shed),

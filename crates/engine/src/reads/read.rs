@@ -35,6 +35,7 @@ pub(super) struct Read {
     /// Some owner no longer has its snapshot.
     is_lost: bool,
     waits: u16,
+    fetches: u32,
 }
 
 /// What follows a run.
@@ -57,6 +58,7 @@ impl Read {
             awaited: 0,
             is_lost: false,
             waits: 0,
+            fetches: 0,
         }
     }
 
@@ -101,6 +103,24 @@ impl Read {
                 copies.push(key.clone(), (row.clone(), CopyExtent::Row));
             }
             row
+        })
+    }
+
+    /// Returns whether it has needed so many that its keys should be compared. That is ever rarer.
+    pub(super) fn count_fetch(&mut self) -> bool {
+        self.fetches += 1;
+        self.fetches >= TUNING.reads.fetches_before_comparing_keys && self.fetches.is_power_of_two()
+    }
+
+    pub(super) fn has_unstable_keys(
+        &self,
+        runner: &mut Runner,
+        own: impl Fn(&EntityKey) -> Option<Row>,
+        state: &State,
+    ) -> bool {
+        runner.has_unstable_keys(&self.transaction, |key| match self.copies.get(key) {
+            Some((row, _)) => Some(row.clone()),
+            None => state.owns(key).then(|| own(key))?,
         })
     }
 

@@ -6,9 +6,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use epochwright::{Result, entity, functions};
+use epochwright::{Result, SortedMap, abort, entity, functions};
 
 /// `main` fills it, so it is the same in a second run.
 pub(crate) static PROCESS: LazyLock<u32> = LazyLock::new(std::process::id);
@@ -17,6 +17,13 @@ static RUNS: AtomicU64 = AtomicU64::new(0);
 #[entity]
 pub struct Fickle {
     seen: String,
+    balance: i64,
+    tally: SortedMap<u64, u64>,
+}
+
+/// Each run gets another number.
+fn below(limit: usize) -> usize {
+    RandomState::new().hash_one(0) as usize % limit
 }
 
 #[functions]
@@ -66,6 +73,62 @@ impl Fickle {
         file.write_all(b".").unwrap();
         let hasher = RandomState::new();
         self.seen = String::from_iter((0..bytes / 19).map(|n| hasher.hash_one(n).to_string()));
+    }
+
+    /// Pays a random sum to each, and returns and emits the sums. It does so again `later` times.
+    pub fn pay(&mut self, to: Vec<String>, asks: bool, later: u8) -> Result<Vec<(String, i64)>> {
+        let mut sums = Vec::new();
+        for key in HashSet::<&String>::from_iter(&to) {
+            let (payee, mut sum) = (self.entity::<Fickle>(key), below(3) as i64);
+            if asks {
+                sum = payee.take_some()?;
+            } else {
+                payee.credit(sum)?;
+            }
+            self.balance -= sum;
+            sums.push((key.clone(), sum));
+        }
+        self.emit("payments", &sums);
+        if later > 0 {
+            self.after(Duration::ZERO).pay(to, asks, later - 1);
+        }
+        Ok(sums)
+    }
+
+    pub fn take_some(&mut self) -> Result<i64> {
+        if below(20) == 0 {
+            return abort("moody", "not this time");
+        }
+        let sum = below(3) as i64;
+        self.balance += sum;
+        Ok(sum)
+    }
+
+    pub fn credit(&mut self, sum: i64) {
+        self.balance += sum;
+    }
+
+    pub fn balance(&self) -> i64 {
+        self.balance
+    }
+
+    pub fn open_tally(&mut self, entries: u64) {
+        (0..entries).for_each(|key| self.tally.insert(key, 0));
+    }
+
+    /// Each run goes to other entries of the map.
+    pub fn walk(&mut self) -> u64 {
+        let mut last = 0;
+        for _ in 0..8 {
+            let key = below(self.tally.len()) as u64;
+            last = self.tally.get(key).unwrap_or_default() + 1;
+            self.tally.insert(key, last);
+        }
+        last
+    }
+
+    pub fn walk_in(&self, others: &[String]) -> Result<u64> {
+        others.iter().map(|key| self.entity::<Fickle>(key).walk()).sum()
     }
 
     pub fn length(&self) -> usize {

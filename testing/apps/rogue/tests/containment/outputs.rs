@@ -1,8 +1,10 @@
 //! Functions that are not deterministic neither stop a recovery nor change a reply.
 
+use std::collections::BTreeMap;
+
 use serde_json::{Value, json};
 
-use crate::rig::{Rig, Started};
+use crate::rig::{Rig, Started, eventually, get};
 
 const SOURCES: [&str; 7] =
     ["hasher", "clock", "environment", "file", "counter", "process", "address"];
@@ -101,6 +103,82 @@ fn a_call_that_picks_a_new_key_in_each_run_aborts_or_commits_one_run() {
         let recalled = rig.client.insist(&[fickle(key, key, "recall", json!({}))]);
         assert_eq!(recalled[0]["result"], reply["result"][1]);
     }
+}
+
+#[test]
+fn a_call_or_a_read_that_picks_new_entries_of_a_map_in_each_run_is_answered() {
+    let rig = Rig::start(3);
+    let keys = ["a", "b", "c", "d"];
+    for key in keys {
+        rig.client.insist(&[fickle(key, key, "open_tally", json!({"entries": 20_000}))]);
+    }
+    let reply = rig.client.insist(&[fickle("walk", "e", "walk_in", json!({"others": keys}))]);
+    let is_refused = reply[0]["error"]["code"] == "not_deterministic";
+    assert!(is_refused || reply[0]["outcome"] == "committed", "{reply:?}");
+
+    let mut read = fickle("look", "e", "walk_in", json!({"others": keys}));
+    read["read"] = true.into();
+    assert_eq!(rig.client.insist(&[read])[0]["error"]["code"], "not_deterministic");
+}
+
+/// Such a call runs at its root, in checks and repairs, and in the serial lane, each time with other sums.
+#[test]
+fn the_debit_credits_reply_and_event_of_a_random_payment_agree_while_workers_are_killed() {
+    const ACCOUNTS: usize = 30;
+    let rig = Rig::start(3);
+    let mut workers = replace_workers(&rig);
+    let payment = |n: usize| {
+        let to = [n / 7, n / 3 + 1, n % 2].map(|to| (to % ACCOUNTS).to_string());
+        let args = json!({"to": to, "asks": n % 7 == 3, "later": u8::from(n % 7 == 4)});
+        fickle(&format!("pay {n}"), &(n % ACCOUNTS).to_string(), "pay", args)
+    };
+    let batches =
+        Vec::from_iter((0..12).map(|at| Vec::from_iter((at * 100..at * 100 + 100).map(payment))));
+    let mut replies = Vec::new();
+    for (round, batches) in batches.chunks(4).enumerate() {
+        let (client, batches) = (rig.client.clone(), batches.to_vec());
+        replies.extend(client.insist(&batches[0]));
+        let rest = std::thread::spawn(move || client.insist(&batches[1..].concat()));
+        rig.client.call(&format!("round {round}"), "", "add");
+        workers.remove(0);
+        workers.push(start(&rig, round, ""));
+        replies.extend(rest.join().unwrap());
+        rig.client.await_workers(3);
+    }
+    assert_eq!(rig.client.insist(&batches.concat()), replies);
+
+    let timers = batches.iter().flatten().filter(|call| call["args"]["later"] == 1).count();
+    replies.retain(|reply| reply["error"]["code"] != "moody");
+    replies.iter().for_each(|reply| assert_eq!(reply["outcome"], "committed", "{reply}"));
+    let url = format!("{}/v1/events/payments?follow=false", rig.cluster.manifest().gateways[0]);
+    let events = eventually("the timers' events", || {
+        let mut events = BTreeMap::new();
+        for line in get(&url)?.lines() {
+            let mut event: Value = line.parse().unwrap();
+            event["cursor"].take();
+            assert_eq!(
+                *events.entry(event["position"].to_string()).or_insert(event.clone()),
+                event
+            );
+        }
+        (events.len() >= replies.len() + timers).then_some(events)
+    });
+    assert_eq!(events.len(), replies.len() + timers);
+    for reply in replies {
+        assert_eq!(events[&reply["position"].to_string()]["value"], reply["result"]);
+    }
+    let (mut balances, account) =
+        ([0; ACCOUNTS], |key: &Value| key.as_str()?.parse::<usize>().ok());
+    for event in events.values() {
+        for paid in event["value"].as_array().unwrap() {
+            balances[account(&event["key"]).unwrap()] -= paid[1].as_i64().unwrap();
+            balances[account(&paid[0]).unwrap()] += paid[1].as_i64().unwrap();
+        }
+    }
+    let asks =
+        (0..ACCOUNTS).map(|n| fickle(&format!("ask {n}"), &n.to_string(), "balance", json!({})));
+    let stored = rig.client.insist(&Vec::from_iter(asks));
+    assert_eq!(Vec::from_iter(stored.iter().map(|it| it["result"].clone())), balances);
 }
 
 /// So a recovery takes no longer for slow functions, or on fewer workers. See journal/bugs/H38.md.
