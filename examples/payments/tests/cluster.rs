@@ -320,3 +320,42 @@ async fn a_topic_that_has_lost_events_goes_on_only_when_an_operator_says_so() ->
     assert_eq!(Vec::from_iter(events.iter().map(|event| &*event.key)), ["3"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_copy_of_a_topic_is_noticed_although_it_grows_again_before_anybody_looks()
+-> Result<()> {
+    let (dir, mut cluster, client) = start(&["--workers", "2", "--no-restart"])?;
+    let copy = |from: &str, to: &str| {
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.args(["-a", from, to]).current_dir(dir.path()).status().unwrap().success());
+    };
+    check_out(&client, 0..2).await;
+    read(&client, "charges", None).await?;
+    copy("log-0/topics/charges", "older");
+    check_out(&client, 2..4).await;
+    read(&client, "charges", None).await?;
+
+    // The workers keep running, so their next look at the topic is a minute away.
+    cluster.kill("log-0")?;
+    fs::remove_dir_all(dir.path().join("log-0/topics/charges"))?;
+    // The embedded log would notice it by this note. Kafka has none.
+    fs::remove_dir_all(dir.path().join("log-0/topic-ends"))?;
+    copy("older", "log-0/topics/charges");
+    cluster.revive("log-0")?;
+    check_out(&client, 4..10).await;
+
+    let url = format!("{}/v1/events/charges?follow=false", cluster.manifest().gateways[0]);
+    eventually("it names the loss", async || {
+        let response = reqwest::get(&url).await.unwrap();
+        assert_eq!(response.status(), 503, "a reader was let past the gap");
+        response.text().await.unwrap().contains("accept-loss charges")
+    })
+    .await;
+    let mut accept = Command::new(PAYMENTS);
+    assert!(
+        accept.args(["accept-loss", "charges", "--dir"]).arg(dir.path()).status().await?.success()
+    );
+    check_out(&client, 10..11).await;
+    assert_eq!(distinct(&read(&client, "charges", None).await?), 9);
+    Ok(())
+}

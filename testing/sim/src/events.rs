@@ -133,6 +133,9 @@ impl World {
     }
 
     pub(crate) fn note_event_progress(&self, control: &ControlLog, cut: &Cut) {
+        if cut.events.ends.values().any(|ends| ends.contains(&u64::MAX)) {
+            self.fail(format!("epoch {} says that a topic has gone back", cut.epoch));
+        }
         let mut topics = self.topics.borrow_mut();
         // After a clock has jumped by an hour, cuts have forgotten the ends, and the log's own count.
         let began = *topics.first_time.get_or_insert(cut.stamp.time);

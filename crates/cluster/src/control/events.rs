@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 use super::topics::TopicChange;
 use crate::tuning::TUNING;
 
+/// The end that is reported for a partition which has gone back to an older copy. No topic grows that
+/// far, so it counts as having lost events until an operator accepts that.
+pub(crate) const WENT_BACK: u64 = u64::MAX;
+
 /// One cut's report. It is empty while the application emits nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -79,7 +83,7 @@ impl TopicEnds {
 }
 
 /// Says whether any has moved.
-fn raise(ends: &mut Vec<u64>, news: &[u64]) -> bool {
+pub(super) fn raise(ends: &mut Vec<u64>, news: &[u64]) -> bool {
     ends.resize(ends.len().max(news.len()), 0);
     let mut has_moved = false;
     for (end, new) in ends.iter_mut().zip(news).filter(|(end, new)| **end < **new) {

@@ -45,7 +45,7 @@ use std::ops::Range;
 
 use epochwright_engine::{Epoch, SchemaHistory, Topic, WorkerIndex};
 
-use self::events::TopicEnds;
+use self::events::{TopicEnds, WENT_BACK, raise};
 use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
 use crate::health::strikes::{ScreenedBatches, Strikes};
@@ -283,6 +283,17 @@ impl ControlLog {
     /// reported as published. It is empty if none was for an hour.
     pub fn topic_ends(&self, topic: &str) -> &[u64] {
         self.metadata.topic_ends.of(topic)
+    }
+
+    /// For each partition of a topic, an offset that it is known to have reached. It is empty if the
+    /// topic is already known to have been replaced.
+    pub(crate) fn topic_reach(&self, topic: &str) -> Vec<u64> {
+        let (mut ends, record) = (self.topic_ends(topic).to_vec(), self.topics().get(topic));
+        if ends.contains(&WENT_BACK) || record.is_some_and(|it| it.loss == Some(Loss::Replaced)) {
+            return Vec::new();
+        }
+        raise(&mut ends, record.map_or(&[], |it| &it.ends));
+        ends
     }
 
     pub fn topics(&self) -> &TopicLedger {

@@ -54,7 +54,7 @@ pub struct TopicRecord {
     pub starts: Vec<(u64, Option<u32>)>,
     /// By partition, how far the log has been seen to reach.
     #[serde(rename = "_2")]
-    ends: Vec<u64>,
+    pub(super) ends: Vec<u64>,
     /// Running times, each with ends that the topic had reached by then. Oldest first.
     #[serde(rename = "_3")]
     ages: Vec<(u64, Vec<u64>)>,

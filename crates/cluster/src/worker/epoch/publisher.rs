@@ -7,12 +7,16 @@
 //! A new view starts again from the oldest event that no cut has reported as published. Those after it
 //! may then appear twice, and an evicted worker may still be appending them too. But each of those
 //! sequences begins where the log is complete, so the first copy of each event is in order.
+//!
+//! An append that lands where the topic already had events shows that the topic has gone back to an
+//! older copy. That is reported with the append, since the topic's bounds soon no longer show it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochwright_engine::{Epoch, EventChunk, Topic};
 
+use crate::control::events::WENT_BACK;
 use crate::worker::{Context, Effect, Observation};
 use crate::{EventProgress, ViewNumber};
 
@@ -33,6 +37,8 @@ struct Backlog {
     bytes: usize,
     /// How many of the first are being appended.
     in_flight: usize,
+    /// How far the topic had reached before that append began.
+    reached: Vec<u64>,
 }
 
 impl Publisher {
@@ -73,6 +79,7 @@ impl Publisher {
             let chunks = Vec::from_iter(ready.cloned());
             backlog.in_flight = chunks.len();
             if !chunks.is_empty() {
+                backlog.reached = cx.history.log().topic_reach(topic);
                 let (view, topic) = (self.view, topic.clone());
                 cx.effects.push_back(Effect::Publish { view, topic, chunks });
             }
@@ -82,14 +89,23 @@ impl Publisher {
     pub(crate) fn published(&mut self, cx: &mut Context, topic: &Topic, ends: &[u64]) {
         let backlog = self.backlogs.get_mut(topic).expect("it had an append in flight");
         let (mut events, waited) = (0, cx.now.elapsed - backlog.chunks[0].1);
+        let mut least_ends = std::mem::take(&mut backlog.reached);
+        least_ends.resize(ends.len(), 0);
+        let mut ends = ends.to_vec();
         for (chunk, _) in backlog.chunks.drain(..std::mem::take(&mut backlog.in_flight)) {
             backlog.bytes -= chunk.bytes.len();
-            events += chunk.records().count();
+            let (count, partition) =
+                (chunk.records().count(), chunk.partition as usize % ends.len());
+            events += count;
+            least_ends[partition] += count as u64;
+            if ends[partition] < least_ends[partition] {
+                ends[partition] = WENT_BACK;
+            }
         }
         if backlog.chunks.is_empty() {
             self.backlogs.remove(topic);
         }
-        self.news.note_ends(topic, ends);
+        self.news.note_ends(topic, &ends);
         cx.effects.push_back(Effect::Observe(Observation::Published { events, waited }));
     }
 
