@@ -93,15 +93,18 @@ impl Kept {
             cursor.check_mark(partition, record.as_deref().map(Mark::of))?;
         }
         let is_unread = marked.iter().zip(found).any(|(at, found)| at.is_some() && found.is_none());
-        if is_unread { Err(DAMAGED) } else { Ok(()) }
+        if is_unread { Err(UNCHECKED) } else { Ok(()) }
     }
 
     /// The same for those of them that have been dropped.
     pub(super) fn check_dropped_marks(&self, cursor: &Cursor) -> Result<(), Refusal> {
         let mut at_start =
             (0..self.bounds.len()).filter(|at| cursor.at(*at) == self.bounds[*at].start);
-        at_start
-            .try_for_each(|partition| cursor.check_mark(partition, self.last_dropped[partition]))
+        at_start.clone().try_for_each(|at| cursor.check_mark(at, self.last_dropped[at]))?;
+        let is_unknown = |at: usize| {
+            self.last_dropped[at].is_none() && cursor.mark(at).is_some_and(|it| it != Mark::UNSEEN)
+        };
+        if at_start.any(is_unknown) { Err(UNCHECKED) } else { Ok(()) }
     }
 
     /// Moves the cursor to the end, and returns how many events it has passed.
@@ -158,9 +161,9 @@ impl Kept {
     }
 }
 
-const DAMAGED: Refusal = Refusal::fixed(
+const UNCHECKED: Refusal = Refusal::fixed(
     StatusCode::SERVICE_UNAVAILABLE,
     "unavailable",
-    "this cursor cannot be checked, because the topic is damaged there; repair the log, or remove \
-     each `.` and its eight digits from the cursor to go on unchecked",
+    "this cursor cannot be checked, because the log has lost or damaged its event; if this lasts, \
+     repair the log, or remove each `.` and its eight digits from the cursor to go on unchecked",
 );

@@ -49,7 +49,7 @@ async fn a_cursor_goes_on_after_its_event_until_later_ones_are_dropped() {
     let backlog = client.get(&format!("/v1/topics/tickets?after={}", cursor(0))).await;
     assert_eq!(backlog.json(), json!({"events": 3, "start": cursor(0), "end": cursor(3)}));
 
-    cluster.change(|state| state.first_event = 2);
+    drop_events(&cluster, client, 2).await;
     assert_eq!(values(client, ALL).await, [2, 3]);
     assert_eq!(values(client, &after(1)).await, [2, 3]);
     assert_eq!(client.get(&after(0)).await.summary(), "410 rejected cursor_expired");
@@ -266,7 +266,6 @@ async fn come_after_all_were_dropped(is_forgotten: bool, first_event: u64) {
     assert_eq!(client.get(&after).await.status, 410, "it skips two events");
 }
 
-/// As when an earlier release has dropped it.
 #[tokio::test]
 async fn a_reader_that_has_missed_nothing_goes_on_although_the_log_forgets_its_last_event() {
     let (cluster, gateway) = Cluster::start().await;
@@ -274,7 +273,7 @@ async fn a_reader_that_has_missed_nothing_goes_on_although_the_log_forgets_its_l
     publish(&cluster, 0..4);
     let cursor = client.get(ALL).await.lines()[3]["cursor"].as_str().unwrap().to_owned();
 
-    cluster.change(|state| state.first_event = 4);
+    drop_events(&cluster, client, 4).await;
     let response = client.get(&format!("{ALL}&after={cursor}")).await;
     assert_eq!(response.status, 200, "{}", response.summary());
 }
@@ -342,7 +341,9 @@ async fn events_that_vanish_without_a_record_are_an_error_for_whoever_would_miss
     cluster.change(|state| state.first_event = 2);
     assert_refused().await;
     assert_eq!(client.get(&after(0)).await.status, 410);
-    assert_eq!(values(client, &after(1)).await, [2, 3]);
+    // Nothing shows that this reader's last event was the one that has vanished from that offset.
+    assert_eq!(client.get(&after(1)).await.summary(), "503 retry unavailable");
+    assert_eq!(values(client, after(1).split_once('.').unwrap().0).await, [2, 3]);
 
     cluster.change(|state| (state.first_event, state.incarnation) = (0, 1));
     assert_refused().await;

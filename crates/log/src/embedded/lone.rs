@@ -13,7 +13,7 @@ use super::service::{Appended, Channel, Service};
 use super::stale_copy::Starts;
 use super::store::Store;
 use super::wire::Bounds;
-use crate::{LogError, Offset, Stream};
+use crate::{Digest, LogError, Offset, Stream};
 
 pub(super) struct Lone {
     pub(super) store: Arc<Store>,
@@ -86,5 +86,9 @@ impl Service for Lone {
 
     async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
         self.store.topics.incarnation(topic).await
+    }
+
+    async fn last_dropped(&self, topic: &str, offset: Offset) -> Result<Option<Digest>, LogError> {
+        self.store.topics.last_dropped(topic, offset).await
     }
 }

@@ -159,6 +159,10 @@ impl Requests {
                 Channel::topic(topic.clone())?;
                 outgoing.answer(service.incarnation(&topic).await).await
             }
+            TopicRequest::LastDropped(topic, offset) => {
+                Channel::topic(topic.clone())?;
+                outgoing.answer(service.last_dropped(&topic, offset).await).await
+            }
             TopicRequest::Erase => outgoing.answer(service.erase_trimmed().await).await,
         }
     }

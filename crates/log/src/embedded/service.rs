@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::stale_copy::Starts;
 use super::wire::Bounds;
-use crate::{LogError, Offset, Stream};
+use crate::{Digest, LogError, Offset, Stream};
 
 /// A sequence of records: one of the log's own streams, or a topic of events.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +58,11 @@ pub(super) trait Service: Send + Sync {
     async fn topics(&self) -> Result<Vec<String>, LogError>;
 
     async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError>;
+
+    /// The digest that an earlier release noted for a dropped record. Those had only lone logs.
+    async fn last_dropped(&self, _topic: &str, _: Offset) -> Result<Option<Digest>, LogError> {
+        Ok(None)
+    }
 }
 
 impl Channel {

@@ -17,7 +17,7 @@ use crate::embedded::folder::Identity;
 use crate::embedded::frame;
 use crate::embedded::wire::{self, Bounds, Incoming, Outgoing, Remote, Request};
 use crate::tuning::TUNING;
-use crate::{LogError, Message, Offset, TopicRecords, Topics};
+use crate::{LogError, Message, Offset, Start, TopicRecords, Topics};
 
 pub(in crate::embedded) struct TopicClient {
     server: Remote,
@@ -88,6 +88,18 @@ impl Topics for TopicClient {
             }))
         };
         stream::once(connect).try_flatten().boxed()
+    }
+
+    async fn first_starts(
+        &self,
+        topic: &str,
+        bounds: &[Range<Offset>],
+    ) -> Result<Vec<Start>, LogError> {
+        let &[Range { start: first @ 1.., .. }] = bounds else {
+            return Ok(vec![(0, None); bounds.len()]);
+        };
+        let request = self.request(TopicRequest::LastDropped(topic.into(), first - 1));
+        Ok(vec![(first, ask(&self.server, &request).await?)])
     }
 
     async fn retention(&self, _: &str) -> Result<Option<Duration>, LogError> {

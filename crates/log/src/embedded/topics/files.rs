@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::LogError;
 use crate::embedded::end_note::EndNote;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::log_path::LogPath;
@@ -19,6 +18,7 @@ use crate::embedded::stream_files::StreamFiles;
 use crate::embedded::wire::Bounds;
 use crate::embedded::writer::Writer;
 use crate::tuning::TUNING;
+use crate::{Digest, LogError, Offset};
 
 pub(in crate::embedded) struct TopicFiles {
     folder: Arc<Folder>,
@@ -47,6 +47,22 @@ impl TopicFiles {
         let file = self.path(topic).child("incarnation");
         let load = move || exists.then(|| folder::load::<u64>(&file)).transpose();
         spawn_blocking(load).await.map_err(LogError::unavailable)?.map_err(LogError::unavailable)
+    }
+
+    /// An earlier release kept the digests of a topic's last dropped records in this file.
+    pub(in crate::embedded) async fn last_dropped(
+        &self,
+        topic: &str,
+        offset: Offset,
+    ) -> Result<Option<Digest>, LogError> {
+        let file = self.path(topic).child("dropped");
+        let load = move || file.try_exists()?.then(|| folder::load(&file)).transpose();
+        let notes: Option<BTreeMap<Offset, Digest>> =
+            match spawn_blocking(load).await.map_err(LogError::unavailable)? {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+                loaded => loaded.map_err(LogError::unavailable)?,
+            };
+        Ok(notes.and_then(|notes| notes.get(&offset).copied()))
     }
 
     /// Opening a topic reads all of it, so one with a longer retention stays open for longer.

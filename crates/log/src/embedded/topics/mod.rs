@@ -32,4 +32,6 @@ pub(super) enum TopicRequest {
     Retention,
     /// Answered with `()`, once all trimmed records are off the disks.
     Erase,
+    /// Answered with the digest of the record at this offset, if an earlier release dropped it last.
+    LastDropped(String, Offset),
 }
