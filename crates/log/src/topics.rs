@@ -25,7 +25,7 @@ pub const MAX_PUBLISH_BYTES: usize = crate::MAX_RECORD_BYTES;
 /// One event on its way into a topic.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
-    /// Messages with the same group go to the same partition of the topic.
+    /// Its partition is this number modulo the number of ends that [`Topics::publish`] returns.
     pub group: u32,
     /// For Kafka's own consumers. A reader here does not get it.
     pub key: Bytes,
@@ -124,8 +124,8 @@ pub trait Topics: Send + Sync {
     /// Deletes each partition's records before its offset. Kafka may show them again after a restart.
     async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError>;
 
-    /// Returns once no running replica has the bytes of what the last successful trim deleted. If they
-    /// have to stay, it fails with [`LogError::Refused`].
+    /// Returns once no running replica has the bytes of what the last successful trim deleted. If it
+    /// cannot see them go, it fails with [`LogError::Refused`].
     async fn await_erasure(&self, topic: &str) -> Result<(), LogError>;
 }
 

@@ -93,6 +93,16 @@ async fn an_erasure_succeeds_only_once_no_broker_has_the_bytes() {
         }
     };
     futures::future::join_all(["ours", "theirs", "stamped"].map(check)).await;
+
+    let end = publish(topics, "ours", &[message(0, 1)]).await[0];
+    cluster.kill(&[2]);
+    // By then Kafka no longer lists that broker.
+    let brokers = || Some(cluster.admin().inner().fetch_metadata(None, DAY).ok()?.brokers().len());
+    while brokers() != Some(2) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let error = erase(topics, "ours", end).await.expect_err("a stopped broker has the bytes");
+    assert!(error.to_string().contains("is not running"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -238,7 +238,19 @@ fn an_upload_that_arrives_after_a_purge_is_deleted_although_the_cluster_is_idle(
 
 #[test]
 fn a_purge_drops_events_only_up_to_a_cursor() {
-    let (dir, mut cluster) = start(&["--workers", "2"]);
+    drop_events_and_restart(&["--workers", "2"]);
+}
+
+/// Those brokers forget their trims when they start.
+#[test]
+#[ignore = "slow: Kafka and Ceph, and Kafka closes a segment only after half a minute"]
+fn dropped_events_stay_dropped_after_a_restart_of_all_brokers() {
+    let kafka = ["--replicated", "--replicated-log", "kafka"];
+    drop_events_and_restart(&[&["--workers", "1", "--partitions", "1"], &kafka[..]].concat());
+}
+
+fn drop_events_and_restart(options: &[&str]) {
+    let (dir, mut cluster) = start(options);
     let (client, fans) = (Client::of(&cluster, 0), [(); 3].map(|()| secret()));
     for (n, fan) in fans.iter().enumerate() {
         client.commit(&secret(), &format!("wallet/{fan}/deposit"), r#"{"amount": 5}"#);
@@ -265,18 +277,24 @@ fn a_purge_drops_events_only_up_to_a_cursor() {
             .unwrap()
             .success()
     };
-    assert!(!purge(format!("lapses={}", cursor(1))) && !purge(format!("tickets={}0", cursor(1))));
+    let garbled = cursor(1).replace('.', ".0");
+    assert!(!purge(format!("lapses={}", cursor(1))) && !purge(format!("tickets={garbled}")));
     // As after the topic was put back from a copy, this has another event's mark at its offset.
     let [(place, _), (_, mark)] = [1, 2].map(|n| cursor(n).split_once('.').unwrap());
     assert!(!purge(format!("tickets={place}.{mark}")) && !purge(format!("tickets={place}0")));
     assert_eq!(events(&client, ""), before);
 
-    assert!(purge(format!("tickets={}", cursor(1))));
-    let fans = fans.each_ref().map(String::as_str);
-    assert_eq!(in_files(&dir.path().join("log-0"), &[], &fans), [fans[2]].into());
+    // On Kafka the dropped events share a segment with the last one.
+    let is_erased = purge(format!("tickets={}", cursor(1)));
+    assert_eq!(is_erased, !options.contains(&"kafka"));
+    if is_erased {
+        let fans = fans.each_ref().map(String::as_str);
+        assert_eq!(in_files(&dir.path().join("log-0"), &[], &fans), [fans[2]].into());
+    }
     cluster.kill_everything().unwrap();
-    cluster.start_again(&["--workers", "2"]).unwrap();
+    cluster.start_again(options).unwrap();
     let client = Client::of(&cluster, 0);
+    assert_eq!(events(&client, ""), before[2..]);
     assert_eq!(events(&client, &format!("&after={}", cursor(1))), before[2..]);
     assert_eq!(client.get(&format!("/v1/events/tickets?after={}", cursor(0))).status, 410);
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use kafka_protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{DescribeLogDirsRequest, ListOffsetsRequest, TopicName};
+use kafka_protocol::messages::{BrokerId, DescribeLogDirsRequest, ListOffsetsRequest, TopicName};
 use tokio::time::sleep;
 
 use super::KafkaTopics;
@@ -60,30 +60,47 @@ impl KafkaTopics {
             )));
         }
         let Delays { check, delete } = deletion::delays(&self.admin.client()?, &name).await?;
-        sleep(check + TUNING.deletion_margin).await;
-        // Only a partition with nothing but its filler shows by its size that the rest has gone.
-        let deadline = Instant::now() + TUNING.kafka.late_deletion;
+        let deadline = Instant::now() + check + TUNING.kafka.late_deletion;
         for (at, kept) in bounds.iter().enumerate().filter(|(_, kept)| kept.start > 0) {
-            loop {
-                let place = self.place(topic, at);
-                let ask = move || largest_replica(&place).map_err(LogError::unavailable);
-                if ask_until_answered(ask).await? <= FILLER_BYTES
-                    || self.bounds(topic).await?.get(at).is_some_and(|it| it.end > kept.start + 1)
-                {
-                    break;
-                } else if Instant::now() > deadline {
-                    let cause = format!("a broker does not delete the old segments of {name}");
-                    return Err(LogError::Refused(cause));
-                }
-                sleep(TUNING.kafka.request_timeout).await;
-            }
+            self.await_lone_filler(topic, at, kept.start, deadline).await?;
         }
         sleep(delete + TUNING.deletion_margin).await;
         Ok(())
     }
+
+    /// Only a partition with nothing but its filler shows by its size that the rest has gone.
+    async fn await_lone_filler(
+        &self,
+        topic: &str,
+        partition: usize,
+        filler: Offset,
+        deadline: Instant,
+    ) -> Result<(), LogError> {
+        let cause = loop {
+            let place = self.place(topic, partition);
+            let ask = move || largest_replica(&place).map_err(LogError::unavailable);
+            match ask_until_answered(ask).await? {
+                Some(..=FILLER_BYTES) => return Ok(()),
+                Some(_) => {}
+                None => {
+                    break "one does not tell its size, which needs the right to describe the cluster";
+                }
+            }
+            if self.bounds(topic).await?.get(partition).is_some_and(|it| it.end > filler + 1) {
+                break "new events have arrived; pause the calls that emit them";
+            } else if Instant::now() > deadline {
+                break "one takes longer than its settings say";
+            }
+            sleep(TUNING.kafka.request_timeout).await;
+        };
+        Err(LogError::Refused(format!(
+            "the brokers were not seen to delete the old segments of {}, because {cause}",
+            self.kafka_name(topic)
+        )))
+    }
 }
 
-/// Connects to the partition's leader, or to all its replicas that are running. This call blocks.
+/// Connects to the partition's leader, or to all its replicas. This call blocks.
 fn reach(place: &TopicPartition, only_leader: bool) -> anyhow::Result<Vec<Connection>> {
     let connector = Connector::new(&place.brokers)?;
     let metadata = Kafka(connector.reach_any()?).describe([place.topic.clone()])?;
@@ -91,8 +108,12 @@ fn reach(place: &TopicPartition, only_leader: bool) -> anyhow::Result<Vec<Connec
     let partition = partitions.find(|it| it.partition_index == place.partition);
     let partition = partition.context("Kafka does not know the partition")?;
     let wanted = if only_leader { &[partition.leader_id] } else { &partition.replica_nodes[..] };
-    let brokers = metadata.brokers.iter().filter(|it| wanted.contains(&it.node_id));
-    brokers.map(|broker| connector.reach(&broker.host, broker.port as u16)).collect()
+    let connect = |id: &BrokerId| {
+        let broker = metadata.brokers.iter().find(|it| it.node_id == *id);
+        let broker = broker.with_context(|| format!("broker {} is not running", id.0))?;
+        connector.reach(&broker.host, broker.port as u16)
+    };
+    wanted.iter().map(connect).collect()
 }
 
 /// That of any record in the leader's segments, trimmed or not. This call blocks.
@@ -109,14 +130,15 @@ fn latest_time(place: &TopicPartition) -> anyhow::Result<Option<Duration>> {
     Ok(found.timestamp.try_into().ok().map(Duration::from_millis))
 }
 
-/// Its size in bytes, or 0 without the right to describe the cluster. This call blocks.
-fn largest_replica(place: &TopicPartition) -> anyhow::Result<i64> {
+/// Its size in bytes, unless some broker does not tell it. This call blocks.
+fn largest_replica(place: &TopicPartition) -> anyhow::Result<Option<i64>> {
     let topic = DescribableLogDirTopic::default()
         .with_topic(TopicName(place.topic.clone().into()))
         .with_partitions(vec![place.partition]);
     let request = DescribeLogDirsRequest::default().with_topics(Some(vec![topic]));
-    reach(place, false)?.into_iter().try_fold(0, |largest, mut broker| {
+    reach(place, false)?.into_iter().try_fold(Some(0), |largest, mut broker| {
         let topics = broker.call(1, request.clone())?.results.into_iter().flat_map(|it| it.topics);
-        Ok(topics.flat_map(|it| it.partitions).map(|it| it.partition_size).fold(largest, i64::max))
+        let size = topics.flat_map(|it| it.partitions).map(|it| it.partition_size).max();
+        Ok(largest.zip(size).map(|(largest, size)| size.max(largest)))
     })
 }
