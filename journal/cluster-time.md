@@ -77,3 +77,14 @@ Four things were wrong at first:
   anew. The test's standstills now end, as real ones do.
 - Two of the nine planted bugs were missed in 300 seeds. One needs several workers in a standstill, where the simulator mostly has one, so the engine's test now looks for it. The other
   needs a small jump back, since a large one now stops the time, so `--additions` looks for it. All nine are found.
+
+## The independent check
+
+It read the rule against two machines, a suspension, a restore and `until:` IDs, ran 150 new seeds of `--full-stops`, and found no wrong time.
+Under load, a real cluster on two addresses was frozen for 6 s, and lost all its workers and coordinators at once. All 292 times that calls read were within 2 s of the clock.
+
+One consequence was not written down. After the restore of a backup that is over seven days old, the time stands at the backup's until it is confirmed. An `until:` ID that had expired after the backup is valid again meanwhile.
+That is part of what a restore gives up, so run `confirm-time` before clients return.
+
+The engine's test with a standstill in every third epoch was indeed wrong. Timers may wait in a standstill, and a real one does not come back by itself in every few epochs, because workers carry a time once it is proven.
+Its replacement still requires every timer to run exactly once.

@@ -45,9 +45,26 @@ The gateway's tests cover a log that shows dropped events, and one that lacks ke
 By hand, the earlier release purged 6 of 16 events on three brokers, and the cluster was then stopped and upgraded. The same ten were served, the old cursor went on, and an earlier one got 410.
 A purge of the rest took 46 s, as a purge of the earlier release had taken 47 s. When it returned, no replica had more than the 89 bytes of its filler.
 
+## The independent check
+
+It closed three cases that the first version had left open.
+
+**An older copy that grows again.** Worker 0 compares a topic with its record once a minute. Under load, an older copy grows past the recorded ends before then, and a reader without a cursor skipped the gap.
+A digest beside each noted end would catch only copies from before the last note. Instead, each worker now checks that its append landed beyond the ends that it knew when the append began.
+If it did not, the worker reports an end that no topic can reach. That needs no request and no new field, and it is in the same cut that reports the append, so a stream with `follow=false` cannot get in between.
+
+**A cursor at a start without a digest was believed.** The earlier release had refused it, and the test of that had been deleted. It now gets 503 with a way to go on, since 410 might be as wrong as 200.
+So that an upgrade strands no reader, the embedded log reads the digests that the earlier release left, as Kafka's notes were already read.
+By hand, after a purge under that release and an upgrade, the cursor at the start went on, and the same offset with another mark got 410.
+
+**`purge` on Kafka could succeed without evidence.** It skipped stopped brokers, took a refused request for a size of 0, and stopped looking when a new event arrived. All three now fail it.
+The price is that emitters must pause until the brokers' next check of their segments.
+
+The test that restarts all real brokers after a trim is back, now through `purge` and a gateway. The test of `accept-loss` had failed once, and its output was not kept. It passed 24 of 24 runs on a loaded machine, so the cause is unknown.
+
 ## What remains
 
 - A topic's first record is made just after its first event. Records that someone deletes before then count as dropped.
-- Its ends are noted every minute, and reported by cuts. An older copy of one topic that has grown past them again before anybody looks is noticed by cursors, but not by a reader without one.
-- A start has no digest if its last event was damaged or lost, or was dropped by an earlier release on the embedded log. A cursor at exactly that offset is believed. That is wrong only if the whole log had also gone back to an older copy.
+- An older copy of a topic escapes a reader without a cursor if every append that refills the gap also loses its answer or its worker, or if it lacks only events that no cut has reported yet.
+- A stopped replica fails a purge only for Kafka's events. For the log's own streams, the replicated embedded log and the store, its disk is still outside the promise.
 - Missing rights in Kafka have no test, since the tests' Kafka has no ACLs.

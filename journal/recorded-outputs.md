@@ -63,3 +63,18 @@ The simulator's runs with poison always record. We first let half of them replay
 - Replay stays for the cuts of earlier releases. Half of the simulator's runs still make such cuts, since a replay also checks that the engine's heuristics change no outcome.
 - The added append could be hidden by the fourth option, and the longer pause by keeping outputs in memory too.
 - A redo holds several copies of a round's outputs, so one small worker can still pass its memory limit when it recovers for many ([H15](bugs/H15.md)): 556 MiB under a limit of 512.
+
+## The independent check
+
+**Can one transaction's parts come from different runs?** They can, but they always fit together. An entity's part counts only if it took the same arguments, made the same calls, emitted the same events and gave the same answers as the root's last run assumed.
+So the parts make up a run that could have happened. To test that, 1,200 calls and their timers paid random sums among 30 accounts, in a `HashSet`'s order and with random aborts, while each of three workers was killed.
+Every reply matched its event, and the events added up to every balance. So did 51,000 more such calls on the lone log, the replicated one and Kafka, while workers, coordinators and log replicas were killed or frozen.
+Only state that functions share outside their arguments, as in a static, can still differ between the parts.
+
+**Two more kinds of request never ended.** A call that read random entries of a large sorted map had no reply after 120 s, because only the keys of entities were compared. Reads were not compared at all.
+Both now abort with `not_deterministic`. The comparison has a third run, whose result is ignored: a first run can teach the worker that a map is counted, and a deterministic call would then differ from itself.
+
+Trims, purges, backups and a deposed writer's outputs were checked by reading the code, and showed no fault.
+
+**Seed 101202.** The test was wrong. It replayed every epoch in every view, but this release replays only what an earlier one left, and only until its first checkpoint. With the same limits and every epoch recorded, 150 new seeds passed.
+A poison request during that first recovery after an upgrade has no test of the 30 s limit.
