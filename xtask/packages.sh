@@ -28,7 +28,8 @@ bin/epochwright-new packaged-bank
 cd packaged-bank
 grep -v 'path =' Cargo.toml | grep '^epochwright = '
 cp "$clone/Cargo.lock" .
-cargo test --quiet
+[ "$(cargo tree --no-default-features | grep -c tokio)" = 0 ]
+cargo test --quiet --no-default-features
 start cargo run --quiet -- up
 [ "$(cargo run --quiet -- call wallet ada deposit amount=100)" = 100 ]
 

@@ -29,6 +29,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+#[doc(inline)]
+pub use epochwright_api::Event;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::StatusCode;
 use serde::Serialize;
@@ -39,7 +41,7 @@ use tokio::time::timeout;
 
 use crate::batch::PendingCall;
 pub use crate::call::Call;
-pub use crate::events::{Backlog, Event, Events};
+pub use crate::events::{Backlog, Events};
 use crate::gateways::{Attempts, Gateways};
 pub use crate::liveness::Liveness;
 pub use crate::reply::{Error, Outcome, Problem, Reply};

@@ -3,8 +3,6 @@
 use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
-use std::process::ExitCode;
-use std::sync::Arc;
 
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, ONLY_FOR_CLIENTS, Scope,
@@ -161,6 +159,12 @@ impl Application {
         self
     }
 
+    /// Says what to change if a part of the program was built so that sums wrap around.
+    #[doc(hidden)]
+    pub fn check_overflow(&self) -> Result<(), String> {
+        overflow::ensure_checked(&self.arithmetic)
+    }
+
     /// The ID of `E`'s function with this index.
     #[inline]
     pub(crate) fn function_id<E: Entity>(&self, index: usize) -> FunctionId {
@@ -169,15 +173,6 @@ impl Application {
             None => unlisted(type_name::<E>()),
         }
     }
-}
-
-/// What [`main!`](crate::main!) runs.
-pub fn main<S: crate::Subcommands>(application: Application) -> ExitCode {
-    if let Err(advice) = overflow::ensure_checked(&application.arithmetic) {
-        eprintln!("error: {advice}");
-        return ExitCode::FAILURE;
-    }
-    epochwright_node::main::<S>(Arc::new(application))
 }
 
 #[cold]

@@ -30,7 +30,6 @@
 
 mod backpressure;
 mod caller;
-mod canonical;
 mod command;
 mod console;
 mod control;
@@ -39,7 +38,6 @@ mod events;
 mod http;
 mod in_flight;
 mod latency;
-mod limits;
 mod links;
 mod metrics;
 mod openapi;
@@ -69,10 +67,10 @@ use tokio::task::JoinSet;
 
 pub use command::Args;
 pub use control::follow_control;
+use epochwright_api::limits;
 pub use events::cursor_offsets;
 pub use http::{Access, serve_metrics};
 pub use openapi::openapi;
-pub use validate::canonical_arguments;
 
 use crate::backpressure::Backpressure;
 use crate::dispatch::Dispatcher;

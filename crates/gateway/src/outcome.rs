@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use epochwright_api::checks::BadCall;
 use epochwright_engine::{Answer, Position};
 use hyper::StatusCode;
 use serde_json::value::RawValue;
@@ -47,6 +48,17 @@ pub(crate) struct Refusal {
     pub(crate) status: StatusCode,
     pub(crate) code: &'static str,
     pub(crate) message: Cow<'static, str>,
+}
+
+impl From<BadCall> for Refusal {
+    fn from(bad: BadCall) -> Self {
+        let status = match bad {
+            BadCall::Malformed(_) => StatusCode::BAD_REQUEST,
+            BadCall::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+        };
+        let (code, message) = bad.into_code_and_message();
+        Self::new(status, code, message)
+    }
 }
 
 impl Refusal {
@@ -166,8 +178,7 @@ impl Refusal {
     }
 
     pub(crate) fn too_large(what: &str, limit: usize, unit: &str) -> Self {
-        let message = format!("{what} may have at most {limit} {unit}");
-        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+        BadCall::too_large(what, limit, unit).into()
     }
 
     pub(crate) fn write(&self, id: Option<&str>, out: &mut Vec<u8>) -> StatusCode {

@@ -11,6 +11,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
+use epochwright_api::canonical::Canonicalizer;
+use epochwright_api::checks::{check_key, check_size};
 use epochwright_cluster::overload::Flows;
 use epochwright_engine::{Application, FunctionId};
 use hyper::StatusCode;
@@ -21,7 +23,6 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::caller::Caller;
-use crate::canonical::Canonicalizer;
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Rejection};
@@ -183,37 +184,6 @@ impl<'a> Validator<'a> {
             Unchecked { id: &id, id_is_new, is_read, entity, key, function, arguments, parent };
         self.call(&call, if is_read { reads } else { calls })
     }
-}
-
-/// The arguments that a function gets when a client sends `text` for `key`. Fails with the code and
-/// the message of a rejection that does not depend on the application.
-pub fn canonical_arguments(key: &str, text: &str) -> Result<String, (&'static str, String)> {
-    let mut canonical = String::new();
-    let mut check = || {
-        check_key(key)?;
-        let written = Canonicalizer::default().write(text, &mut canonical);
-        written.map_err(|invalid| Refusal::bad_request(invalid.message()))?;
-        check_size(canonical.as_bytes())
-    };
-    check().map_err(|refusal| (refusal.code, refusal.message.into()))?;
-    Ok(canonical)
-}
-
-fn check_key(key: &str) -> Result<(), Refusal> {
-    if key.is_empty() {
-        return Err(Refusal::bad_request("a key must not be empty"));
-    } else if key.len() > limits::KEY_BYTES {
-        return Err(Refusal::too_large("a key", limits::KEY_BYTES, "bytes"));
-    }
-    Ok(())
-}
-
-fn check_size(canonical: &[u8]) -> Result<(), Refusal> {
-    if canonical.len() > limits::CALL_BYTES {
-        let what = "the arguments, with their numbers written out,";
-        return Err(Refusal::too_large(what, limits::CALL_BYTES, "bytes"));
-    }
-    Ok(())
 }
 
 pub(crate) fn check_id(id: &str) -> Result<(), Refusal> {

@@ -58,7 +58,7 @@ impl NewProject {
     /// Writes the project, and prints what to do next.
     pub fn create(&self, default: Language) -> anyhow::Result<()> {
         let (files, next) = match self.language.unwrap_or(default) {
-            Language::Rust => (&RUST[..], "cargo test\n    cargo run -- up"),
+            Language::Rust => (&RUST[..], "cargo test --no-default-features\n    cargo run -- up"),
             Language::Python => (&PYTHON[..], "pytest\n    epochwright up app.py"),
         };
         let (folder, name) = (self.folder.display(), self.name()?);
@@ -69,7 +69,7 @@ impl NewProject {
             let text = (template.replace("@NAME@", name))
                 .replace("@CRATE@", &name.replace('-', "_"))
                 .replace("@VERSION@", env!("CARGO_PKG_VERSION"))
-                .replace("@DEPENDENCY@", &dependency());
+                .replace("@SOURCE@", &source());
             fs::create_dir_all(path.parent().unwrap_or(&self.folder))
                 .and_then(|()| fs::write(&path, text))
                 .with_context(|| format!("cannot write {}", path.display()))?;
@@ -92,11 +92,11 @@ impl NewProject {
 }
 
 /// A program that was built in a clone of the repository makes projects that use that clone.
-fn dependency() -> String {
+fn source() -> String {
     let clone = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("epochwright");
     match clone.join("Cargo.toml").exists() {
-        true => format!("{{ path = {:?} }}", clone.to_string_lossy()),
-        false => format!("{:?}", env!("CARGO_PKG_VERSION")),
+        true => format!("path = {:?}", clone.to_string_lossy()),
+        false => format!("version = {:?}", env!("CARGO_PKG_VERSION")),
     }
 }
 

@@ -30,7 +30,6 @@ use std::time::{Instant, SystemTime};
 use epochwright_cluster::worker::Now;
 
 pub use cli::{main, main_with};
-pub use epochwright_gateway::canonical_arguments;
 pub use extension::{NoSubcommands, Subcommands};
 pub use heap::Allocator;
 

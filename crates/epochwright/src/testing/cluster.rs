@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::{mem, panic, thread};
 
+use epochwright_api::Event;
+use epochwright_api::checks::{BadCall, canonical_arguments};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochReport, Function,
     FunctionId, GatewayId, Input, Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
     Topic, Unpublished,
 };
-use epochwright_node::canonical_arguments;
 
 use super::{Outcome, Refusal};
-use crate::client::Event;
 
 const PARTITIONS: u32 = 64;
 const GATEWAY: GatewayId = GatewayId(0);
@@ -220,6 +220,7 @@ fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<String> {
         return Err(refuse("unknown_function", format!("clients cannot call {entity}.{function}")));
     };
     let arguments = canonical_arguments(call.key, &String::from_utf8_lossy(call.arguments))
+        .map_err(BadCall::into_code_and_message)
         .map_err(|(code, message)| refuse(code, message))?;
     application
         .check_arguments(FunctionId(id as u16), arguments.as_bytes())

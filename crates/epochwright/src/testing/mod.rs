@@ -39,6 +39,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, thread};
 
+#[doc(inline)]
+pub use epochwright_api::Event;
 pub use epochwright_engine::Position;
 use epochwright_engine::{Call, Function};
 pub use serde_json::{Value, json};
@@ -46,7 +48,6 @@ pub use serde_json::{Value, json};
 use self::cluster::{Cluster, Finished};
 pub use self::routes::Queued;
 use self::routes::{Immediate, Queue};
-use crate::client::Event;
 use crate::{Application, Functions};
 
 /// A call's result, or why there is none.

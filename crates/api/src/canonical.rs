@@ -22,20 +22,20 @@ const MAX_TRAILING_ZEROS: i64 = 4300;
 
 /// What is wrong with the text, and at which byte.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Invalid {
-    pub(crate) problem: &'static str,
-    pub(crate) at: usize,
+pub struct Invalid {
+    pub problem: &'static str,
+    pub at: usize,
 }
 
 impl Invalid {
-    pub(crate) fn message(&self) -> String {
+    pub fn message(&self) -> String {
         format!("at byte {} of the arguments: {}", self.at, self.problem)
     }
 }
 
 /// Scratch space, kept between calls so that they allocate nothing.
 #[derive(Default)]
-pub(crate) struct Canonicalizer {
+pub struct Canonicalizer {
     /// The members of all open objects, outermost first.
     members: Vec<Member>,
     scratch: String,
@@ -50,7 +50,7 @@ struct Member {
 impl Canonicalizer {
     /// Appends the canonical form of the object `text` to `out`. After an error, `out` ends in
     /// garbage.
-    pub(crate) fn write(&mut self, text: &str, out: &mut String) -> Result<(), Invalid> {
+    pub fn write(&mut self, text: &str, out: &mut String) -> Result<(), Invalid> {
         self.members.clear();
         let Self { members, scratch } = self;
         let too_long = out.len() + limits::CALL_BYTES;
