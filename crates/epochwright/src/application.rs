@@ -3,10 +3,11 @@
 use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
+use std::sync::LazyLock;
 
 use epochwright_engine::{
-    Description, FieldId, Function, FunctionId, Invocation, Json, ONLY_FOR_CLIENTS, Scope,
-    Signature, Stop, StoredEntity, TypeSchema,
+    Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
+    StoredEntity, TypeSchema,
 };
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
@@ -18,8 +19,10 @@ use crate::error::unwind;
 use crate::export::FieldWriter;
 use crate::frame::Frame;
 use crate::overflow::{self, Arithmetic};
-use crate::scratch::Scratch;
-use crate::{Entity, Error, Functions, Result, arguments, executable, stack, stored};
+use crate::stored::proof::CallProof;
+use crate::{
+    Entity, Error, Functions, Result, arguments, executable, packed, results, stack, stored,
+};
 
 /// One function, as `#[functions]` describes it.
 #[doc(hidden)]
@@ -30,6 +33,7 @@ pub struct Declaration {
     pub parameters: &'static [&'static str],
     pub describe: fn(&mut SchemaGenerator) -> Signature,
     pub parameter_types: fn() -> Vec<stored::value::Type>,
+    pub proof: &'static LazyLock<CallProof>,
     pub check: fn(&[u8]) -> Result<(), String>,
     pub run: fn(Invocation<'_>) -> Result<Json>,
 }
@@ -263,27 +267,21 @@ impl epochwright_engine::Application for Application {
 #[inline]
 pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize + DeserializeOwned>(
     invocation: Invocation<'json>,
+    proof: &LazyLock<CallProof>,
     is_same: fn(&T, &T) -> bool,
     method: impl FnOnce(&mut E, A) -> Result<T>,
 ) -> Result<Json> {
-    let arguments = arguments::parse(invocation.arguments)
-        .map_err(|problem| Error::new("unreadable_arguments", problem))?;
+    let is_packed = packed::is_packed(invocation.arguments);
+    let arguments = match is_packed {
+        true => packed::read(invocation.arguments),
+        false => arguments::parse(invocation.arguments),
+    };
+    let arguments = arguments.map_err(|problem| Error::new("unreadable_arguments", problem))?;
     let mut entity = E::unread();
     let result = method(&mut entity, arguments)?;
     entity.save_fields();
     if !invocation.result_used {
         return Ok(Json::new());
     }
-    let mut json = Scratch::default();
-    if let Err(error) = serde_json::to_writer(&mut *json, &result) {
-        panic!("the result cannot be written as JSON: {error}");
-    }
-    if arguments::loses_number(&result, &json) {
-        let message = format!("the result cannot be written: {}", arguments::NOT_FINITE);
-        return Err(Error::new("unreadable_result", message));
-    }
-    if arguments::check_read_back::<T, T>(&result, is_same, &json).is_err() {
-        json.push(ONLY_FOR_CLIENTS);
-    }
-    Ok(Json::from_slice(&json))
+    results::write(&result, proof.result, is_same, is_packed)
 }

@@ -1,7 +1,8 @@
-//! A function's arguments as a JSON object, on their way out and on their way in.
+//! A function's arguments, on their way out and on their way in.
 //!
-//! JSON cannot express every value, and serde does not promise that a type reads what it writes. So what
-//! passes between functions is read back and compared, as a field is when it is [stored](crate::stored).
+//! They are a JSON object, unless they are [packed]. JSON cannot express every value, and serde does not
+//! promise that a type reads what it writes. So what its type does not [prove](Proof::passes) is read back
+//! and compared, as a field is when it is [stored](crate::stored).
 
 use std::borrow::Borrow;
 
@@ -11,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::unwind;
 use crate::frame::Frame;
+use crate::packed;
 use crate::scratch::Scratch;
+use crate::stored::proof::Proof;
 use crate::stored::{is_finite, unordered_digest};
 
 pub(crate) const NOT_FINITE: &str = "JSON has no infinity and no NaN";
@@ -26,27 +29,42 @@ pub(crate) fn loses_number(value: &(impl Serialize + ?Sized), json: &[u8]) -> bo
 #[inline]
 pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
     value: &T,
+    proof: Proof,
     is_same: fn(&T, &T) -> bool,
     json: &[u8],
 ) -> Result<(), String> {
     let json = epochwright_engine::text(json).map_err(|error| error.to_string())?;
     let again: Read = serde_json::from_str(json).map_err(|error| error.to_string())?;
     let again = again.borrow();
-    if is_same(value, again) && unordered_digest(&value) == unordered_digest(&again) {
+    // A declaration's comparison sees every part. A `PartialEq` may overlook some.
+    if is_same(value, again)
+        && (proof.is_fully_declared || unordered_digest(&value) == unordered_digest(&again))
+    {
         return Ok(());
     }
     Err("it would be read as another value".into())
 }
 
-/// Writes the object for a typed reference's call.
-#[derive(Default)]
+/// Writes the arguments of a typed reference's call.
 pub struct Arguments {
-    json: Scratch,
+    bytes: Scratch,
+    proof: Proof,
     /// Why the callee would get another value than the caller gave.
     change: Option<String>,
 }
 
 impl Arguments {
+    #[inline]
+    pub fn new(proof: Proof) -> Self {
+        Self { bytes: Scratch::default(), proof, change: None }
+    }
+
+    /// Takes all the arguments in order. If it returns false, each must be pushed instead.
+    #[inline]
+    pub fn pack(&mut self, all: &impl Serialize) -> bool {
+        packed::write(all, self.proof, &mut self.bytes)
+    }
+
     /// `label` is the parameter's name, already quoted and followed by a colon. A running function aborts
     /// if the callee would not get this value.
     #[inline]
@@ -56,8 +74,11 @@ impl Arguments {
         value: &T,
         is_same: fn(&T, &T) -> bool,
     ) {
+        let proof = self.proof;
         let json = self.write(label, &value);
-        if let Err(problem) = check_read_back::<T, Read>(value, is_same, json) {
+        if !proof.always_passes()
+            && let Err(problem) = check_read_back::<T, Read>(value, proof, is_same, json)
+        {
             let problem = if is_finite(value) { &problem } else { NOT_FINITE };
             let message = format!("JSON cannot carry the argument {label} {problem}");
             if Frame::if_running(|_| ()).is_some() {
@@ -78,23 +99,25 @@ impl Arguments {
     /// Returns the value's JSON.
     #[inline]
     fn write(&mut self, label: &str, value: &impl Serialize) -> &[u8] {
-        let separator = if self.json.is_empty() { b'{' } else { b',' };
-        self.json.push(separator);
-        self.json.extend_from_slice(label.as_bytes());
-        let start = self.json.len();
-        if let Err(error) = serde_json::to_writer(&mut *self.json, value) {
+        let separator = if self.bytes.is_empty() { b'{' } else { b',' };
+        self.bytes.push(separator);
+        self.bytes.extend_from_slice(label.as_bytes());
+        let start = self.bytes.len();
+        if let Err(error) = serde_json::to_writer(&mut *self.bytes, value) {
             panic!("the argument {label} cannot be written as JSON: {error}");
         }
-        &self.json[start..]
+        &self.bytes[start..]
     }
 
     #[inline]
     pub fn finish(&mut self) -> Result<&[u8], String> {
-        if self.json.is_empty() {
+        if self.bytes.is_empty() {
             return Ok(b"{}");
         }
-        self.json.push(b'}');
-        self.change.take().map_or(Ok(&self.json), Err)
+        if !packed::is_packed(&self.bytes) {
+            self.bytes.push(b'}');
+        }
+        self.change.take().map_or(Ok(&self.bytes), Err)
     }
 }
 

@@ -20,6 +20,9 @@ const JSON_TEXT: &str = "$serde_json::private::RawValue";
 pub struct Integer(Option<i64>);
 
 impl Integer {
+    /// What one that fits no `i64` is written as. Only a format that describes itself can read that.
+    pub(crate) const HUGE: u64 = u64::MAX;
+
     /// Its value, if that is inside `range`.
     pub fn within(self, range: impl RangeBounds<i64>) -> Option<i64> {
         self.0.filter(|value| range.contains(value))
@@ -36,7 +39,7 @@ impl Serialize for Integer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0 {
             Some(value) => serializer.serialize_i64(value),
-            None => serializer.serialize_u64(u64::MAX),
+            None => serializer.serialize_u64(Self::HUGE),
         }
     }
 }

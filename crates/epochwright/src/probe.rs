@@ -54,14 +54,23 @@ pub trait Undeclared<T: 'static> {
 impl<T: 'static> Undeclared<T> for &Probe<T> {}
 
 /// The first of three comparisons, which `(&&&Probe::<T>::NEW).is_same(..)` tries in this order.
-pub trait ByDeclaration<T: Value> {
+pub trait ByDeclaration<T: ?Sized> {
+    fn is_same(&self, a: &T, b: &T) -> bool;
+}
+
+impl<T: Value> ByDeclaration<T> for &&Probe<T> {
     #[inline]
     fn is_same(&self, a: &T, b: &T) -> bool {
         a.is_same_value(b)
     }
 }
 
-impl<T: Value> ByDeclaration<T> for &&Probe<T> {}
+impl<T: Value> ByDeclaration<[T]> for &&Probe<[T]> {
+    #[inline]
+    fn is_same(&self, a: &[T], b: &[T]) -> bool {
+        a.len() == b.len() && a.iter().zip(b).all(|(a, b)| a.is_same_value(b))
+    }
+}
 
 pub trait ByEquality<T: PartialEq + ?Sized> {
     #[inline]

@@ -6,6 +6,8 @@
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 
+use epochwright_engine::Json;
+
 /// A buffer that has grown beyond this is not kept.
 const MAX_KEPT_BYTES: usize = 4 << 10;
 
@@ -16,6 +18,17 @@ thread_local! {
 
 /// It starts empty.
 pub(crate) struct Scratch(Vec<u8>);
+
+impl Scratch {
+    /// Copies a buffer that will be used again, and gives away one that is too large for that.
+    #[inline]
+    pub(crate) fn into_json(mut self) -> Json {
+        match self.0.len() <= MAX_KEPT_BYTES {
+            true => Json::from_slice(&self.0),
+            false => Json::from_vec(std::mem::take(&mut self.0)),
+        }
+    }
+}
 
 impl Default for Scratch {
     #[inline]

@@ -49,6 +49,10 @@ impl Shelf {
         self.entity::<Shelf>("used").bump()
     }
 
+    pub fn lend(&self, title: &str) -> Result<()> {
+        self.entity::<Shelf>("other").append(title)
+    }
+
     pub fn bump_all(&self, keys: &[String]) -> Result<Vec<u32>> {
         all(keys.iter().map(|key| self.entity::<Shelf>(key).bump()))
     }
@@ -73,7 +77,9 @@ struct Notes {
     fields: BTreeMap<&'static str, Vec<u8>>,
     decoded: Option<Arc<dyn Any + Send + Sync>>,
     called: Vec<FunctionId>,
+    passed: Vec<Vec<u8>>,
     elsewhere: bool,
+    is_earlier_release: bool,
 }
 
 impl Notes {
@@ -152,12 +158,17 @@ impl Scope for Notes {
         let verb = if invocation.result_used { "ask" } else { "tell" };
         self.lines.push(format!("{verb} {}", invocation.key));
         self.called.push(invocation.function);
+        self.passed.push(invocation.arguments.into());
         match invocation.key {
             "far" => Err(Stop::Pending),
             "bad" => Err(Stop::abort("bad", "")),
             _ if invocation.result_used => Ok(Json::from_slice(b"1")),
             _ => Ok(Json::new()),
         }
+    }
+
+    fn passes_only_json(&self) -> bool {
+        self.is_earlier_release
     }
 
     fn revision(&self) -> u32 {
@@ -229,6 +240,17 @@ fn changes_are_written_before_a_call_and_only_used_results_are_asked_for() {
     let mut notes = Notes::default();
     notes.run("visit", "{}").unwrap();
     assert_eq!(notes.lines, ["write count", "tell dropped", "tell unit", "ask used"]);
+}
+
+#[test]
+fn functions_pass_no_json_except_in_a_replay_of_an_earlier_release() {
+    for (is_earlier_release, passed) in [(false, "\0\x04Emma"), (true, r#"{"title":"Emma"}"#)] {
+        let mut notes = Notes { is_earlier_release, ..Notes::default() };
+        notes.run("lend", r#"{"title":"Emma"}"#).unwrap();
+        assert_eq!(notes.passed, [passed.as_bytes()]);
+    }
+    let mut notes = Notes::with("titles", ["a", "b"]);
+    assert_eq!(notes.run("title", "\0\x01").unwrap(), "\0\x01b");
 }
 
 #[test]

@@ -63,13 +63,14 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     })
 }
 
-/// The function's declaration: from JSON arguments to the method, and from its result to JSON.
+/// The function's declaration: from encoded arguments to the method, and from there to an encoded result.
 fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
     let Signature { ident, internal, read_only, parameters, result, returns_result, .. } =
         signature;
     let name = ident.unraw().to_string();
     let names = Vec::from_iter(parameters.iter().map(Parameter::name));
     let types = parameters.iter().map(|parameter| declared_or_not(&parameter.owned()));
+    let result_type = declared_or_not(result);
     let is_same = is_same(result);
     let describe = describer(signature);
     let fields = parameters.iter().map(Parameter::parsed_field);
@@ -86,17 +87,26 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
             __json: ::core::marker::PhantomData<&'json ()>,
         }
 
+        fn __parameter_types() -> ::std::vec::Vec<::epochwright::glue::value::Type> {
+            ::std::vec![#(#types),*]
+        }
+
+        static __PROOF: ::std::sync::LazyLock<::epochwright::glue::CallProof> =
+            ::std::sync::LazyLock::new(|| ::epochwright::glue::CallProof::of(__parameter_types(), #result_type));
+
         ::epochwright::glue::Declaration {
             name: #name,
             internal: #internal,
             read_only: #read_only,
             parameters: &[#(#names),*],
             describe: #describe,
-            parameter_types: || ::std::vec![#(#types),*],
+            parameter_types: __parameter_types,
+            proof: &__PROOF,
             check: |json| ::epochwright::glue::parse::<__Arguments<'_>>(json).map(drop),
             run: |invocation| {
                 ::epochwright::glue::run::<#entity, __Arguments<'_>, #result>(
                     invocation,
+                    &__PROOF,
                     #is_same,
                     #[allow(unused_variables, unused_braces, clippy::unit_arg)]
                     |entity, arguments| #outcome,
@@ -131,6 +141,9 @@ fn caller(entity: &Type, index: usize, signature: &Signature) -> TokenStream {
     let Signature { docs, ident, parameters, result, .. } = signature;
     let idents = parameters.iter().map(|parameter| &parameter.ident);
     let (types, pushes): (Vec<_>, Vec<_>) = parameters.iter().map(Parameter::sent).unzip();
+    let conversions = parameters.iter().map(Parameter::conversion);
+    // Serde has no tuples of over 16 items, and by position nested pairs are the same bytes.
+    let all = idents.clone().rfold(quote!(()), |rest, ident| quote!((&#ident, #rest)));
     let owned = parameters.iter().map(Parameter::owned);
     quote! {
         #(#docs)*
@@ -139,10 +152,14 @@ fn caller(entity: &Type, index: usize, signature: &Signature) -> TokenStream {
             #(R::Arguments: ::epochwright::glue::Carries<#owned>,)*
             R::Result: ::epochwright::glue::Carries<#result>,
         {
-            let mut __arguments = ::epochwright::glue::Arguments::default();
-            #(#pushes)*
+            #(#conversions)*
+            let __proof = <#entity as ::epochwright::Functions>::DECLARATIONS[#index].proof;
+            let mut __arguments = ::epochwright::glue::Arguments::new(__proof.arguments);
+            if !(R::packs() && __arguments.pack(&#all)) {
+                #(#pushes)*
+            }
             match __arguments.finish() {
-                ::core::result::Result::Ok(__json) => self.0.call::<#entity, #result>(#index, __json),
+                ::core::result::Result::Ok(__bytes) => self.0.call::<#entity, #result>(#index, __bytes),
                 ::core::result::Result::Err(__problem) => self.0.refuse::<#result>(__problem),
             }
         }

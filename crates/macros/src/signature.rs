@@ -136,6 +136,12 @@ impl Parameter {
         }
     }
 
+    /// The statement that gives what a typed reference took the parameter's own type, if it needs one.
+    pub(crate) fn conversion(&self) -> Option<TokenStream> {
+        let Self { ident, ty } = self;
+        is_named(ty, "Integer").then(|| quote!(let #ident: #ty = #ident.into();))
+    }
+
     /// The type that a typed reference takes, and the statement that adds it to `__arguments`.
     pub(crate) fn sent(&self) -> (TokenStream, TokenStream) {
         let Self { ident, ty } = self;
@@ -150,7 +156,6 @@ impl Parameter {
                 }
                 owned => (quote!(#owned), quote!(#owned), quote!(#ident)),
             },
-            _ if is_named(ty, "Integer") => (quote!(#ty), quote!(#ty), quote!(&#ident.into())),
             _ => (quote!(#ty), quote!(#ty), quote!(&#ident)),
         };
         let is_same = is_same(&written);

@@ -1,6 +1,9 @@
 //! The boundary between the engine and an application, in whatever language it is written.
 //!
-//! The engine sees functions by number, arguments and results as JSON, and state as opaque fields.
+//! The engine sees functions by number, and state as opaque fields. What it keeps of a call is JSON: the
+//! arguments from a client or of a timer, and the result for a client. What one function passes to another it
+//! only copies and compares, so that may have any form.
+//!
 //! It may run a function several times, also on states that never become real, and keeps only a
 //! run that a serial execution would have made. So a function must be pure apart from its [`Scope`].
 
@@ -14,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::field::FieldId;
 use crate::{Description, Entries, IntegerField, Level, Span, StoredEntity, TypeSchema};
 
-/// JSON text. Most arguments and results are short enough to need no allocation.
+/// A result: JSON text, or between functions the application's own form. Most need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
 
 /// The last byte of a result that its own type would read as another value, as when it hides a member.
@@ -220,6 +223,12 @@ pub trait Scope {
     /// A [`Stop`] is remembered, so a function that swallows one changes nothing: after an abort
     /// every later call fails too and the transaction aborts with the first error.
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop>;
+
+    /// Whether functions must pass JSON to each other, because this replays an epoch of a release that did.
+    /// A shorter form could let a call commit that then aborted for its size.
+    fn passes_only_json(&self) -> bool {
+        false
+    }
 
     /// Emits an event from the running entity. `value` is JSON. It reaches the topic if the
     /// transaction commits. A bad name or too large a value aborts the transaction.

@@ -5,7 +5,13 @@ use serde::{Deserialize, Serialize};
 /// Encodes an item with postcard, more quickly than through `io::Write`.
 #[inline]
 pub fn append(buffer: &mut Vec<u8>, item: &impl Serialize) {
-    postcard::serialize_with_flavor(item, Appending(buffer)).expect("memory takes any write");
+    try_append(buffer, item).expect("memory takes any write");
+}
+
+/// The same for an item that may refuse to be written.
+#[inline]
+pub fn try_append(buffer: &mut Vec<u8>, item: &impl Serialize) -> postcard::Result<()> {
+    postcard::serialize_with_flavor(item, Appending(buffer))
 }
 
 struct Appending<'a>(&'a mut Vec<u8>);

@@ -21,7 +21,7 @@ pub const ENTRY_VALUE_BYTES: usize = 1 << 20;
 /// The entries that one range may ask for, and the bytes that it may return: `range_too_large`.
 pub const RANGE_ENTRIES: u32 = 10_000;
 pub const RANGE_BYTES: usize = 16 << 20;
-/// Arguments or a result, as JSON: `arguments_too_large`, `result_too_large`.
+/// Arguments or a result, as encoded: `arguments_too_large`, `result_too_large`.
 pub const VALUE_BYTES: usize = 4 << 20;
 /// `transaction_too_large`: the keys, arguments and results of all its calls, the large fields
 /// and the entries that it reads or writes, [`MAP_OPERATION_BYTES`] for each use of a sorted map,

@@ -47,7 +47,7 @@ pub(super) fn check(
     trace: &[u8],
     row: &Row,
 ) -> Checked {
-    let time_stands_still = runner.time_stands_still;
+    let Runner { time_stands_still, passes_only_json, .. } = *runner;
     let Runner { application, catalog, monitor, decoded, stamp, stack_factor, .. } = runner;
     let mut check = Check {
         application: &**application,
@@ -55,6 +55,7 @@ pub(super) fn check(
         decoded,
         stamp: *stamp,
         time_stands_still,
+        passes_only_json,
         stack_factor: *stack_factor,
         key,
         request,
@@ -88,6 +89,7 @@ struct Check<'a> {
     decoded: &'a mut DecodedFields,
     stamp: Stamp,
     time_stands_still: bool,
+    passes_only_json: bool,
     stack_factor: usize,
     key: &'a EntityKey,
     request: RequestHash,
@@ -266,6 +268,10 @@ impl Scope for Check<'_> {
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         self.expect(&TraceEntry::Call(invocation));
         self.until_answer().ok_or(Stop::Pending)
+    }
+
+    fn passes_only_json(&self) -> bool {
+        self.passes_only_json
     }
 
     fn emit(&mut self, topic: &str, value: &[u8]) {

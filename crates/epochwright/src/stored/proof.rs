@@ -11,16 +11,54 @@ pub struct Proof {
     pub round_trips: bool,
     /// No part is unknown. An unknown one might hold a cell, so that even a reader could change it.
     pub is_fully_declared: bool,
+    /// Every value that can be written arrives as it was, in JSON and [by position](crate::packed) alike,
+    /// unless it has a special number. So a call need not read it back.
+    pub passes: bool,
+    /// Some part is a float or an [`Integer`](crate::Integer), and so may be infinite or huge.
+    pub has_special_numbers: bool,
+}
+
+/// The proofs for one function.
+pub struct CallProof {
+    pub arguments: Proof,
+    pub result: Proof,
+}
+
+impl CallProof {
+    pub fn of(parameters: Vec<Type>, result: Type) -> Self {
+        Self { arguments: Proof::of_all(parameters), result: Proof::of(result) }
+    }
 }
 
 impl Proof {
     pub fn of(ty: Type) -> Self {
-        let (mut seen, mut open, mut is_fully_declared) = (BTreeSet::new(), vec![ty], true);
-        while let Some(kind) = open.pop().map(|it| (it.kind)()) {
-            is_fully_declared &= !matches!(kind, Kind::Opaque);
+        Self::of_all(vec![ty])
+    }
+
+    fn of_all(mut open: Vec<Type>) -> Self {
+        let round_trips = open.iter().all(|ty| round_trips(*ty, &mut BTreeMap::new()));
+        let mut proof = Self {
+            round_trips,
+            is_fully_declared: true,
+            passes: round_trips,
+            has_special_numbers: false,
+        };
+        let mut seen = BTreeSet::new();
+        while let Some(ty) = open.pop() {
+            let kind = (ty.kind)();
+            proof.is_fully_declared &= !matches!(kind, Kind::Opaque);
+            proof.passes = proof.passes && json_keeps_parts(&kind);
+            proof.has_special_numbers |=
+                matches!(kind, Kind::Float { .. }) || ty.id == TypeId::of::<crate::Integer>();
             open.extend(parts(&kind).into_iter().filter(|it| seen.insert(it.id)));
         }
-        Self { round_trips: round_trips(ty, &mut BTreeMap::new()), is_fully_declared }
+        proof
+    }
+
+    /// Whether it [passes](Self::passes) without a look at the value.
+    #[inline]
+    pub(crate) fn always_passes(self) -> bool {
+        self.passes && !self.has_special_numbers
     }
 }
 
@@ -88,4 +126,34 @@ fn may_be_nil(ty: Type, seen: &mut BTreeSet<TypeId>) -> bool {
             Kind::Struct(body) => body.content().is_some_and(|it| may_be_nil(it, seen)),
             _ => false,
         }
+}
+
+/// As [`keeps_parts`], for JSON. Like the next two, it is for a type that round-trips.
+fn json_keeps_parts(kind: &Kind) -> bool {
+    match kind {
+        // A unit struct is `null` in JSON, though not nil in MessagePack.
+        Kind::Option(content) => {
+            !matches!(written_as(*content), Kind::Struct(Body { style: Style::Unit, .. }))
+        }
+        Kind::Map(key, _) => can_be_name(*key),
+        _ => true,
+    }
+}
+
+/// Whether it can be a key of a JSON object.
+fn can_be_name(key: Type) -> bool {
+    match written_as(key) {
+        Kind::Text | Kind::Integer { .. } | Kind::Fixed { is_text: true, .. } => true,
+        Kind::Enum(all) => all.iter().all(|it| it.body.style == Style::Unit),
+        _ => false,
+    }
+}
+
+/// What is left of it without the wrappers that have no form of their own.
+fn written_as(ty: Type) -> Kind {
+    match (ty.kind)() {
+        Kind::Pointer(content) => written_as(content),
+        Kind::Struct(body) => body.content().map_or(Kind::Struct(body), written_as),
+        kind => kind,
+    }
 }

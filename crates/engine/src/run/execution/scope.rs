@@ -162,6 +162,10 @@ impl Scope for Execution<'_, '_> {
         Ok(result)
     }
 
+    fn passes_only_json(&self) -> bool {
+        self.runner.passes_only_json
+    }
+
     fn emit(&mut self, topic: &str, value: &[u8]) {
         if let Err(stop) = crate::run::check_event(topic, value) {
             self.fail(stop);
