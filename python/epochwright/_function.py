@@ -22,6 +22,7 @@ from ._hashing import all_parts, check_sets, class_of
 from ._json import as_arguments, to_json
 from ._members import abort, function_hints, is_marked, place
 from ._passed import find_loss
+from ._proof import proof
 from ._shape import arguments_shape
 from ._sharing import check_records, is_mutable
 
@@ -83,11 +84,20 @@ def declare_function(
     decode = careful_decoder(arguments)
     checks = {name: it.check for name, it in types.items() if it.check}
     check = members_check(checks)
+    # `careful_decoder` may refuse a dict for its keys.
+    has_dict = any(isinstance(it, kinds.DictType) for it in all_parts(arguments))
+    encode_proved = proof(arguments, msgspec.json.encode, bool(checks) or has_dict).encode
 
     def pass_arguments(*args: Any, **kwargs: Any) -> bytes:
-        json = encode_arguments(*args, **kwargs)
         try:
-            loss = find_loss(arguments(*args, **kwargs), read := decode(json))
+            given = arguments(*args, **kwargs)
+        except TypeError as error:
+            raise TypeError(f"{where}: {error}") from None
+        if proved := encode_proved(given):
+            return proved
+        json = encode_arguments(*msgspec.structs.astuple(given))
+        try:
+            loss = find_loss(given, read := decode(json))
             if checks:
                 check(read)
         except Exception as error:
@@ -112,6 +122,7 @@ def declare_function(
         decode_arguments=(lambda json: check(decode(json))) if checks else decode,
         unpack_arguments=msgspec.structs.astuple,
         encode_result=_result_encoder(f"{instance._name}.{name}", returned),
+        result_proof=proof(result, msgspec.json.encode, bool(returned.check)),
         is_result_constrained=returned.is_constrained,
         decode_result=decode_result,
         arguments_shape=arguments_shape(arguments),

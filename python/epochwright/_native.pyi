@@ -54,6 +54,15 @@ class Comparer:
     def check(self, written: object, read: object) -> None: ...
     def is_identical(self, value: object, read: object) -> bool: ...
 
+class Proof:
+    def __init__(
+        self,
+        outline: tuple[Any, ...],
+        encode: Callable[[Any], bytes],
+        members: Callable[[Any], tuple[Any, ...]],
+    ) -> None: ...
+    def encode(self, value: object) -> bytes | None: ...
+
 class Field:
     ids: list[int]
     default: bytes
@@ -100,6 +109,7 @@ class Function:
         decode_arguments: Callable[[bytes], Any],
         unpack_arguments: Callable[[Any], tuple[Any, ...]],
         encode_result: Callable[[Any], bytes],
+        result_proof: Proof,
         is_result_constrained: bool,
         decode_result: Callable[[bytes], Any],
         arguments_shape: str,

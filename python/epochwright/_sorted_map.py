@@ -258,7 +258,7 @@ class Storage:
     def encode_value(self, value: Any) -> bytes:
         try:
             # A value that would not read back as it is must stop this call, and no later one.
-            encoded, _ = self._codec.store(value)
+            encoded = self._codec.proof.encode(value) or self._codec.store(value)[0]
         except _CODEC_ERRORS as error:
             self._refuse(error)
         return self._version + encoded

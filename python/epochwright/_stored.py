@@ -1,8 +1,9 @@
 """How a field or a sorted map's value is stored, and the check that it reads back as it is.
 
 An encoder takes more than a type can give back: a subclass, a set for a frozenset, an attribute
-that `__post_init__` overwrites. So every write is decoded again and compared with its original.
-Only a number that stays exact may change its type on the way, such as an `int` in a `float`.
+that `__post_init__` overwrites. So every write that `_proof.py` cannot vouch for is decoded again
+and compared with its original. Only a number that stays exact may change its type on the way, such
+as an `int` in a `float`.
 """
 
 import contextlib
@@ -25,6 +26,7 @@ from . import _native, _pydantic
 from ._constraints import Check, check_part
 from ._hashing import all_parts
 from ._hints import member_names
+from ._proof import proof
 
 ERRORS = (TypeError, ValueError, OverflowError, msgspec.MsgspecError)
 _encode = msgspec.msgpack.Encoder(enc_hook=_pydantic.encode).encode
@@ -35,6 +37,8 @@ class Codec:
 
     def __init__(self, hint: Any, check: Check | None) -> None:
         self.decode = decode = decoder(hint)
+        #: What this encodes needs no `store`.
+        self.proof = proof(hint, _encode, has_checks=bool(check))
         #: Only a write needs the check, since what is stored has passed it.
         self._read_back = (lambda stored: check_part(check, decode(stored))) if check else decode
         self._has_datetime = any(isinstance(kind, kinds.DateTimeType) for kind in all_parts(hint))
@@ -55,6 +59,8 @@ class Codec:
         """Whether storing `value` would change nothing. `read` is what `stored` decodes to."""
         if _comparer.is_identical(value, read):
             return True
+        if self.proof.encode(value):
+            return False
         # After a function has stored an `int` as a `float`, it still holds the `int`.
         try:
             return encode(value) == stored and self.store(value)[0] == stored

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use crate::application::{bad_json, exit_if_out_of_memory};
 use crate::callers::Caller;
 use crate::frame::Frame;
+use crate::proof::Proof;
 use crate::recursion::check_limit;
 
 /// The descriptor that stands in for one field in its class.
@@ -38,7 +39,8 @@ pub(crate) struct Field {
     is_final: bool,
     /// Raises if a decoded value lacks a part of the stored one, or breaks a constraint.
     check_parts: Py<PyAny>,
-    /// These three are the methods of a `Codec`, in `_stored.py`.
+    /// These four are the members of a `Codec`, in `_stored.py`.
+    proof: Py<Proof>,
     store: Py<PyAny>,
     decode: Py<PyAny>,
     is_unchanged: Py<PyAny>,
@@ -74,6 +76,7 @@ impl Field {
             is_sealed,
             is_final,
             check_parts,
+            proof: codec.getattr("proof")?.cast_into()?.unbind(),
             store: method("store")?,
             decode: method("decode")?,
             is_unchanged: method("is_unchanged")?,
@@ -271,6 +274,12 @@ impl Slot {
         }
         let touched = self.changes.as_ref().is_some_and(|changes| !changes.bind(py).is_empty());
         let (Some(stored), false) = (&self.stored, touched) else { return Ok(true) };
+        if self.as_read.is_none()
+            && let Some(now) = field.proof.get().encode(self.value.bind(py))
+            && now.as_bytes() == stored.as_bytes(py)
+        {
+            return Ok(false);
+        }
         let mut is_unchanged = || {
             let read = match &self.as_read {
                 Some(read) => read,
@@ -381,15 +390,18 @@ impl Fields {
             if slot.has_changed(py)? {
                 let field = slot.field.get();
                 // A value that would not read back as it is must stop this call, and no later one.
-                let store = || field.store.bind(py).call1((&slot.value,))?.extract();
-                let (bytes, read): (Py<PyBytes>, Py<PyAny>) =
+                let store = || match field.proof.get().encode(slot.value.bind(py)) {
+                    Some(bytes) => Ok((bytes.unbind(), None)),
+                    None => field.store.bind(py).call1((&slot.value,))?.extract(),
+                };
+                let (bytes, read): (Py<PyBytes>, Option<Py<PyAny>>) =
                     store().map_err(|error| field.unfit(py, &error))?;
                 check_limit()?;
                 self.has_written = true;
                 scope.write(field.id, bytes.as_bytes(py));
                 field.ids[..field.converters.len()].iter().for_each(|id| scope.erase(FieldId(*id)));
                 (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);
-                slot.as_read = Some(read);
+                slot.as_read = read;
                 if field.is_sealed {
                     self.sealed.push(slot.value.clone_ref(py));
                 }

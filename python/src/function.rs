@@ -8,6 +8,7 @@ use pyo3::types::{PyBytes, PyTuple};
 use serde_json::value::RawValue;
 
 use crate::frame::{Frame, isolated};
+use crate::proof::Proof;
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Function {
@@ -21,6 +22,7 @@ pub(crate) struct Function {
     decode_arguments: Py<PyAny>,
     unpack_arguments: Py<PyAny>,
     encode_result: Py<PyAny>,
+    result_proof: Py<Proof>,
     /// Encoding a result checks it, so this one is encoded even if nobody uses it.
     is_result_constrained: bool,
     decode_result: Py<PyAny>,
@@ -33,8 +35,8 @@ pub(crate) struct Function {
 impl Function {
     #[new]
     #[pyo3(signature = (*, entity, name, internal, read_only, instance, method, decode_arguments,
-                        unpack_arguments, encode_result, is_result_constrained, decode_result,
-                        arguments_shape))]
+                        unpack_arguments, encode_result, result_proof, is_result_constrained,
+                        decode_result, arguments_shape))]
     #[allow(clippy::too_many_arguments)]
     fn new(
         entity: String,
@@ -46,6 +48,7 @@ impl Function {
         decode_arguments: Py<PyAny>,
         unpack_arguments: Py<PyAny>,
         encode_result: Py<PyAny>,
+        result_proof: Py<Proof>,
         is_result_constrained: bool,
         decode_result: Py<PyAny>,
         arguments_shape: String,
@@ -59,6 +62,7 @@ impl Function {
             decode_arguments,
             unpack_arguments,
             encode_result,
+            result_proof,
             is_result_constrained,
             decode_result,
             limited_check: OnceLock::new(),
@@ -158,6 +162,9 @@ impl Function {
                 self.encode_result.bind(py).call1((result,))?;
             }
             return Ok(Json::new());
+        }
+        if let Some(json) = self.result_proof.get().encode(&result) {
+            return Ok(Json::from_slice(json.as_bytes()));
         }
         let json = self.encode_result.bind(py).call1((result,))?;
         let json = json.cast::<PyBytes>()?.as_bytes();

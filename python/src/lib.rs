@@ -33,6 +33,7 @@ mod function;
 mod interpreter;
 mod kit;
 mod output;
+mod proof;
 mod recursion;
 mod sorted_map;
 
@@ -115,6 +116,7 @@ mod _native {
         kit::MemoryCluster,
         main, memory_file,
         output::{log, write_output},
+        proof::Proof,
         recursion::{call_with_full_limit, watch_recursion},
         sorted_map::{MapField, decode_key, encode_key},
         warn,

@@ -1,0 +1,74 @@
+"""Which types read back all their values, in JSON and in MessagePack alike.
+
+Such a type has no constraint, and decoding it runs none of the application's code. A value that has
+exactly that type, which `proof.rs` checks, is stored or passed without being read back.
+"""
+
+import enum
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+from msgspec import inspect as kinds
+
+from . import _native
+
+_Outline = tuple[Any, ...]
+_NOTHING: _Outline = ("among",)
+#: An outline is a tree, so that of records which share their parts grows quickly with depth.
+_MAX_RECORD_DEPTH = 4
+
+
+def proof(hint: Any, encode: Callable[[Any], bytes], has_checks: bool) -> _native.Proof:
+    """`has_checks` says whether anything but msgspec's own decoder may refuse a value."""
+    # Unlike our own `type_info`, this shows a type of Pydantic's as unknown, not as its content.
+    outline = _NOTHING if has_checks else _outline(kinds.type_info(hint), ())
+    return _native.Proof(outline, encode, msgspec.structs.astuple)
+
+
+def _outline(kind: kinds.Type, inside: tuple[type, ...]) -> _Outline:
+    """Those of its values that are sure to read back."""
+
+    def of(name: str, *parts: kinds.Type) -> _Outline:
+        return name, *(_outline(it, inside) for it in parts)
+
+    match kind:
+        # One with a constraint is not equal to the plain one.
+        case kinds.IntType() if kind == kinds.IntType():
+            return ("int",)
+        case kinds.FloatType() if kind == kinds.FloatType():
+            return ("float",)
+        case kinds.StrType() if kind == kinds.StrType():
+            return ("str",)
+        case kinds.NoneType():
+            return "among", None
+        case kinds.BoolType():
+            return "among", False, True
+        case kinds.EnumType(cls=cls) if not issubclass(cls, enum.Flag):
+            return "among", *(it for it in cls if type(it._value_) in (int, str))
+        case kinds.ListType(item_type=item, min_length=None, max_length=None):
+            return of("list", item)
+        case kinds.VarTupleType(item_type=item, min_length=None, max_length=None):
+            return of("var_tuple", item)
+        case kinds.TupleType(item_types=items):
+            return of("tuple", *items)
+        case kinds.DictType(
+            key_type=kinds.StrType() | kinds.IntType(), min_length=None, max_length=None
+        ):
+            return of("dict", kind.key_type, kind.value_type)
+        # In any other union, one member might read what another wrote.
+        case kinds.UnionType(types=(one, other)) if kinds.NoneType() in (one, other):
+            return of("union", one, other)
+        case kinds.StructType(cls=record, fields=fields) if _is_plain(record, inside):
+            return "struct", record, *(_outline(it.type, (*inside, record)) for it in fields)
+    return _NOTHING
+
+
+def _is_plain(record: Any, inside: tuple[type, ...]) -> bool:
+    return (
+        isinstance(record, msgspec.StructMeta)
+        and record not in inside
+        and len(inside) < _MAX_RECORD_DEPTH
+        and not hasattr(record, "__post_init__")
+        and not (record.__struct_config__.dict or record.__struct_config__.omit_defaults)
+    )
