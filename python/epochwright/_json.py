@@ -11,7 +11,7 @@ import msgspec
 
 from . import _pydantic
 from ._constraints import check_floats
-from ._stored import with_members
+from ._stored import ERRORS, with_members
 
 _encode = msgspec.json.Encoder(enc_hook=_pydantic.encode).encode
 as_arguments = msgspec.json.Encoder(enc_hook=_pydantic.encode_argument).encode
@@ -34,11 +34,7 @@ def _opened(value: Any) -> Any:
 
 def for_export(value: Any) -> bytes:
     """What JSON lacks becomes text: an infinity, a NaN, or a key such as a tuple or a record."""
-    try:
-        return _encode(_with_text(value))
-    except RecursionError:
-        # The encoder takes fewer frames for each level. It would copy a `Raw` unchecked.
-        return bytes(msgspec.json.decode(to_json(value), type=msgspec.Raw))
+    return _encode(_with_text(value))
 
 
 def _with_text(value: Any) -> Any:
@@ -49,8 +45,11 @@ def _with_text(value: Any) -> Any:
     if isinstance(value, float):
         return value if math.isfinite(value) else _NAMES[str(value)]
     if isinstance(value, msgspec.Raw):
-        # A field's `Raw` is MessagePack.
-        return _with_text(msgspec.msgpack.decode(value))
+        # A field's `Raw` is MessagePack, which may hold what Python cannot, such as a map as a key.
+        try:
+            return _with_text(msgspec.msgpack.decode(value))
+        except ERRORS:
+            return bytes(value)
     if isinstance(value, msgspec.msgpack.Ext):
         return bytes(value.data)
     if _pydantic.is_model(type(value)):

@@ -18,11 +18,13 @@ use crate::field::{Field, Fields};
 use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
-use crate::recursion::with_own_limit;
+use crate::recursion::{OwnLimit, with_own_limit};
 use crate::sorted_map::MapField;
 
 /// The least time between two tracebacks of one function.
 const REPORT_GAP: Duration = Duration::from_secs(1);
+/// See [`read_stored`]. So many frames take up to half of `Engine::DECODER_STACK_BYTES`.
+const READER_LIMIT_FACTOR: usize = 16;
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Application(pub(crate) Arc<Functions>);
@@ -192,7 +194,7 @@ impl epochwright_engine::Application for Functions {
 
     fn check_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<(), String> {
         match self.find_field(entity, id) {
-            (Some(field), _) => attach(|py| isolated(py, || field.check(py, id, value))),
+            (Some(field), _) => read_stored(|py| field.check(py, id, value)),
             (None, map) => map.map_or(Ok(()), |map| Err(changed_kind(&map.name))),
         }
     }
@@ -205,7 +207,7 @@ impl epochwright_engine::Application for Functions {
         value: &[u8],
     ) -> Result<(), String> {
         match self.find_field(entity, id) {
-            (_, Some(map)) => attach(|py| isolated(py, || map.check(py, key, value))),
+            (_, Some(map)) => read_stored(|py| map.check(py, key, value)),
             (field, None) => field.map_or(Ok(()), |field| Err(changed_kind(&field.name))),
         }
     }
@@ -222,7 +224,7 @@ impl epochwright_engine::Application for Functions {
                 })
             })
         };
-        attach(|py| isolated(py, || FieldWriter::object(out, |out| write_fields(py, out))))
+        read_stored(|py| FieldWriter::object(out, |out| write_fields(py, out)))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
@@ -261,6 +263,13 @@ impl epochwright_engine::Application for Functions {
             })
         })
     }
+}
+
+/// Runs an export or the check of an upgrade. A function needs only one frame for each level of a value
+/// that it stores, and these need several, so their limit is a multiple of its own.
+fn read_stored<T>(read: impl FnOnce(Python<'_>) -> T) -> T {
+    let _own = OwnLimit::begin(READER_LIMIT_FACTOR);
+    attach(|py| isolated(py, || read(py)))
 }
 
 fn is_stop(py: Python<'_>, error: &PyErr) -> bool {

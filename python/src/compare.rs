@@ -6,13 +6,11 @@
 
 use std::collections::BTreeMap;
 
+use epochwright_engine::limits;
 use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PySet, PyString, PyTuple};
-
-/// Deeper than anything that can be decoded within the recursion limit.
-const MAX_DEPTH: usize = 5000;
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Comparer {
@@ -97,7 +95,7 @@ impl<'a> Walk<'a> {
             let is_same = x.to_bits() == y.to_bits() || (x.is_nan() && y.is_nan());
             return if is_same { Ok(None) } else { changed(one) };
         }
-        if self.depth == MAX_DEPTH {
+        if self.depth == limits::STORED_DEPTH {
             return differs("it is nested too deeply".into());
         }
         self.depth += 1;

@@ -1,13 +1,13 @@
 """The `export` command, on a running Python application."""
 
+import bisect
+import contextlib
+import functools
 import json
 from pathlib import Path
 
-import msgspec
-
 from cluster import run, up
-from epochwright import Client
-from epochwright._json import for_export
+from epochwright import Aborted, Client
 
 SOURCE = """
 from datetime import UTC, datetime
@@ -80,12 +80,77 @@ def test_it_has_every_field_as_the_version_that_runs_it_reads_them(tmp_path: Pat
     assert "`price` would be lost" in outputs[2].stderr
 
 
-class Link(msgspec.Struct):
-    next: object
+AWKWARD = """
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any
+from msgspec import Raw
+from epochwright import Entity, SortedMap, Value
+
+@dataclass
+class Link:
+    next: "Link | None" = None
+    best: float = float("inf")
+    {added}
+
+class Knot(Value):
+    next: "Knot | None" = None
+    {added}
+
+def nested(wrap: Any, depth: int) -> Any:
+    value = None
+    for _ in range(depth):
+        value = wrap(value)
+    return value
+
+class Chain(Entity):
+    link: Link | None = None
+    untyped: Any = None
+    knots: SortedMap[int, Knot]
+    raw: Raw = Raw(b"\\xc0")
+
+    def in_field(self, depth: int) -> None:
+        self.link = nested(Link, depth)
+        self.raw = Raw(b"\\x81\\x80\\x01")
+
+    def in_any(self, depth: int) -> None:
+        self.untyped = nested(lambda it: dict([(None, it)]), depth)
+
+    def in_entry(self, depth: int) -> None:
+        self.knots[0] = nested(Knot, depth)
+
+    def in_timer(self, depth: int) -> None:
+        self.after(timedelta(days=1), name="only").wake(nested(Knot, depth), 10**400)
+
+    def wake(self, knot: Knot, count: int) -> None:
+        pass
+"""
 
 
-def test_a_deeply_nested_value_is_exported() -> None:
-    value: object = None
-    for _ in range(600):
-        value = Link(value)
-    assert for_export(value) == b'{"next":' * 600 + b"null" + b"}" * 600
+def test_the_deepest_value_that_commits_is_exported_and_upgraded(tmp_path: Path) -> None:
+    old, new, folder = tmp_path / "old/app.py", tmp_path / "new/app.py", tmp_path / "data"
+    for app, added in ((old, ""), (new, "added: int = 0")):
+        app.parent.mkdir()
+        app.write_text(AWKWARD.format(added=added))
+
+    with up(old, folder) as cluster, Client(cluster.gateways) as client:
+
+        def is_refused(function: str, depth: int) -> bool:
+            with contextlib.suppress(Aborted):
+                getattr(client.entity("chain", "a"), function)(depth=depth)
+                return False
+            return True
+
+        deepest = {
+            name: bisect.bisect(range(1, 6000), False, key=functools.partial(is_refused, name))
+            for name in ("in_field", "in_any", "in_entry", "in_timer")
+        }
+        assert min(deepest.values()) > 900, deepest
+        exported = run("export", old, "--dir", folder, "--entity", "chain", "--timers")
+        assert exported.returncode == 0, exported.stderr
+        assert exported.stdout.count('"Infinity"') == deepest["in_field"]
+        assert exported.stdout.count('{"null":') == deepest.pop("in_any")
+        assert exported.stdout.count('{"next":') == sum(deepest.values())
+        assert '"raw":"gYAB"' in exported.stdout
+        upgraded = run("upgrade", new, "--dir", folder)
+        assert upgraded.returncode == 0, upgraded.stderr

@@ -48,15 +48,18 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Resul
 
 /// Like `decode`, but `Parts::Refuse` also compares the value with what is stored.
 pub fn decode_whole<T: Value>(bytes: &[u8], unknown: Parts) -> Result<T, String> {
-    let value = match decode(bytes, unknown) {
-        // Serde's ignored parts cannot be tracked under a key such as a tuple. The comparison needs no help.
-        Err(problem) if problem == "non-string key" => stored::read(bytes)?,
-        decoded => decoded?,
-    };
-    if let Parts::Refuse = unknown {
-        stored::check_kept(bytes, &value)?;
+    let value = stored::read(bytes)?;
+    // A type that writes the same bytes again loses nothing, even if it never reads a part, such as a tag.
+    let mut again = Vec::new();
+    if matches!(unknown, Parts::Skip) || stored::write(&value, &mut again).is_ok() && again == bytes
+    {
+        return Ok(value);
     }
-    Ok(value)
+    match decode::<T>(bytes, unknown) {
+        // Serde's ignored parts cannot be tracked under a key such as a tuple. The comparison needs no help.
+        Err(problem) if problem != "non-string key" => Err(problem),
+        _ => stored::check_kept(bytes, &value).map(|()| value),
+    }
 }
 
 impl<T: Value> Layout<T> {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use epochwright::{Application, SortedMap, application, entity, functions, value};
 use epochwright_engine::{
-    Action, Batch, BatchWriter, Call, Exporter, GatewayId, Input, Lockstep, Placement, Request,
-    Unmonitored,
+    Action, Batch, BatchWriter, Call, Engine, Exporter, GatewayId, Input, Lockstep, Placement,
+    Request, SchemaCheck, SchemaHistory, Unmonitored,
 };
 use serde_json::{Value, json};
 
@@ -59,9 +59,9 @@ mod next_version {
     impl Shelf {}
 }
 
-/// Runs each function on an entity of its own name, and has `reader` describe those.
-fn export(reader: Application, max_entries: usize) -> Vec<Value> {
-    let writer: Arc<dyn epochwright_engine::Application> = Arc::new(application!(Shelf));
+/// Runs each function on an entity of its own name.
+fn filled(writer: Application) -> Lockstep {
+    let writer: Arc<dyn epochwright_engine::Application> = Arc::new(writer);
     let mut cluster = Lockstep::new(&writer, &Placement::even(1, 1), || Box::new(Unmonitored));
     let mut batch = BatchWriter::new(GatewayId(0));
     for id in ["fill", "remind"] {
@@ -70,7 +70,11 @@ fn export(reader: Application, max_entries: usize) -> Vec<Value> {
     }
     let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
     cluster.run(&Input { shards, ..Input::default() });
+    cluster
+}
 
+fn export(reader: Application, max_entries: usize) -> Vec<Value> {
+    let cluster = filled(application!(Shelf));
     let exporter = Exporter::new(Arc::new(reader), "shelf").unwrap();
     let entities = Exporter::entities(cluster.engines[0].partitions().next().unwrap(), max_entries);
     let describe = |entity| {
@@ -141,4 +145,76 @@ fn a_selection_never_skips_a_block_that_has_one_of_its_entries() {
         }
         assert!(!selection.may_overlap(&keys[0], &keys[3]));
     }
+}
+
+#[allow(unreachable_pub)]
+mod awkward {
+    use epochwright::Opaque;
+    use serde::{Deserialize, Serialize, Serializer, ser};
+
+    use super::*;
+
+    #[value]
+    pub(super) struct Link {
+        next: Option<Box<Link>>,
+        best: f64,
+    }
+
+    /// It writes two parts that it never reads.
+    #[value]
+    #[derive(Default)]
+    #[serde(tag = "kind")]
+    pub(super) struct Tagged {
+        #[serde(skip_deserializing)]
+        spare: u8,
+    }
+
+    #[derive(Clone, Default, PartialEq, Deserialize)]
+    pub(super) struct Binary(u8);
+
+    impl Serialize for Binary {
+        fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+            match out.is_human_readable() {
+                true => Err(ser::Error::custom("it has no text")),
+                false => out.serialize_u8(self.0),
+            }
+        }
+    }
+
+    #[entity]
+    pub(super) struct Shelf {
+        chain: Option<Box<Link>>,
+        tagged: Tagged,
+        binary: Opaque<Binary>,
+    }
+
+    #[functions]
+    impl Shelf {
+        pub fn fill(&mut self) {
+            self.chain = (0..1023).fold(None, |next, _| Some(Link { next, best: f64::NAN }.into()));
+            self.tagged = Tagged::default();
+            self.binary = Opaque(Binary(7));
+        }
+
+        pub fn remind(&self) {}
+    }
+}
+
+#[test]
+fn whatever_commits_is_exported_and_passes_an_upgrade_to_the_same_types() {
+    let check = || {
+        let cluster = filled(application!(awkward::Shelf));
+        let partition = cluster.engines[0].partitions().next().unwrap();
+        let application = Arc::new(application!(awkward::Shelf));
+        let (exporter, mut line) =
+            (Exporter::new(application.clone(), "shelf").unwrap(), Vec::new());
+        exporter.write(&Exporter::entities(partition, 0)[0], false, &mut line).unwrap();
+        let line = String::from_utf8(line).unwrap();
+        assert_eq!(line.matches("NaN").count(), 1023);
+        assert!(line.ends_with(r#""tagged":{"kind":"Tagged","spare":0},"binary":7}}"#));
+        let history = SchemaHistory::default().with(&*application);
+        SchemaCheck::new(application, &history).check_partition(partition).unwrap();
+    };
+    let thread = std::thread::Builder::new().stack_size(Engine::DECODER_STACK_BYTES);
+    thread.spawn(check).unwrap().join().unwrap();
 }

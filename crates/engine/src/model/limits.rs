@@ -15,6 +15,8 @@ pub const REPLAY_FILLING_STACK_FACTOR: usize = 16;
 pub const CALLS: u32 = 1_000_000;
 /// One encoded field: `state_too_large`.
 pub const FIELD_BYTES: usize = 16 << 20;
+/// The levels of a stored value, all of which an upgrade can compare: `bad_field`. Each language stops sooner.
+pub const STORED_DEPTH: usize = 5000;
 /// One encoded key of a sorted map, and one value: `entry_too_large`.
 pub const ENTRY_KEY_BYTES: usize = 4 << 10;
 pub const ENTRY_VALUE_BYTES: usize = 1 << 20;

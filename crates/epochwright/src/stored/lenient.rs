@@ -4,14 +4,21 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use super::tokens::{Compound, Token, walk_as_json};
+use super::tokens::{Compound, Token, walk, walk_as_json};
 
 /// A map's key that is not text, such as a tuple, becomes its own JSON text. So does an infinity or a
-/// NaN, as JavaScript spells it. All else looks as it does in a result.
+/// NaN, as JavaScript spells it. All else looks as it does in a result, unless the value refuses to be
+/// written as text. Then it looks as it is stored.
 pub(crate) fn lenient_json(value: &impl Serialize) -> Result<String, String> {
+    from_tokens(|take| walk_as_json(value, take)).or_else(|_| from_tokens(|take| walk(value, take)))
+}
+
+fn from_tokens(
+    walk: impl FnOnce(&mut dyn FnMut(Token)) -> Result<(), String>,
+) -> Result<String, String> {
     // The JSON of finished values, and for each open compound where its parts begin among them.
     let (mut parts, mut open) = (Vec::new(), Vec::new());
-    walk_as_json(value, |token| {
+    walk(&mut |token| {
         let part = match token {
             Token::Wrapper(_) | Token::Skipped(_) => return,
             Token::Begin(compound) => return open.push((compound, parts.len())),

@@ -23,9 +23,6 @@ pub(crate) fn check_kept<T: Serialize + DeserializeOwned>(
     stored: &[u8],
     value: &T,
 ) -> Result<(), String> {
-    if rmp_serde::to_vec_named(value).map_err(|error| error.to_string())? == stored {
-        return Ok(());
-    }
     compare(stored, &Tree::of(value)?, |bytes| digest(&super::read::<T>(bytes).ok()?).ok())
 }
 

@@ -16,9 +16,11 @@ pub mod nodes;
 mod unrecorded;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use rmpv::Value;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 use self::nodes::{Member, Node, Record};
 
@@ -39,25 +41,34 @@ impl Encoded<'_> {
         match self {
             Self::Stored(bytes) => parse_stored(bytes),
             Self::Arguments(json) => serde_json::from_slice(json)
-                .map(from_json)
+                .and_then(from_json)
                 .map_err(|error| format!("it cannot be compared: {error}")),
         }
     }
 }
 
-fn from_json(json: serde_json::Value) -> Value {
-    use serde_json::Value::*;
-    match json {
-        Null => Value::Nil,
-        Bool(flag) => flag.into(),
-        Number(it) => (it.as_u64().map(Value::from).or(it.as_i64().map(Value::from)))
-            .unwrap_or_else(|| it.as_f64().unwrap_or_default().into()),
-        String(text) => text.into(),
-        Array(items) => Value::Array(items.into_iter().map(from_json).collect()),
-        Object(all) => {
-            Value::Map(all.into_iter().map(|(key, it)| (key.into(), from_json(it))).collect())
+/// It takes one level at a time. A `serde_json::Value` has at most 128, and no integer beyond a float's range,
+/// but a timer in Python may have either.
+fn from_json(json: &RawValue) -> serde_json::Result<Value> {
+    let text = json.get();
+    Ok(match text.as_bytes()[0] {
+        b'n' => Value::Nil,
+        b't' | b'f' => (text == "true").into(),
+        b'"' => String::deserialize(json)?.into(),
+        b'[' => Value::Array(
+            Vec::deserialize(json)?.into_iter().map(from_json).collect::<Result<_, _>>()?,
+        ),
+        b'{' => {
+            let members = BTreeMap::<String, _>::deserialize(json)?.into_iter();
+            Value::Map(
+                members
+                    .map(|(name, it)| from_json(it).map(|it| (name.into(), it)))
+                    .collect::<Result<_, _>>()?,
+            )
         }
-    }
+        _ => (text.parse::<u64>().map(Value::from).or(text.parse::<i64>().map(Value::from)))
+            .unwrap_or_else(|_| text.parse::<f64>().unwrap_or_default().into()),
+    })
 }
 
 /// A map's key, and the number that it would be if JSON had turned that into text.
@@ -68,8 +79,8 @@ fn key_forms(key: &Value) -> impl Iterator<Item = Cow<'_, Value>> {
 
 /// Any stored value.
 pub fn parse_stored(mut bytes: &[u8]) -> Result<Value, String> {
-    // The library counts each level twice. No value is stored with over 1,024 levels.
-    rmpv::decode::read_value_with_max_depth(&mut bytes, 2100)
+    // The library counts each level twice, and a scalar up to three times.
+    rmpv::decode::read_value_with_max_depth(&mut bytes, 2 * crate::limits::STORED_DEPTH + 4)
         .map_err(|error| format!("it cannot be compared: {error}"))
 }
 
@@ -103,7 +114,10 @@ fn is_described(value: &Value, described: &serde_json::Value) -> bool {
             (it.as_i64(), it.as_u64()) == (described.as_i64(), described.as_u64())
         }
         Value::Boolean(_) | Value::Array(_) | Value::Map(_) => {
-            !described.is_string() && includes(value, &from_json(described.clone()))
+            !described.is_string()
+                && serde_json::value::to_raw_value(described)
+                    .and_then(|it| from_json(&it))
+                    .is_ok_and(|it| includes(value, &it))
         }
         _ => value.as_f64().is_some_and(|number| described == number),
     }
