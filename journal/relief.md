@@ -30,3 +30,13 @@ And at most a third of the workers are out, because on shared hosts the next slo
 ## Measured
 
 On 32 cores at a load average of 100 to 155, we stopped one real worker of twelve for 12 ms in every 18, in three runs. Nobody was relieved, and rightly: in the run that recorded it, all workers lost 24 to 50% of their time, and their probes took three to five times too long.
+
+Then we ran the sale on a quiet machine with 32 cores: twelve workers, the embedded log, 250,000 calls a second, one promoter. One worker was stopped in the same way for 14 s. Every run's check passed. The p50 and p99 are those of single seconds, in ms.
+
+| the worker | found after | out after | worst p50 / p99 until then | p50 from then on | p99 from then on | back, once well |
+|---|--:|--:|--:|--:|--:|--:|
+| the sixth | 1.32 s | 1.88 s | 94 / 211 | 14 to 18 | 24 to 71 | 6.1 s |
+| the first, which writes the cuts | 1.26 s | 1.86 s | 78 / 180 | 15 to 18 | 24 to 49 | 5.2 s |
+| the tenth | 1.31 s | 1.89 s | 88 / 217 | 14 to 17 | 23 to 60 | 5.5 s |
+
+Before the fault the p50 was 13 to 19 ms. Each run ended with all twelve workers stopped like that for 5 s. No view changed. A third of the CPU time could not carry the load, so 1.1 million calls were refused, all in that phase.
