@@ -14,7 +14,7 @@ use epochwright_engine::{FieldId, Scope, Stop, Stored};
 use crate::Value;
 use crate::error::unwind;
 use crate::frame::Frame;
-use crate::layout::{Layout, Parts, decode};
+use crate::layout::{Layout, Parts};
 use crate::scratch::Scratch;
 
 /// What a field's type must be able to do, besides being a [`Value`].
@@ -103,7 +103,7 @@ impl<T: Value + Storable, const ID: u32> Field<T, ID> {
     }
 
     fn read(scope: &mut dyn Scope, layout: &Layout<T>) -> Result<Loaded<T>, Stop> {
-        if let Some(value) = Self::read_at(scope, FieldId(ID), layout, decode)? {
+        if let Some(value) = Self::read_at(scope, FieldId(ID), layout, layout.decoder())? {
             return Ok(value);
         }
         for &(id, convert) in layout.earlier {

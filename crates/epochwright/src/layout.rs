@@ -68,6 +68,15 @@ impl<T: Value> Layout<T> {
         FieldSchema { name: self.name.into(), stored: self.stored.into(), claim: self.claim, parts }
     }
 
+    /// How a function reads a value of the present type.
+    #[inline]
+    pub(crate) fn decoder(&self) -> Decode<T> {
+        if !self.proof.round_trips {
+            return decode;
+        }
+        |bytes, unknown| stored::read_in_order(bytes).map_or_else(|| decode(bytes, unknown), Ok)
+    }
+
     /// Appends a value in its stored form, or aborts if that would not be read back as it is.
     #[inline]
     pub(crate) fn encode(&self, value: &T, out: &mut Vec<u8>) {

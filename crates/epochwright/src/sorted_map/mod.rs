@@ -168,7 +168,7 @@ impl<K: Key, V: Value> SortedMap<K, V> {
     }
 
     fn decode_value(&self, bytes: &[u8]) -> V {
-        let decoded = self.layout.entry_decoder(bytes, crate::layout::decode);
+        let decoded = self.layout.entry_decoder(bytes, self.layout.decoder());
         let decoded = decoded.and_then(|(decode, bytes)| decode(bytes, Parts::Skip));
         decoded.unwrap_or_else(|problem| unwind(unreadable(self.layout.name, &problem)))
     }
