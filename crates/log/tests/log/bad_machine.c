@@ -8,12 +8,17 @@
 // full:        pwrite fails.
 // write-cache: a pwrite to a file that has contents takes effect only with the file's next sync, so
 //              that a kill loses what a power cut would.
+// hung-sync:   fdatasync waits.
+// refusing:    each new connection to this machine is closed. Its own connections work.
+// cut-off:     nothing can be sent.
+// no-clients:  something can be sent only to machines that have this library.
 //
 // The file `writes` gets the offset and the length of every pwrite.
 
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -94,6 +99,7 @@ int fdatasync(int file) {
     if (has("data-sync")) raise(SIGKILL);
     if (has("sync-error")) return errno = EIO, -1;
     if (has("slow-sync")) usleep(300000);
+    while (has("hung-sync")) usleep(10000);
     release(file);
     return syscall(SYS_fdatasync, file);
 }
@@ -107,4 +113,31 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
         return hold(file, bytes, length, offset), length;
     }
     return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+
+int accept4(int listener, __SOCKADDR_ARG address, socklen_t *length, int flags) {
+    int socket = syscall(SYS_accept4, listener, address, length, flags);
+    if (socket >= 0 && has("refusing")) return close(socket), errno = ECONNABORTED, -1;
+    return socket;
+}
+
+// Machines with this library connect from 127.0.0.3, which tells them from clients.
+#define OWN_SOURCE htonl(0x7f000003)
+
+int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
+    struct sockaddr_in source = {AF_INET, 0, {OWN_SOURCE}};
+    bind(socket, &source, sizeof source);
+    return syscall(SYS_connect, socket, address, length);
+}
+
+static int is_to_client(int socket) {
+    struct sockaddr_in near, far;
+    socklen_t length = sizeof near;
+    return !getsockname(socket, &near, &length) && !getpeername(socket, &far, &length) &&
+           near.sin_addr.s_addr != OWN_SOURCE && far.sin_addr.s_addr != OWN_SOURCE;
+}
+
+ssize_t send(int socket, const void *bytes, size_t length, int flags) {
+    if (has("cut-off") || (has("no-clients") && is_to_client(socket))) return errno = EPIPE, -1;
+    return syscall(SYS_sendto, socket, bytes, length, flags, NULL, 0);
 }

@@ -51,8 +51,21 @@ impl Replicas {
         machine
     }
 
+    /// A place for a log's folder that no replica has used.
+    pub(crate) fn spare_folder(&self) -> PathBuf {
+        self.dir.path().join("spare/log")
+    }
+
     pub(crate) fn folder(&self, number: usize) -> PathBuf {
         self.machine(number).join("log")
+    }
+
+    /// A process with a command line of its own, on a machine without faults.
+    pub(crate) fn spawn(listen: &str, replicas: &[String], number: usize, folder: &Path) -> Child {
+        let mut server = Command::new(env!("CARGO_BIN_EXE_embedded-log"));
+        server.args(["--listen", listen, "--replicas", &replicas.join(",")]);
+        server.args(["--replica", &number.to_string(), "--dir"]).arg(folder);
+        server.kill_on_drop(true).spawn().unwrap()
     }
 
     pub(crate) fn run(&mut self, number: usize) {

@@ -18,7 +18,7 @@ use crate::topics::{message, publish};
 use crate::traffic::Traffic;
 
 /// Appends through any election, and returns the record's offset.
-async fn append(replicas: &Replicas, stream: Stream, record: impl Into<Bytes>) -> u64 {
+pub(crate) async fn append(replicas: &Replicas, stream: Stream, record: impl Into<Bytes>) -> u64 {
     let (log, record, mut offset) = (replicas.client().await, record.into(), None);
     eventually("an append", async || {
         offset = log.append(stream, record.clone()).await.ok();

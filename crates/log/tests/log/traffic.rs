@@ -56,6 +56,11 @@ impl Traffic {
         }
     }
 
+    /// Like [`await_progress`](Self::await_progress), within the 30 s in which calls must resume.
+    pub(crate) async fn await_recovery(&mut self) {
+        tokio::time::timeout(TIMEOUT, self.await_progress()).await.expect("the log to go on");
+    }
+
     /// How many appends made since `start` were acknowledged.
     pub(crate) fn acknowledged_since(&self, start: Instant) -> usize {
         let count = |h: &History| h.acknowledged.iter().filter(|ack| ack.0 >= start).count();

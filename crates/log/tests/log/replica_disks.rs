@@ -1,0 +1,122 @@
+//! Three replicas, of which one has a damaged file, a hung disk or a wrong clock.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use epochwright_log::{Message, Stream};
+use futures::StreamExt;
+use tokio::time::sleep;
+
+use crate::bad_machine::eventually;
+use crate::conformance::read;
+use crate::replicas::{Replicas, files_with};
+use crate::replicated::append;
+use crate::topics::{message, publish};
+use crate::traffic::Traffic;
+
+fn event(value: &'static str) -> Message {
+    Message { value: value.into(), ..message(0, 1) }
+}
+
+fn flip(path: &Path, at: impl FnOnce(&[u8]) -> usize) {
+    let contents = fs::read(path).unwrap();
+    let (file, at) = (fs::File::options().write(true).open(path).unwrap(), at(&contents));
+    file.write_all_at(&[contents[at] ^ 1], at as u64).unwrap();
+}
+
+fn flip_in(folder: &Path, bytes: &[u8]) {
+    let find = |contents: &[u8]| contents.windows(bytes.len()).position(|it| it == bytes).unwrap();
+    flip(&files_with(folder, bytes)[0], find);
+}
+
+/// The file at `path`, or the newest segment in that folder.
+fn file_at(path: PathBuf) -> PathBuf {
+    let Ok(entries) = path.read_dir() else { return path };
+    let files = entries.map(|entry| entry.unwrap().path());
+    files.filter(|file| file.extension().is_some_and(|it| it == "segment")).max().unwrap()
+}
+
+async fn assert_event(replicas: &Replicas, offset: u64, expected: &str) {
+    let topics = replicas.client().await.topics();
+    eventually("the event", async || match topics.read("a", &[offset]).next().await.unwrap() {
+        Err(epochwright_log::LogError::Unavailable(_)) => false,
+        batch => batch.unwrap().first().inspect(|it| assert_eq!(it.1.bytes, expected)).is_some(),
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nothing_is_lost_to_a_power_cut_and_damage_to_any_file_of_the_leader() {
+    let mut replicas = Replicas::start().await;
+    let mut traffic = Traffic::start(&replicas.address()).await;
+    let topics = replicas.client().await.topics();
+    let end = publish(&*topics, "a", &[event("a sold seat")]).await[0];
+    topics.await_erasure("a").await.unwrap();
+    let flipped = "format nonce identity vote summary seats journal journal/extent control \
+        control/extent topics/a topics/a/extent topic-ends/a";
+    let flipped = flipped.split_whitespace().map(|name| (name, false));
+    for (name, is_cut) in flipped.chain(["journal", "control", "topics/a"].map(|it| (it, true))) {
+        let [leader, ..] = replicas.await_health().await;
+        for number in 0..3 {
+            replicas.switch_off(number).await;
+        }
+        let path = file_at(replicas.folder(leader).join(name));
+        println!("damaging {}", path.display());
+        if is_cut {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.set_len(file.metadata().unwrap().len() * 2 / 3).unwrap();
+        } else {
+            flip(&path, |contents| contents.len() - 1);
+        }
+        (0..3).for_each(|number| replicas.run(number));
+        traffic.await_recovery().await;
+        assert_event(&replicas, end - 1, "a sold seat").await;
+        let topic = replicas.folder(leader).join("topics/a");
+        eventually("its copy", async || !files_with(&topic, b"a sold seat").is_empty()).await;
+        topics.await_erasure("a").await.unwrap();
+    }
+    traffic.check(&replicas.address()).await;
+}
+
+#[tokio::test]
+async fn a_record_that_goes_bad_on_the_running_leader_is_read_from_another() {
+    let replicas = Replicas::start().await;
+    let log = replicas.client().await;
+    let offset = append(&replicas, Stream::Control, "a sold seat").await;
+    log.roll(Stream::Control).await.unwrap();
+    let [leader, ..] = replicas.await_health().await;
+    flip_in(&replicas.folder(leader), b"a sold seat");
+    assert_eq!(read(&*log, Stream::Control, offset, 1).await[0].bytes, "a sold seat");
+}
+
+#[tokio::test]
+async fn a_follower_that_meets_damage_in_a_trim_copies_the_topic_again() {
+    let replicas = Replicas::start().await;
+    let topics = replicas.client().await.topics();
+    let end = publish(&*topics, "a", &[event("a fan's address"), event("a sold seat")]).await[0];
+    topics.await_erasure("a").await.unwrap();
+    let folder = replicas.folder(replicas.await_health().await[1]);
+    flip(&file_at(folder.join("topics/a")), |contents| contents.len() - 1);
+    topics.trim("a", &[end - 1]).await.unwrap();
+    topics.await_erasure("a").await.unwrap();
+    eventually("the erasure", async || files_with(&folder, b"a fan's address").is_empty()).await;
+    eventually("the event", async || !files_with(&folder, b"a sold seat").is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_hung_disk_and_a_wrong_clock_cost_only_time() {
+    let replicas = Replicas::start().await;
+    let mut traffic = Traffic::start(&replicas.address()).await;
+    let end = publish(&*replicas.client().await.topics(), "a", &[event("a sold seat")]).await[0];
+    for (fault, place) in [("hung-sync", 0), ("hung-sync", 1), ("clock", 0)] {
+        let victim = replicas.await_health().await[place];
+        replicas.set(victim, fault, true);
+        sleep(Duration::from_secs(1)).await;
+        traffic.await_recovery().await;
+        assert_event(&replicas, end - 1, "a sold seat").await;
+        replicas.set(victim, fault, false);
+    }
+    traffic.check(&replicas.address()).await;
+}

@@ -1,0 +1,73 @@
+//! Three replicas with large records, many topics, and a follower that takes nothing.
+
+use std::fs;
+
+use bytes::Bytes;
+use epochwright_log::{MAX_RECORD_BYTES, Message, Stream};
+use futures::StreamExt;
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+
+use crate::bad_machine::eventually;
+use crate::conformance::read;
+use crate::replicas::{Replicas, pid};
+use crate::replicated::append;
+use crate::topics::{message, publish};
+use crate::traffic::Traffic;
+
+#[tokio::test]
+async fn a_frozen_follower_costs_the_others_neither_memory_nor_disk() {
+    let mut replicas = Replicas::start().await;
+    let (log, largest) = (replicas.client().await, Bytes::from(vec![7; MAX_RECORD_BYTES]));
+    let ([leader, other, frozen], mut offset) = (replicas.await_health().await, 0);
+    replicas.signal(frozen, SIGSTOP);
+    for _ in 0..64 {
+        offset = append(&replicas, Stream::Shard(0), largest.clone()).await;
+        eventually("a trim", async || log.trim(Stream::Shard(0), offset).await.is_ok()).await;
+    }
+    for number in [leader, other] {
+        let oldest = replicas.folder(number).join(format!("journal/{:020}.segment", 0));
+        eventually("the journal to shrink", async || !oldest.exists()).await;
+        let pid = pid(replicas.servers[number].as_ref().unwrap());
+        let sizes = fs::read_to_string(format!("/proc/{pid}/statm")).unwrap();
+        let resident = sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * 4096;
+        assert!(resident < 48 * MAX_RECORD_BYTES, "a replica has {resident} bytes in memory");
+    }
+    replicas.signal(frozen, SIGCONT);
+    replicas.kill(leader).await;
+    append(&replicas, Stream::Control, "a later record").await;
+    assert!(read(&*log, Stream::Shard(0), offset, 1).await[0].bytes == largest);
+}
+
+/// They fit in a message to the leader, but would not in one from the leader to a follower.
+#[tokio::test]
+async fn events_that_are_too_large_to_replicate_are_refused_and_hold_up_nothing() {
+    let replicas = Replicas::start().await;
+    let mut traffic = Traffic::start(&replicas.address()).await;
+    let event = || Message { value: vec![7; MAX_RECORD_BYTES - 8].into(), ..message(0, 1) };
+    let refusal = replicas.client().await.topics().publish("a", &[event(), event()]).await;
+    assert!(refusal.is_err());
+    traffic.await_recovery().await;
+    traffic.check(&replicas.address()).await;
+}
+
+#[tokio::test]
+async fn replacements_get_all_of_many_topics() {
+    let mut replicas = Replicas::start().await;
+    let topics = replicas.client().await.topics();
+    for number in 0..200 {
+        publish(&*topics, &format!("t{number}"), &[message(number, 1)]).await;
+    }
+    eventually("a snapshot", async || topics.await_erasure("t0").await.is_ok()).await;
+    for number in 0..3 {
+        replicas.lose_disk(number).await;
+        replicas.run(number);
+        replicas.await_health().await;
+    }
+    for number in 0..200 {
+        eventually("the event", async || {
+            let batch = topics.read(&format!("t{number}"), &[0]).next().await.unwrap();
+            batch.is_ok_and(|it| it.first().is_some_and(|it| it.1.bytes == message(number, 1).value))
+        })
+        .await;
+    }
+}
