@@ -185,10 +185,19 @@ pub(super) fn save_draft(path: &LogPath, value: &impl Serialize) -> io::Result<(
     file.sync_all()
 }
 
-/// Like [`save`], for a file that exists and fits in a sector. It takes one sync, and no new space.
+/// Like [`save`], for a file that exists. If it fits in a sector, it takes one sync, and no new space.
 pub(super) fn overwrite(path: &LogPath, value: &impl Serialize) -> io::Result<()> {
+    const SECTOR_BYTES: usize = 512;
+    let contents = encode(path, value)?;
+    if contents.len() > SECTOR_BYTES {
+        return save(path, value);
+    }
     let file = File::options().write(true).open(path)?;
-    file.write_all_at(&encode(path, value)?, 0)?;
+    // A write that lengthens the file could reach the disk without the new length.
+    if file.metadata()?.len() < SECTOR_BYTES as u64 {
+        file.set_len(SECTOR_BYTES as u64).and_then(|()| file.sync_all())?;
+    }
+    file.write_all_at(&contents, 0)?;
     file.sync_data()
 }
 

@@ -165,10 +165,15 @@ async fn listen(
     news: mpsc::UnboundedSender<(String, Option<Report>)>,
 ) {
     let patience = TUNING.embedded.heartbeat;
-    loop {
+    'dial: loop {
         if let Ok(mut connection) = within(patience, open(&links, &address, Request::Watch)).await {
-            while let Ok(report) = within(patience, connection.0.answer()).await {
+            let opened = Instant::now();
+            while let Ok(report) = within(patience, connection.0.answer::<Report>()).await {
+                let leads = report.state == ReplicaState::Leader;
                 let _ = news.send((address.clone(), Some(report)));
+                if leads && opened.elapsed() > TUNING.replica.watch_renewal {
+                    continue 'dial;
+                }
             }
         }
         let _ = news.send((address.clone(), None));

@@ -70,7 +70,8 @@ impl Requests {
                 }
             }
             (Request::TakeOver, Backend::Replica(replica)) => {
-                connection.1.answer(replica.take_over().await).await
+                replica.take_over();
+                connection.1.answer(Ok(())).await
             }
             (Request::Peer(hello), Backend::Replica(replica)) => {
                 replica.serve_peer(hello, connection).await

@@ -157,6 +157,12 @@ impl Remote {
 }
 
 impl Incoming {
+    /// For a leader's messages, which carry a client's largest message together with others.
+    pub(super) fn double_limit(&mut self) {
+        let codec = self.messages.decoder_mut();
+        codec.set_max_frame_length(2 * codec.max_frame_length());
+    }
+
     pub(super) fn has_ended(&self) -> bool {
         self.end.is_cancelled()
     }

@@ -138,7 +138,7 @@ fn work(stream: &str, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) {
                         outcome.send(files.copy_in(first, start, &records).map_err(to_log_error));
                 }
                 Job::EraseTrimmed(outcome) => {
-                    let _ = outcome.send(files.erase_trimmed().map_err(LogError::unavailable));
+                    let _ = outcome.send(files.erase_trimmed().map_err(to_log_error));
                 }
                 Job::Roll(outcome) => {
                     let _ = outcome.send(files.roll().map_err(LogError::unavailable));

@@ -10,6 +10,7 @@ mod kafka_erasure;
 mod kafka_security;
 mod kafka_topics;
 mod reader_memory;
+mod replica_chaos;
 mod replica_disks;
 mod replica_limits;
 mod replica_network;

@@ -68,7 +68,7 @@ async fn nothing_is_lost_to_a_power_cut_and_damage_to_any_file_of_the_leader() {
             let file = fs::File::options().write(true).open(path).unwrap();
             file.set_len(file.metadata().unwrap().len() * 2 / 3).unwrap();
         } else {
-            flip(&path, |contents| contents.len() - 1);
+            flip(&path, |contents| contents.iter().rposition(|&byte| byte != 0).unwrap());
         }
         (0..3).for_each(|number| replicas.run(number));
         traffic.await_recovery().await;
@@ -118,5 +118,22 @@ async fn a_hung_disk_and_a_wrong_clock_cost_only_time() {
         assert_event(&replicas, end - 1, "a sold seat").await;
         replicas.set(victim, fault, false);
     }
+    traffic.check(&replicas.address()).await;
+}
+
+#[tokio::test]
+async fn a_disk_without_room_for_a_file_keeps_nobody_out_after_a_power_cut() {
+    let mut replicas = Replicas::start().await;
+    let mut traffic = Traffic::start(&replicas.address()).await;
+    for number in 0..3 {
+        replicas.switch_off(number).await;
+    }
+    for draft in ["seats.draft", "vote.draft", "summary.draft"] {
+        let draft = replicas.folder(0).join(draft);
+        fs::remove_file(&draft).ok();
+        std::os::unix::fs::symlink("/dev/full", draft).unwrap();
+    }
+    (0..3).for_each(|number| replicas.run(number));
+    traffic.await_recovery().await;
     traffic.check(&replicas.address()).await;
 }

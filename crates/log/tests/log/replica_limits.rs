@@ -3,7 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use epochwright_log::{MAX_RECORD_BYTES, Message, Stream};
+use epochwright_log::{MAX_RECORD_BYTES, Message, Stream, Topics};
 use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
@@ -38,15 +38,16 @@ async fn a_frozen_follower_costs_the_others_neither_memory_nor_disk() {
     assert!(read(&*log, Stream::Shard(0), offset, 1).await[0].bytes == largest);
 }
 
-/// They fit in a message to the leader, but would not in one from the leader to a follower.
+/// The leader's messages to followers and readers add to their size.
 #[tokio::test]
-async fn events_that_are_too_large_to_replicate_are_refused_and_hold_up_nothing() {
+async fn events_that_just_fit_in_a_message_are_replicated_and_read() {
     let replicas = Replicas::start().await;
     let mut traffic = Traffic::start(&replicas.address()).await;
     let event = || Message { value: vec![7; MAX_RECORD_BYTES - 8].into(), ..message(0, 1) };
-    let refusal = replicas.client().await.topics().publish("a", &[event(), event()]).await;
-    assert!(refusal.is_err());
+    let topics = replicas.client().await.topics();
+    publish(&*topics, "a", &[event(), event()]).await;
     traffic.await_recovery().await;
+    await_first_event(&*topics, "a", event()).await;
     traffic.check(&replicas.address()).await;
 }
 
@@ -64,10 +65,14 @@ async fn replacements_get_all_of_many_topics() {
         replicas.await_health().await;
     }
     for number in 0..200 {
-        eventually("the event", async || {
-            let batch = topics.read(&format!("t{number}"), &[0]).next().await.unwrap();
-            batch.is_ok_and(|it| it.first().is_some_and(|it| it.1.bytes == message(number, 1).value))
-        })
-        .await;
+        await_first_event(&*topics, &format!("t{number}"), message(number, 1)).await;
     }
+}
+
+async fn await_first_event(topics: &dyn Topics, topic: &str, expected: Message) {
+    eventually("the event", async || {
+        let batch = topics.read(topic, &[0]).next().await.unwrap().unwrap_or_default();
+        batch.first().inspect(|(_, event)| assert!(event.bytes == expected.value)).is_some()
+    })
+    .await;
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use epochwright_log::Stream;
+use epochwright_log::{LogAddress, Stream, connect};
+use futures::future::select_all;
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tokio::time::{sleep, timeout};
 
 use crate::replicas::Replicas;
@@ -54,19 +56,16 @@ async fn a_replica_that_accepts_no_connection_gives_up_each_election_that_it_win
 #[tokio::test]
 async fn a_deposed_leader_gives_no_old_bounds() {
     let replicas = Replicas::start().await;
-    for _ in 0..3 {
-        let [leader, ..] = replicas.await_health().await;
-        // A client with one address never hears of an election.
-        let address = epochwright_log::LogAddress::Embedded(replicas.addresses[leader].clone());
-        let Ok(loyal) = timeout(Duration::from_secs(5), epochwright_log::connect(&address)).await
-        else {
-            continue;
-        };
-        replicas.signal(leader, nix::sys::signal::SIGSTOP);
-        let offset = append(&replicas, Stream::Control, "a sold seat").await;
-        let bounds = tokio::spawn(async { loyal.unwrap().bounds(Stream::Control).await });
-        sleep(Duration::from_millis(50)).await;
-        replicas.signal(leader, nix::sys::signal::SIGCONT);
-        assert!(!bounds.await.unwrap().is_ok_and(|bounds| bounds.end <= offset));
-    }
+    // A client with one address never hears of an election.
+    let clients = (0..3).map(|number| {
+        let address = LogAddress::Embedded(replicas.addresses[number].clone());
+        Box::pin(async move { (number, connect(&address).await.unwrap()) })
+    });
+    let (leader, loyal) = select_all(clients).await.0;
+    replicas.signal(leader, SIGSTOP);
+    let offset = append(&replicas, Stream::Control, "a sold seat").await;
+    let bounds = tokio::spawn(async move { loyal.bounds(Stream::Control).await });
+    sleep(Duration::from_millis(50)).await;
+    replicas.signal(leader, SIGCONT);
+    assert!(!bounds.await.unwrap().is_ok_and(|bounds| bounds.end <= offset));
 }

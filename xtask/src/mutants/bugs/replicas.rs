@@ -51,7 +51,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a replaced replica is still heard",
-        edits: &[(SEATS, "self.held[number].address == claim.address", "true")],
+        edits: &[(SEATS, "self.held[number] == *claim", "true")],
     },
     Mutant {
         bug: "a replaced replica takes its seat back",

@@ -20,7 +20,9 @@ impl Replica {
             let raft = self.join().await?;
             tokio::try_join!(
                 self.catch_up(),
+                self.keep_seat(),
                 self.follow_votes(raft),
+                self.heed_clients(),
                 self.pace_elections(raft),
                 self.keep_tidy(raft)
             )
@@ -124,7 +126,7 @@ impl Replica {
 
     /// Hands the lead to a follower that is up to date. A new leader does not, so that the lead
     /// cannot go round in circles.
-    pub(super) async fn make_way_for(&self, successor: usize) -> Result<(), LogError> {
+    async fn make_way_for(&self, successor: usize) -> Result<(), LogError> {
         let (raft, since) =
             (self.raft()?, self.leader.borrow().as_ref().ok_or_else(not_leading)?.since);
         if since.elapsed() >= TUNING.replica.min_tenure && self.is_in_sync(successor) {
@@ -138,12 +140,28 @@ impl Replica {
     }
 
     /// For a client that reaches this replica, but not the leader.
-    pub(in crate::embedded) async fn take_over(&self) -> Result<(), LogError> {
-        let leader = self.elected.borrow().filter(|_| self.may_lead()).ok_or_else(not_leading)?.1;
-        self.peers
-            .ask(leader, &PeerRequest::Relieve(self.peers.own))
-            .await
-            .map_err(LogError::unavailable)
+    pub(in crate::embedded) fn take_over(&self) {
+        *self.last_wanted.lock() = Some(Instant::now());
+    }
+
+    pub(super) fn is_wanted(&self) -> bool {
+        let last = *self.last_wanted.lock();
+        self.may_lead() && last.is_some_and(|it| it.elapsed() < TUNING.replica.unreachable_leader)
+    }
+
+    /// Makes way for a follower that clients want. The leader has to ask, since one that clients
+    /// cannot connect to may accept no connection from its followers either.
+    async fn heed_clients(&self) -> anyhow::Result<Infallible> {
+        let mut leader = self.leader.subscribe();
+        loop {
+            sleep(TUNING.replica.unreachable_leader / 2).await;
+            leader.wait_for(Option::is_some).await?;
+            for follower in self.peers.others().into_iter().filter(|&it| self.is_in_sync(it)) {
+                if let Ok(true) = self.peers.ask(follower, &PeerRequest::IsWanted).await {
+                    let _ = self.make_way_for(follower).await;
+                }
+            }
+        }
     }
 
     async fn keep_tidy(&self, raft: &Raft) -> anyhow::Result<Infallible> {

@@ -1,11 +1,12 @@
 //! Takes a replica from its start to a full member, by the rules of the [guard](super::guard).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use openraft::entry::RaftEntry;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{Config, EmptyNode, EntryPayload, Membership, SnapshotPolicy};
@@ -30,6 +31,8 @@ impl Replica {
     pub(super) async fn join(&self) -> anyhow::Result<&Raft> {
         let mut journal = self.archive.journal.clone();
         if self.bar.lock().is_some() {
+            self.await_admission().await;
+            self.peers.update(|seats| seats.renew(self.peers.own))?;
             let admission = self.await_admission().await;
             if admission.is_rebuilding {
                 tracing::warn!("this replica has no data, and copies the log from the others");
@@ -82,6 +85,13 @@ impl Replica {
         Ok(())
     }
 
+    /// Fails once another folder turns out to have held this seat since, so that the guard decides anew.
+    pub(super) async fn keep_seat(&self) -> anyhow::Result<Infallible> {
+        self.peers.outdated.notified().await;
+        self.archive.journal.witness().resign();
+        bail!("another folder has taken part at this address since this one did")
+    }
+
     async fn await_admission(&self) -> Admission {
         let mut reported = Instant::now();
         loop {
@@ -115,14 +125,17 @@ impl Replica {
         let answer = self.peers.ask(peer, &PeerRequest::Standing).await;
         if let Err(Refusal::Replaced(holder)) = &answer
             && self.raft.get().is_none()
-            && self.standing().is_empty()
+            && (self.standing().is_empty()
+                || holder.address == self.peers.seats()[self.peers.own].address)
             && !self.peers.is_at_work(holder).await
         {
             self.peers.update(|seats| seats.succeed(self.peers.own, holder))?;
         }
         let (standing, known): (Standing, [Seat; REPLICAS]) =
             answer.with_context(|| format!("replica {peer}"))?;
-        self.peers.update(|seats| seats.learn(third, &known[third]))?;
+        if !guard::are_different_logs(self.identity(), standing.identity) {
+            self.peers.update(|seats| seats.learn(third, &known[third]))?;
+        }
         Ok(standing)
     }
 }

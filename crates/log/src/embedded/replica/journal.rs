@@ -11,7 +11,7 @@ use std::{fs, io, thread};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
@@ -40,6 +40,7 @@ struct Shared {
     jobs: mpsc::UnboundedSender<Job>,
     /// Bounds the bytes that wait for the disk.
     room: Arc<Semaphore>,
+    witness: Arc<Mutex<Witness>>,
     health: Arc<Health>,
 }
 
@@ -85,10 +86,17 @@ impl Journal {
         }
         let mut witness = Witness::new(folder.root(), folder.identity.nonce);
         let is_whole = witness.confirms((vote, last));
+        let witness = Arc::new(Mutex::new(witness));
         let (jobs, queue) = mpsc::unbounded_channel();
         let promises = (vote, last);
-        let writer =
-            JournalWriter { folder, files, promises, witness, health: health.clone(), fill: 1.0 };
+        let writer = JournalWriter {
+            folder,
+            files,
+            promises,
+            witness: witness.clone(),
+            health: health.clone(),
+            fill: 1.0,
+        };
         thread::Builder::new().name("log-journal".into()).spawn(|| writer.work(queue))?;
         let tail =
             Mutex::new(Tail { vote, purged, last, recent: VecDeque::new(), recent_bytes: 0 });
@@ -101,6 +109,7 @@ impl Journal {
                 synced,
                 jobs,
                 room,
+                witness,
                 health,
             })),
             is_whole,
@@ -111,6 +120,10 @@ impl Journal {
     pub(super) fn newest(&self) -> Promises {
         let tail = self.0.tail.lock();
         (tail.vote, tail.last)
+    }
+
+    pub(super) fn witness(&self) -> MutexGuard<'_, Witness> {
+        self.0.witness.lock()
     }
 
     pub(super) fn unsynced_bytes(&self) -> usize {

@@ -11,6 +11,7 @@ use std::thread;
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use openraft::storage::IOFlushed;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::command::{Command, Entry, LogId, Types, Vote, command_of};
@@ -38,7 +39,7 @@ pub(super) struct JournalWriter {
     pub(super) folder: Arc<Folder>,
     pub(super) files: StreamFiles,
     pub(super) promises: Promises,
-    pub(super) witness: Witness,
+    pub(super) witness: Arc<Mutex<Witness>>,
     pub(super) health: Arc<Health>,
     /// The share of a full segment at which this one ends. It is random, so that the replicas
     /// seldom start a segment at the same time, and the other two hide the pause.
@@ -64,7 +65,7 @@ impl JournalWriter {
                     }
                     Job::Change(change, done) => {
                         self.persist(|writer| writer.change(change))?;
-                        self.witness.note(self.promises);
+                        self.witness.lock().note(self.promises);
                         let _ = done.send(());
                     }
                 }
@@ -89,7 +90,7 @@ impl JournalWriter {
             self.persist(|writer| writer.files.copy_in(keep_from, first, &records))?;
             self.promises.1 = entries.last().map(|entry| entry.log_id);
         }
-        self.witness.note(self.promises);
+        self.witness.lock().note(self.promises);
         Some(())
     }
 
@@ -114,7 +115,7 @@ impl JournalWriter {
                 self.files.skip_to(last.index + 1)?;
                 self.promises.1 = self.promises.1.max(Some(last));
             }
-            Change::BeginWitness => self.witness.begin(self.promises),
+            Change::BeginWitness => self.witness.lock().begin(self.promises),
         }
         Ok(())
     }

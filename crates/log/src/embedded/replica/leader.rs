@@ -25,7 +25,7 @@ use crate::embedded::service::{Appended, Channel, Service};
 use crate::embedded::stale_copy::Starts;
 use crate::embedded::wire::{Bounds, within};
 use crate::tuning::TUNING;
-use crate::{LogError, Offset, Stream};
+use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
 
 pub(super) struct Leader {
     replica: Arc<Replica>,
@@ -115,8 +115,15 @@ impl Leader {
                 let read = archive.store.read_checked(channel, from).await;
                 return read.map_err(|error| self.replica.health.absorb(error));
             }
-            let records =
+            let mut records =
                 archive.journal.records(&places, from).await.map_err(LogError::unavailable)?;
+            // The frames of a single entry may be more than a message holds.
+            let mut bytes = 0;
+            records.retain(|record| {
+                let has_room = bytes < MAX_RECORD_BYTES / 2;
+                bytes += frame::HEADER_BYTES + record.bytes.len();
+                has_room
+            });
             if !records.is_empty() {
                 let frames = frame::encode_all(from, records.iter().map(|record| &record.bytes));
                 return Ok((frames.into(), from + records.len() as u64));

@@ -39,7 +39,7 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::archive::Archive;
 use self::command::{Index, Types};
@@ -71,6 +71,8 @@ pub(super) struct Replica {
     is_rebuilding: AtomicBool,
     elected: watch::Sender<Option<Elected>>,
     leader: watch::Sender<Option<Arc<Leader>>>,
+    /// When a client last asked this replica to take over.
+    last_wanted: Mutex<Option<Instant>>,
     erased_before: AtomicU64,
 }
 
@@ -98,16 +100,18 @@ impl Replica {
         let health = Arc::<Health>::default();
         let (archive, is_whole) = Archive::open(store, health.clone())?;
         let Replication { number, addresses } = replication.clone();
-        let peers = Peers::open(settings.links.clone(), archive.clone(), number, addresses)?;
+        let (peers, knows_seats) =
+            Peers::open(settings.links.clone(), archive.clone(), number, addresses)?;
         Ok(Replica {
             archive,
             peers: Arc::new(peers),
             health,
             raft: OnceLock::new(),
-            bar: Mutex::new((!is_whole).then(Bar::default)),
+            bar: Mutex::new((!(is_whole && knows_seats)).then(Bar::default)),
             is_rebuilding: rebuild::is_under_way(&settings.dir)?.into(),
             elected: watch::Sender::new(None),
             leader: watch::Sender::new(None),
+            last_wanted: Mutex::new(None),
             erased_before: AtomicU64::new(0),
         })
     }

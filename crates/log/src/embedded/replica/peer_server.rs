@@ -38,9 +38,7 @@ impl Replica {
                     outgoing.send(&(self.standing(), self.peers.seats())).await?
                 }
                 PeerRequest::Erased => outgoing.send(&self.erased_before()).await?,
-                PeerRequest::Relieve(successor) => {
-                    outgoing.send(&self.make_way_for(successor).await?).await?
-                }
+                PeerRequest::IsWanted => outgoing.send(&self.is_wanted()).await?,
                 PeerRequest::PreVote(request) | PeerRequest::Vote(request)
                     if !self.may_help(&request) =>
                 {
@@ -89,7 +87,11 @@ impl Replica {
     }
 }
 
-async fn take_appends(raft: &Raft, (incoming, mut outgoing): Connection) -> Result<(), LogError> {
+async fn take_appends(
+    raft: &Raft,
+    (mut incoming, mut outgoing): Connection,
+) -> Result<(), LogError> {
+    incoming.double_limit();
     let requests = stream::unfold(incoming, |mut incoming| async {
         let request: Option<AppendEntriesRequest<Types>> = incoming.receive().await.ok()?;
         Some((request?, incoming))

@@ -7,10 +7,12 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::archive::Archive;
 use super::command::{Types, Vote};
+use super::guard::are_different_logs;
 use super::ledger::Summary;
 use super::seats::{REPLICAS, Seat, Seats};
 use crate::embedded::folder::{self, Identity};
@@ -26,6 +28,8 @@ pub(in crate::embedded) struct Hello {
     from: usize,
     to: usize,
     seat: Seat,
+    /// That of the seat which is called, as far as the caller knows.
+    expected_generation: u64,
     shards: u16,
     pub(super) identity: Option<Identity>,
 }
@@ -40,6 +44,8 @@ pub(super) enum Refusal {
     WrongNumber,
     #[error("it has {0} shards; start this replica with an empty folder and --shards {0}")]
     WrongShards(u16),
+    #[error("its folder is older than the last that took part")]
+    Outdated,
     #[error(transparent)]
     Failed(#[from] LogError),
 }
@@ -50,8 +56,8 @@ pub(super) enum PeerRequest {
     Standing,
     /// Answered with the index before which no entry is on the disk.
     Erased,
-    /// Asks the leader to hand over to this replica. Answered with `()`.
-    Relieve(usize),
+    /// Answered with whether a client has lately asked this follower to take over.
+    IsWanted,
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Heartbeat(AppendEntriesRequest<Types>),
@@ -68,20 +74,28 @@ pub(super) struct Peers {
     archive: Arc<Archive>,
     /// Each token ends the connections with a seat's holder, once it is replaced.
     seats: Mutex<(Seats, [CancellationToken; REPLICAS])>,
+    /// Notified when a peer knows a later holder of this replica's seat, at this replica's address.
+    pub(super) outdated: Notify,
 }
 
 impl Peers {
+    /// Also returns false if the witness knows of later seats than the disk.
     pub(super) fn open(
         links: Links,
         archive: Arc<Archive>,
         own: usize,
         addresses: [String; REPLICAS],
-    ) -> io::Result<Peers> {
+    ) -> io::Result<(Peers, bool)> {
         let file = archive.store.folder.file("seats");
         let seats = folder::load_or_save(&file, Seats::new(addresses.clone()))?;
-        let peers = Peers { own, links, archive, seats: Mutex::new((seats, Default::default())) };
+        if seats.are_reordered(&addresses) {
+            return Err(io::Error::other("--replicas has another order than at the last start"));
+        }
+        let has_kept = archive.journal.witness().note_seats(seats.generations());
+        let seats = Mutex::new((seats, Default::default()));
+        let peers = Peers { own, links, archive, seats, outdated: Notify::new() };
         peers.update(|seats| seats.configure(own, addresses))?;
-        Ok(peers)
+        Ok((peers, has_kept))
     }
 
     pub(super) fn others(&self) -> [usize; 2] {
@@ -92,16 +106,19 @@ impl Peers {
         self.seats.lock().0.held.clone()
     }
 
-    /// Changes the seats durably. That blocks, but happens only when a replica has moved.
+    /// Changes the seats durably, on a full disk too. That blocks, but only when a replica joins.
     pub(super) fn update<T>(&self, change: impl FnOnce(&mut Seats) -> T) -> io::Result<T> {
         let (seats, tokens) = &mut *self.seats.lock();
         let mut changed = seats.clone();
         let outcome = change(&mut changed);
         if changed != *seats {
-            folder::save(&self.archive.store.folder.file("seats"), &changed)?;
+            folder::overwrite(&self.archive.store.folder.file("seats"), &changed)?;
+            self.archive.journal.witness().note_seats(changed.generations());
             for (replica, (old, new)) in seats.held.iter().zip(&changed.held).enumerate() {
                 if old.address != new.address {
                     tracing::info!(replica, address = new.address, "a replica has a new address");
+                }
+                if old != new {
                     std::mem::take(&mut tokens[replica]).cancel();
                 }
             }
@@ -119,11 +136,18 @@ impl Peers {
         if hello.shards != shards {
             return Err(Refusal::WrongShards(shards));
         }
+        if are_different_logs(self.archive.ledger.lock().head.identity, hello.identity) {
+            // It gets no seat, and only the answers that show it its mistake.
+            return Ok(CancellationToken::new());
+        }
         self.update(|seats| seats.learn(hello.from, &hello.seat)).map_err(LogError::unavailable)?;
         let (seats, tokens) = &*self.seats.lock();
         match &seats.held[hello.from] {
-            holder if holder.address == hello.seat.address => Ok(tokens[hello.from].clone()),
-            holder => Err(Refusal::Replaced(holder.clone())),
+            holder if *holder != hello.seat => Err(Refusal::Replaced(holder.clone())),
+            _ if seats.held[self.own].generation < hello.expected_generation => {
+                Err(Refusal::Outdated)
+            }
+            _ => Ok(tokens[hello.from].clone()),
         }
     }
 
@@ -136,19 +160,23 @@ impl Peers {
     }
 
     pub(super) async fn dial(&self, to: usize) -> Result<Connection, Refusal> {
-        let (address, seat, token) = {
+        let (Seat { address, generation: expected_generation }, seat, token) = {
             let (seats, tokens) = &*self.seats.lock();
-            (seats.held[to].address.clone(), seats.held[self.own].clone(), tokens[to].clone())
+            (seats.held[to].clone(), seats.held[self.own].clone(), tokens[to].clone())
         };
         let identity = self.archive.ledger.lock().head.identity;
         let shards = self.archive.store.folder.identity.shards;
-        let hello = Request::Peer(Hello { from: self.own, to, seat, shards, identity });
+        let (from, own_address) = (self.own, seat.address.clone());
+        let hello = Request::Peer(Hello { from, to, seat, expected_generation, shards, identity });
         let open = async {
             let mut connection =
                 wire::open(&self.links, &address, token, &hello, &Default::default()).await?;
             Ok((connection.0.receive::<Option<Refusal>>().await?, connection))
         };
         let (refusal, connection) = within(TUNING.embedded.heartbeat, open).await?;
+        if matches!(&refusal, Some(Refusal::Replaced(holder)) if holder.address == own_address) {
+            self.outdated.notify_waiters();
+        }
         refusal.map_or(Ok(connection), Err)
     }
 

@@ -1,7 +1,7 @@
 //! Evidence, from outside the disk, that a replica has forgotten nothing.
 //!
 //! A disk that went back in time looks like one that only crashed. So before a replica acknowledges a
-//! vote or an entry, it notes it in the machine's memory. A disk that is as new as that note needs
+//! vote, an entry or a seat, it notes it in the machine's memory. A disk as new as that note needs
 //! no [guard](super::guard), and two such replicas go on while the third is away. After a reboot, in
 //! a copied folder, or without `/dev/shm`, there is no note, and the replica asks both peers.
 
@@ -17,6 +17,9 @@ pub(super) struct Witness {
     /// Tells this folder from others that have had its path.
     nonce: u64,
     file: Option<File>,
+    promises: Promises,
+    /// The sum of the seats' generations.
+    generations: u64,
 }
 
 /// Where the note of the replica in `folder` is kept.
@@ -28,15 +31,22 @@ pub fn witness_path(folder: &Path) -> PathBuf {
 
 impl Witness {
     pub(super) fn new(folder: &Path, nonce: u64) -> Witness {
-        Witness { path: witness_path(folder), nonce, file: None }
+        Witness {
+            path: witness_path(folder),
+            nonce,
+            file: None,
+            promises: (None, None),
+            generations: 0,
+        }
     }
 
     /// Whether a disk with these promises has all that it ever made. Only then do the notes go on.
     pub(super) fn confirms(&mut self, disk: Promises) -> bool {
         let note = fs::read(&self.path).ok().and_then(|note| frame::decode(&mut note.into()));
         let note = note.filter(|note| note.offset == self.nonce);
-        let noted = note.and_then(|note| postcard::from_bytes::<Promises>(&note.bytes).ok());
-        let is_whole = noted.is_some_and(|noted| has_kept(disk, noted));
+        let noted = note.and_then(|note| postcard::from_bytes::<(Promises, u64)>(&note.bytes).ok());
+        let is_whole = noted.is_some_and(|(noted, _)| has_kept(disk, noted));
+        self.generations = noted.map_or(0, |(_, generations)| generations);
         if is_whole {
             self.begin(disk)
         } else {
@@ -52,17 +62,30 @@ impl Witness {
         self.note(promises);
     }
 
+    /// Returns false, and takes no more notes, if the disk has forgotten who holds a seat.
+    pub(super) fn note_seats(&mut self, generations: u64) -> bool {
+        let has_kept = generations >= std::mem::replace(&mut self.generations, generations);
+        if has_kept {
+            self.note(self.promises)
+        } else {
+            self.resign()
+        }
+        has_kept
+    }
+
     pub(super) fn note(&mut self, promises: Promises) {
+        self.promises = promises;
         let Some(file) = &self.file else { return };
         let mut note = Vec::new();
-        let promises = postcard::to_stdvec(&promises).expect("they are only numbers");
-        frame::encode(self.nonce, &promises, &mut note);
+        let noted =
+            postcard::to_stdvec(&(promises, self.generations)).expect("they are only numbers");
+        frame::encode(self.nonce, &noted, &mut note);
         if file.write_all_at(&note, 0).is_err() {
             self.resign();
         }
     }
 
-    fn resign(&mut self) {
+    pub(super) fn resign(&mut self) {
         self.file = None;
         fs::remove_file(&self.path).ok();
     }

@@ -31,7 +31,8 @@ pub(super) enum Message {
 pub(super) struct Process {
     pub(super) number: usize,
     pub(super) disk: Disk,
-    pub(super) witness: Option<Promises>,
+    pub(super) witness: Option<(Promises, u64)>,
+    has_renewed: bool,
     has_joined: bool,
     bar: Option<Bar>,
     answers: [Option<Standing>; REPLICAS],
@@ -63,15 +64,22 @@ impl Disk {
 }
 
 impl Process {
-    pub(super) fn start(number: usize, mut disk: Disk, witness: Option<Promises>) -> Process {
+    pub(super) fn start(
+        number: usize,
+        mut disk: Disk,
+        witness: Option<(Promises, u64)>,
+    ) -> Process {
         disk.journal.truncate(disk.synced);
-        let witness = witness.filter(|&noted| guard::has_kept(disk.promises(), noted));
+        let witness = witness.filter(|&(noted, generations)| {
+            guard::has_kept(disk.promises(), noted) && disk.seats.generations() >= generations
+        });
         let (has_joined, bar) = (witness.is_some(), witness.is_none().then(Bar::default));
         let (answers, first_round, round, is_candidate, matched) = Default::default();
         Process {
             number,
             disk,
             witness,
+            has_renewed: false,
             has_joined,
             bar,
             answers,
@@ -139,7 +147,7 @@ impl Process {
     pub(super) fn settle(&mut self) {
         if self.has_joined && self.bar.is_none_or(|bar| bar.is_met_by(self.disk.last())) {
             (self.bar, self.disk.is_rebuilding) = (None, false);
-            self.witness = Some(self.disk.promises());
+            self.witness = Some((self.disk.promises(), self.disk.seats.generations()));
         }
     }
 
@@ -149,7 +157,17 @@ impl Process {
                 return Some(Message::Standing(self.disk.standing(), self.disk.seats.held.clone()));
             }
             Message::Standing(standing, seats) => self.compare(from, standing, &seats),
-            Message::Replaced(holder) if !self.has_joined && self.disk.standing().is_empty() => {
+            Message::Replaced(holder)
+                if self.has_joined && holder.address == self.seat().address =>
+            {
+                let round = self.round + 1;
+                *self = Process { round, ..Process::start(self.number, self.disk.clone(), None) };
+            }
+            Message::Replaced(holder)
+                if !self.has_joined
+                    && (self.disk.standing().is_empty()
+                        || holder.address == self.seat().address) =>
+            {
                 self.disk.seats.succeed(self.number, &holder);
                 self.next_round(None);
             }
@@ -213,6 +231,9 @@ impl Process {
         let Ok(admission) = guard::admit(self.disk.standing(), first, [one, other]) else { return };
         if self.has_joined {
             self.bar.iter_mut().for_each(|bar| bar.lower_to(admission.bar));
+        } else if !std::mem::replace(&mut self.has_renewed, true) {
+            self.disk.seats.renew(self.number);
+            self.next_round(None);
         } else {
             (self.has_joined, self.bar) = (true, Some(admission.bar));
             (self.disk.vote, self.disk.is_rebuilding) = (admission.vote, admission.is_rebuilding);
