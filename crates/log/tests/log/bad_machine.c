@@ -104,12 +104,19 @@ int fdatasync(int file) {
     return syscall(SYS_fdatasync, file);
 }
 
+// A witness is in memory. It can be lost, but cannot go back to an earlier note.
+static int is_witness(int file) {
+    char link[32], path[64] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "shm/epochwright-log-");
+}
+
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     int writes = open_fault("writes", O_WRONLY | O_APPEND);
     if (writes >= 0) dprintf(writes, "%ld %zu\n", (long)offset, length), close(writes);
     if (has("full")) return errno = ENOSPC, -1;
     struct stat status;
-    if (has("write-cache") && !fstat(file, &status) && status.st_size) {
+    if (has("write-cache") && !is_witness(file) && !fstat(file, &status) && status.st_size) {
         return hold(file, bytes, length, offset), length;
     }
     return syscall(SYS_pwrite64, file, bytes, length, offset);
