@@ -50,7 +50,7 @@ It runs our rules under a small Raft of its own, so it says nothing about the li
 At first it missed three of ten planted bugs. It found them once links were cut in pairs, and once a disk could go back right after granting a vote.
 
 The test runs 10,000 seeds. In a longer search, seed 173,372 left the log stuck, after two replacements whose predecessors kept running and an old copy of the third disk.
-The likely cause is that the witness covers votes and entries, but not seats, so a disk can forget a replacement unnoticed if nothing else has changed since.
+The witness covered votes and entries, but not seats, so a disk could forget a replacement unnoticed. [An independent check](replicated-log-check.md) closed that hole, and others.
 
 ## Speed
 
