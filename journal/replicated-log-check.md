@@ -34,6 +34,7 @@ A first version replaced that file, and one full disk would then have kept all t
 - 300 rounds of an empty or old disk, with random faults on both other replicas, snapshots every second, and a power cut in half of the rounds (`ROUNDS=50`, `SEED` 0 to 5).
 - A replica with another cluster's certificates, or with none, received nothing, and logged the failed handshake.
 - Lone logs written by 3d6868b and cd38d0cb, whose first starts were killed at every third sync, and a Kafka folder of cd38d0cb. Each repeated 100 of 100 stored replies.
+- After the fixes, `chaos --replicated` kept every promise through 12 faults of eight kinds, at 2,000 calls a second in a debug build on a busy machine. With seed 3603, `cut-log-inbound` had stalled for 30 s, and now paused for at most 2.3 s.
 
 ## A false alarm
 
