@@ -19,7 +19,8 @@ pub fn main<S: crate::Subcommands>(application: Application) -> ExitCode {
 /// Takes the entity types, as `main!(Wallet, Seat)`, or an [`Application`] made elsewhere, as
 /// `main!(application = shop::application())`. It also sets the global allocator.
 ///
-/// `main!(application = shop::application(), subcommands = Tools)` adds your own [`Subcommands`].
+/// `main!(application = shop::application(), subcommands = Tools)` adds your own
+/// [`Subcommands`](crate::Subcommands).
 #[macro_export]
 macro_rules! main {
     (application = $application:expr) => {

@@ -11,7 +11,7 @@ pub struct Proof {
     pub round_trips: bool,
     /// No part is unknown. An unknown one might hold a cell, so that even a reader could change it.
     pub is_fully_declared: bool,
-    /// Every value that can be written arrives as it was, in JSON and [by position](crate::packed) alike,
+    /// Every value that can be written arrives as it was, in JSON and by position alike,
     /// unless it has a special number. So a call need not read it back.
     pub passes: bool,
     /// Some part is a float or an [`Integer`](crate::Integer), and so may be infinite or huge.
