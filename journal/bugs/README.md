@@ -169,6 +169,8 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [H52](H52.md) | A call that sent SIGINT to its own process was never set aside | fixed |
 | [H53](H53.md) | A loop over a Python field was set aside if its calls came back | fixed |
 | [H54](H54.md) | A slow call was shed for a healthy checkpoint, each time that it came | fixed |
+| [H55](H55.md) | A store that was flaky for everyone got most workers evicted | fixed |
+| [H56](H56.md) | A worker that checked a large map for an upgrade was evicted as stuck | fixed |
 
 ## Other broken promises
 
@@ -194,6 +196,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B18](B18.md) | A signal to the process group of `up` leaves no last checkpoint | fixed |
 | [B19](B19.md) | `--dir` of a crashed cluster led to another cluster | fixed |
 | [B20](B20.md) | A timer was late while the log did not take its events | open |
+| [B21](B21.md) | A deep value blocked `export` and every upgrade | fixed |
 | [B22](B22.md) | Python as teams run it | fixed |
 
 ## Suspicions that had not been confirmed
