@@ -61,7 +61,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_may_free: 4,
         max_deferred_bytes: 8 << 20,
         max_slow_requests: 4096,
-        seen_requests: 1 << 21,
+        seen_requests: 1 << 22,
         seen_epochs: 8,
         checked_epochs: 10_000,
         reach_for_hints: 16,
@@ -260,7 +260,8 @@ pub(crate) struct Commit {
     pub(crate) max_deferred_bytes: usize,
     /// How many requests a worker remembers as slow. It bounds the memory of that set.
     pub(crate) max_slow_requests: usize,
-    /// About how many of its latest calls a worker knows again, at two bytes each.
+    /// About how many of its latest calls a worker knows again, at two bytes each. Half of them are
+    /// those of its standbys.
     pub(crate) seen_requests: usize,
     /// For how many epochs it can forget them again. Few epochs wait for their cuts at once.
     pub(crate) seen_epochs: usize,

@@ -736,6 +736,31 @@ fn a_repeat_is_not_run_by_a_new_owner() {
     assert!(!repeat_runs_after_a_move(9_999));
 }
 
+#[test]
+fn a_promoted_standby_knows_a_repeat_without_an_extra_step() {
+    let call = |id: &str, function| Some(batch([(id.into(), "root", function, "0".into())]));
+    let mut cluster = Cluster::new(1);
+    cluster.epoch(call("id", "once"));
+    let writes = cluster.engines.engines[0].take_writes();
+    let mut heirs = Lockstep { epoch: cluster.engines.epoch, ..engines(1) };
+    let usual_steps = cluster.epoch(call("new", "front"))[0].stats.steps;
+
+    let heir = &mut heirs.engines[0];
+    heir.set_savepoint(0, 0);
+    let (standbys, _) = heir.step_down(0, 0);
+    heirs.forget_calls();
+    for mut standby in standbys {
+        let parts = writes.by_partition().filter(|(id, _)| *id == standby.id());
+        let parts = Vec::from_iter(parts.map(|(_, part)| part));
+        heirs.engines[0].redo_standby(&mut standby, &parts);
+        heirs.engines[0].promote(standby, 0, heirs.epoch);
+    }
+    cluster.engines = heirs;
+    assert_eq!(cluster.epoch(call("new", "front"))[0].stats.steps, usual_steps);
+    assert_eq!(answers(&cluster.epoch(call("id", "once")))[&0], "0");
+    assert!(!HAS_RUN_TWICE.get());
+}
+
 /// A known issue: see journal/bugs/H23.md.
 #[test]
 #[should_panic = "it ran"]

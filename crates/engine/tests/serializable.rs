@@ -445,3 +445,36 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     }
     assert!(absent > 100, "only {absent} large values were absent");
 }
+
+#[test]
+fn a_rewind_leaves_the_state_and_the_next_checkpoint_that_stopping_there_would() {
+    const BASE: Epoch = 1;
+    for seed in (3200..3260).chain(DELETING + 900..DELETING + 930).chain(MAPS + 1000..MAPS + 1030) {
+        let history = record(seed, 3, false);
+        let accepted = BASE + seed % history.epochs.len() as Epoch;
+        let [mut stopped, mut rewound] = [(); 2].map(|()| cluster(&history.application, 3, seed));
+        let [mut expected, mut stored] = [Store::new(), Store::new()];
+        for (epoch, (input, _)) in (1..).zip(&history.epochs) {
+            rewound.run(input);
+            if epoch <= accepted {
+                stopped.run(input);
+            }
+            if epoch == BASE {
+                expected.checkpoint(&mut stopped, BASE);
+                stored.checkpoint(&mut rewound, BASE);
+            } else if (epoch + seed / 7).is_multiple_of(3) {
+                // It is never announced.
+                Store::new().checkpoint(&mut rewound, epoch);
+            }
+            rewound.engines.iter_mut().for_each(|it| it.set_savepoint(epoch, accepted.min(epoch)));
+        }
+        for engine in &mut rewound.engines {
+            let (standbys, epoch) = engine.step_down(BASE, accepted);
+            standbys.into_iter().for_each(|standby| engine.promote(standby, BASE, epoch));
+        }
+        assert_eq!(rewound.fingerprint(), stopped.fingerprint(), "seed {seed}");
+        expected.checkpoint(&mut stopped, accepted + 1);
+        stored.checkpoint(&mut rewound, accepted + 1);
+        assert!(stored == expected, "seed {seed}: the checkpoints differ");
+    }
+}

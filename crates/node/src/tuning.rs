@@ -11,7 +11,6 @@ pub(crate) struct Tuning {
     pub(crate) guard: GuardTuning,
     pub(crate) interrupts: InterruptsTuning,
     pub(crate) store: StoreTuning,
-    pub(crate) shared_reads: SharedReadsTuning,
     pub(crate) pacing: PacingTuning,
     pub(crate) remote: RemoteTuning,
     pub(crate) backup: BackupTuning,
@@ -68,6 +67,8 @@ pub(crate) struct NetworkTuning {
     /// The buffer for links to peers and for relayed replies. Most frames fit, and need one system
     /// call.
     pub(crate) buffer_bytes: usize,
+    /// The buffer at each end of a feed. It holds a usual message, which then takes one system call.
+    pub(crate) feed_buffer_bytes: usize,
     /// The buffer for a gateway's connections. It holds several batches of reads, or many small
     /// frames of replies.
     pub(crate) gateway_buffer_bytes: usize,
@@ -212,9 +213,6 @@ pub(crate) struct StoreTuning {
     /// One part can be read while another is merged. More would only divide the same memory
     /// further.
     pub(crate) parallel_load_parts: usize,
-    /// A preload's rate grows by its initial rate in this time, so that state of any size is loaded
-    /// in time.
-    pub(crate) preload_ramp: Duration,
     /// Limits the warnings while the store is unavailable.
     pub(crate) warning_interval: Duration,
     /// Cold replies are looked up in batches of this many, because IDs in a batch share reads.
@@ -237,29 +235,6 @@ pub(crate) struct StoreTuning {
     pub(crate) max_clean_gap: Duration,
     /// A worker that has not seen worker 0's first snapshot for this long suspects another store.
     pub(crate) first_worker_wait: Duration,
-}
-
-/// Reads of the store that one worker makes for others during a load.
-pub(crate) struct SharedReadsTuning {
-    /// A worker that has not answered within this time is not asked again in that load.
-    pub(crate) answer_timeout: Duration,
-    /// Bounds a connection, because the other worker may vanish without closing it.
-    pub(crate) connection_lifetime: Duration,
-    /// How long a span is cached. The other workers load at the same time, and ask for it soon.
-    pub(crate) span_lifetime: Duration,
-    /// Larger spans are refused. They are limited by bytes, not by requests, so sharing them gains
-    /// nothing.
-    pub(crate) max_span_bytes: u64,
-    /// Bounds the memory of cached spans.
-    pub(crate) max_cached_bytes: usize,
-    /// Bounds the unanswered requests of one connection.
-    pub(crate) max_open_requests: usize,
-    /// Workers take turns to update their mirrors within this time after a checkpoint, so that the
-    /// bytes do not delay a step. A failure takes longer than this to be found.
-    pub(crate) mirror_spread: Duration,
-    /// Mirrors take at most this fraction of the memory for loads. With more small segments than that,
-    /// a load is limited by decoding them.
-    pub(crate) mirror_divisor: usize,
 }
 
 /// Spreading checkpoints and compaction over time. Rates are in bytes per second.
@@ -448,6 +423,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         link_timeout: Duration::from_secs(3),
         keepalive_interval: Duration::from_secs(1),
         buffer_bytes: 256 << 10,
+        feed_buffer_bytes: 64 << 10,
         gateway_buffer_bytes: 64 << 10,
         reply_queue_bytes: 256 << 20,
         reply_timeout: Duration::from_secs(3),
@@ -507,7 +483,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_thread_lifetime: Duration::from_millis(100),
         load_part_partitions: 64,
         parallel_load_parts: 2,
-        preload_ramp: Duration::from_secs(15),
         warning_interval: Duration::from_secs(5),
         lookup_batch: 512,
         parallel_lookup_batches: 4,
@@ -518,16 +493,6 @@ pub(crate) const TUNING: Tuning = Tuning {
         scrub_round_gap: [Duration::from_secs(5), Duration::from_secs(120)],
         max_clean_gap: Duration::from_secs(5),
         first_worker_wait: Duration::from_secs(1),
-    },
-    shared_reads: SharedReadsTuning {
-        answer_timeout: Duration::from_millis(500),
-        connection_lifetime: Duration::from_secs(30),
-        span_lifetime: Duration::from_secs(1),
-        max_span_bytes: 4 << 20,
-        max_cached_bytes: 64 << 20,
-        max_open_requests: 256,
-        mirror_spread: Duration::from_millis(50),
-        mirror_divisor: 4,
     },
     pacing: PacingTuning {
         checkpoint_rate: 100e6,

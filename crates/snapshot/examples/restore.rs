@@ -234,6 +234,7 @@ async fn main() -> Result<()> {
         snapshots: Snapshots::new(store.clone(), Arc::new(TokioSpawner), tuning),
         store,
         view: View {
+            standbys: Vec::new(),
             number: 1,
             members: vec![],
             placement: Placement::even(args.partitions, 1),

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{PartitionId, SchemaCheck, Unreadable};
+use epochwright_engine::{Changes, PartitionId, SchemaCheck, Unreadable};
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -31,16 +31,23 @@ impl Snapshots {
         self.check_stacks(stacks.map(|(_, stack)| stack).collect(), check).await
     }
 
-    /// Checks what consecutive announced `checkpoints` have changed in `partitions`.
-    pub async fn check_changes(
-        &self,
-        checkpoints: &[Checkpoint],
-        partitions: &[PartitionId],
-        check: &Check,
-    ) -> Result<(), Error> {
-        let is_wanted = |kind| SchemaCheck::KINDS.contains(&kind);
-        let stacks = self.changed_stacks(checkpoints, partitions, is_wanted).await?;
-        self.check_stacks(stacks.values().map(Vec::as_slice).collect(), check).await
+    /// Checks what a partition's next checkpoint would store. It does not use the store.
+    pub async fn check_changes(&self, changes: Changes, check: &Check) -> Result<(), Unreadable> {
+        let (check, spawner) = (Arc::clone(check), Arc::clone(&self.spawner));
+        let checking = move || {
+            let mut checked = Ok(());
+            for (_, some) in changes.by_kind().filter(|(kind, _)| SchemaCheck::KINDS.contains(kind))
+            {
+                some.for_each_sorted(|key, value| {
+                    if let (Ok(()), Some(value)) = (&checked, value) {
+                        checked = check(key, value);
+                        spawner.advanced();
+                    }
+                });
+            }
+            checked
+        };
+        self.spawner.run(checking).await
     }
 
     pub(crate) async fn check_stacks(

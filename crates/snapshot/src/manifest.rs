@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{PartitionId, WorkerIndex};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,7 +17,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::block::{Framing, NO_OFFSET};
 use crate::name::{JobNumber, ObjectName};
-use crate::parity::Layout;
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
 
@@ -67,14 +65,6 @@ impl Contents {
     pub(crate) fn of(segments: &[u8]) -> Self {
         Self { bytes: segments.len() as u64, checksum: xxh3_64(segments) }
     }
-}
-
-/// The end of a checkpoint's object.
-pub(crate) struct Tail {
-    /// The last bytes of the segments.
-    pub segments: Bytes,
-    /// With the footer.
-    pub manifest: Bytes,
 }
 
 pub(crate) fn incarnation(view: &View, worker: WorkerIndex) -> Option<u64> {
@@ -170,23 +160,20 @@ impl Snapshots {
         checkpoint: &Checkpoint,
         workers: BTreeSet<WorkerIndex>,
     ) -> Result<BTreeMap<WorkerIndex, Manifest>, Error> {
-        let read =
-            |worker| async move { Ok((worker, self.manifest(checkpoint, worker, 0).await?.0)) };
+        let read = |worker| async move { Ok((worker, self.manifest(checkpoint, worker).await?)) };
         stream::iter(workers).map(read).buffered(self.tuning.parallel_requests).try_collect().await
     }
 
-    /// Reads at least `min_bytes` from the end of the worker's object, and also returns those.
-    pub(crate) async fn manifest(
+    async fn manifest(
         &self,
         checkpoint: &Checkpoint,
         worker: WorkerIndex,
-        min_bytes: u64,
-    ) -> Result<(Manifest, Tail), Error> {
+    ) -> Result<Manifest, Error> {
         let name = ObjectName::of(checkpoint, worker);
         let owned: Vec<_> = checkpoint.view.placement.owned_by(worker).collect();
         let guess = (owned.len() as u64 + 4) * self.tuning.manifest_bytes_per_partition;
 
-        let mut tail = self.store.get(&name.to_string(), Part::Last(guess.max(min_bytes))).await?;
+        let mut tail = self.store.get(&name.to_string(), Part::Last(guess)).await?;
         if let Ok(needed) = length_with_footer(name, &tail)
             && tail.len() < needed
         {
@@ -199,7 +186,7 @@ impl Snapshots {
             tail = self.read_repaired(&parity, parity.layout.segment_bytes..u64::MAX).await?.into();
             decoded = decode(name, &tail);
         }
-        let (manifest, start) = decoded?;
+        let (manifest, _) = decoded?;
         if manifest.incarnation != incarnation(&checkpoint.view, worker) {
             return Err(Error::corrupt(name, "a copy of this cluster wrote it, with another log"));
         }
@@ -216,11 +203,7 @@ impl Snapshots {
         if !manifest.segments().all(is_placed) {
             return Err(Error::corrupt(name, "it names a segment outside its objects"));
         }
-        let mut segments = tail.split_to(start);
-        let segment_bytes =
-            manifest.objects.get(&name).map_or(0, |it| it.bytes.min(MAX_OBJECT_BYTES));
-        Layout { segment_bytes, manifest_bytes: tail.len() as u64 }.strip(&mut segments);
-        Ok((manifest, Tail { segments, manifest: tail }))
+        Ok(manifest)
     }
 }
 

@@ -77,13 +77,6 @@ impl Layout {
     fn parity_bytes(self) -> usize {
         self.recovery_offset(self.stripes()) + self.table_bytes() + MARK.len()
     }
-
-    /// Removes the parity, if there is any, from the end of the bytes that precede a manifest.
-    pub(crate) fn strip(self, bytes: &mut Bytes) {
-        if bytes.ends_with(MARK) {
-            bytes.truncate(bytes.len().saturating_sub(self.parity_bytes()));
-        }
-    }
 }
 
 /// Turns the data of the object `name` into what is stored.

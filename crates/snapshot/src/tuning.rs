@@ -49,9 +49,6 @@ pub struct Tuning {
     /// A backup or a restore begins no further object while it holds this many slices in memory. It is
     /// enough to keep all its parallel requests busy with merged objects.
     pub copied_slices: u64,
-    /// A mirror makes at most this many requests for segments after each checkpoint. It usually needs
-    /// one or none. After a view change it needs dozens, and must not crowd the store.
-    pub mirror_requests: usize,
     /// Whether objects get parity. It adds 4% and at least 5 KiB, which would dwarf tiny objects.
     pub writes_parity: bool,
 }
@@ -80,7 +77,6 @@ impl Tuning {
         pinned_percent: 25,
         usual_checkpoint_gap: Duration::from_millis(500),
         copied_slices: 16,
-        mirror_requests: 4,
         writes_parity: true,
     };
 

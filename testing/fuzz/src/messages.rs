@@ -4,9 +4,10 @@
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{PeerFrame, PeerMessage};
-use epochwright_cluster::{ControlLog, ControlRecord, Handshake, Heartbeat, Preview, WorkerStats};
+use epochwright_cluster::{
+    ControlLog, ControlRecord, Handshake, Heartbeat, Preview, Subscription, WorkerStats,
+};
 use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
-use epochwright_snapshot::SharedRead;
 use xxhash_rust::xxh3::xxh3_64;
 
 const WIRE_KINDS: u8 = 8;
@@ -26,9 +27,9 @@ pub(crate) fn wire(input: &[u8]) -> bool {
         }),
         5 => is_stable(bytes, |bytes| Ok(PeerMessage::decode(bytes)?.encode())),
         6 => is_stable(bytes, |frame| {
-            let read = SharedRead::decode(frame)?;
-            read.cut(&Bytes::from_static(b"a span"));
-            Ok(read.encode())
+            let subscription = Subscription::decode(frame)?;
+            drop(subscription.clone().receive(&Bytes::copy_from_slice(frame)));
+            Ok(subscription.encode())
         }),
         _ => is_stable(bytes, |bytes| {
             Reply::read_all(bytes).try_fold(Vec::new(), |mut again, reply| {

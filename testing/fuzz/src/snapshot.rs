@@ -36,7 +36,13 @@ impl Sink for Rows {
 }
 
 fn view(number: u64) -> View {
-    View { number, members: Vec::new(), placement: Placement::even(1, 1), secret: Secret::PUBLIC }
+    View {
+        number,
+        members: Vec::new(),
+        placement: Placement::even(1, 1),
+        secret: Secret::PUBLIC,
+        standbys: Vec::new(),
+    }
 }
 
 fn open() -> (Arc<MemoryStore>, Snapshots) {

@@ -12,15 +12,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_cluster::worker::{PeerFrame, PeerMessage};
 use epochwright_cluster::{
-    ControlRecord, Handshake, Heartbeat, HeartbeatAnswer, Preview, ReadBatch, TimingFrame,
-    WorkerStats,
+    ControlRecord, Handshake, Heartbeat, HeartbeatAnswer, Preview, ReadBatch, Subscription,
+    TimingFrame, WorkerStats,
 };
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Engine, GatewayId, Input, Lockstep, Placement,
     Reply, Request, Stamp, Unmonitored,
 };
 use epochwright_link::PROTOCOL;
-use epochwright_snapshot::SharedRead;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -33,7 +32,7 @@ const DECODERS: [(&str, Recode); 12] = [
     ("worker statistics", |bytes| Some(WorkerStats::decode(bytes).ok()?.encode())),
     ("preview", |bytes| Some(Preview::decode(bytes).ok()?.encode())),
     ("peer message", |bytes| Some(PeerMessage::decode(bytes).ok()?.encode())),
-    ("shared read", |bytes| Some(SharedRead::decode(bytes).ok()?.encode())),
+    ("subscription", |bytes| Some(Subscription::decode(bytes).ok()?.encode())),
     ("embedded log", epochwright_log::embedded::recode_request),
     ("timing", |bytes| Some(TimingFrame::decode(&[&[0xff; 10], bytes].concat())?.ok()?.encode())),
     ("peer frame", |bytes| {

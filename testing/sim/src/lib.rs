@@ -41,6 +41,7 @@ mod scheduler;
 #[cfg(test)]
 mod slow_load;
 mod stalls;
+mod standbys;
 mod store;
 mod time;
 mod timers;
@@ -72,12 +73,14 @@ pub use crate::pieces::pieces;
 pub use crate::poison::poison;
 pub use crate::restores::restores;
 pub use crate::stalls::stalls;
+pub use crate::standbys::standbys;
 pub use crate::time::full_stops;
 pub use crate::timers::timers;
 pub use crate::upgrade::handovers;
-pub use crate::worker::shared_reads;
 use crate::world::World;
 
+/// In seeds with this bit, workers have the memory for standbys, and some faults aim at those.
+pub const ROOMY_SEEDS: u64 = 1 << 31;
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
 pub const COUNTING_SEEDS: u64 = 1 << 32;
 /// From this seed on, applications use sorted maps. Those that have timers or are purged then have
@@ -109,6 +112,11 @@ pub fn run(seed: u64, trace: bool) -> Run {
 
 /// Runs one seed of a sequence that takes every kind of run and of application in turn.
 pub fn mixed(seed: u64, trace: bool) -> Run {
+    mixed_from(0, seed, trace)
+}
+
+/// The same, with each kind's seeds counted from `offset`.
+fn mixed_from(offset: u64, seed: u64, trace: bool) -> Run {
     const KINDS: [(&str, Kind, u64); 15] = [
         ("", run, 0),
         ("", run, COUNTING_SEEDS),
@@ -124,10 +132,10 @@ pub fn mixed(seed: u64, trace: bool) -> Run {
         (" --restores", restores, 0),
         (" --handovers", handovers, 0),
         (" --poison", poison, 0),
-        (" --shared-reads", shared_reads, 0),
+        ("", run, ROOMY_SEEDS),
     ];
     let (flag, kind, first) = KINDS[(seed % KINDS.len() as u64) as usize];
-    let seed = first + seed / KINDS.len() as u64;
+    let seed = (first | offset) + seed / KINDS.len() as u64;
     let run = kind(seed, trace);
     Run { failure: run.failure.map(|failure| format!("{failure} (trace {seed}{flag})")), ..run }
 }

@@ -73,9 +73,9 @@ struct Kind {
     /// Hand the cluster over to workers of other versions
     #[arg(long)]
     handovers: bool,
-    /// Let loads share their reads of the store, with readers that fail or lie
+    /// As `--mixed`, but with the memory for standbys, and with faults that aim at them
     #[arg(long)]
-    shared_reads: bool,
+    standbys: bool,
     /// Let one worker hold up the others for good, while its probes pass. `--mixed` leaves this out
     #[arg(long)]
     stalls: bool,
@@ -110,7 +110,7 @@ impl Kind {
             Self { timers: true, .. } => epochwright_sim::timers,
             Self { restores: true, .. } => epochwright_sim::restores,
             Self { handovers: true, .. } => epochwright_sim::handovers,
-            Self { shared_reads: true, .. } => epochwright_sim::shared_reads,
+            Self { standbys: true, .. } => epochwright_sim::standbys,
             Self { stalls: true, .. } => epochwright_sim::stalls,
             Self { flaky: true, .. } => epochwright_sim::flaky,
             Self { erasures: true, .. } => epochwright_sim::erasures,

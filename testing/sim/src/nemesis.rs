@@ -53,6 +53,8 @@ enum Fault {
     ArbitraryView,
     /// An intent with no reason, which shuffles the partitions and may be called ready too soon.
     Shuffle,
+    /// One of the faults that aim at [standbys](mod@crate::standbys).
+    AtStandbys,
 }
 
 use Fault::*;
@@ -69,6 +71,9 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
     // Each run uses only some kinds of fault, so that each kind occurs repeatedly.
     let mut kinds = Vec::from_iter(FAULTS.into_iter().filter(|_| world.one_in(3)));
     kinds.push(FAULTS[world.below(FAULTS.len())]);
+    if world.config.has_room {
+        kinds.extend(vec![AtStandbys; kinds.len().div_ceil(2)]);
+    }
     if world.releases.has_handovers {
         kinds.extend(vec![Handover; kinds.len()]);
     }
@@ -90,7 +95,7 @@ pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
 }
 
 /// Chance alone would seldom hit the moments after a new view.
-async fn await_recovery(world: &World) {
+pub(crate) async fn await_recovery(world: &World) {
     let view = || world.log.borrow().control.view_number();
     let (before, limit) = (view(), world.scheduler.now() + Duration::from_secs(1));
     while view() == before && world.scheduler.now() < limit {
@@ -180,6 +185,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Upgrade, _) => crate::upgrade::upgrade(world).await,
         (Handover, _) => crate::upgrade::hand_over(world, Luck::Bad).await,
         (ArbitraryView, _) => arbitrary_view(world),
+        (AtStandbys, _) => crate::standbys::strike(world).await,
         (Shuffle, _) => shuffle(world).await,
     }
 }
@@ -286,7 +292,7 @@ fn cuts(world: &World, these: &[Node], those: &[Node]) -> Vec<NetworkFault> {
 }
 
 /// Too short to be noticed, about as long as the timeouts, or well beyond them.
-async fn last(world: &World) {
+pub(crate) async fn last(world: &World) {
     world.sleep_random([0..100, 100..1500, 1500..4000][world.below(3)].clone()).await;
 }
 

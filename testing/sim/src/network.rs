@@ -36,6 +36,8 @@ pub(crate) enum NetworkFault {
     NoAppends(Node),
     /// No frame gets between these two, although pings do.
     NoFrames(Node, Node),
+    /// Its outputs reach the log, but no standby.
+    NoFeed(Node),
     /// It cannot write to the store, although it can read. With the store, nobody can.
     ReadOnlyStore(Node),
     /// Only its probes of the store are answered.

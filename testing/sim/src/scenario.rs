@@ -54,8 +54,11 @@ pub(crate) struct RunConfig {
     pub(crate) has_cheap_calls: bool,
     /// See [`additions`](mod@crate::additions).
     pub(crate) has_additions: bool,
-    /// Whether loads ask other workers for the store's bytes first.
-    pub(crate) shares_reads: bool,
+    /// Memory is short only in a fault, so workers keep their [standbys](mod@crate::standbys).
+    pub(crate) has_room: bool,
+    /// How many zones the hosts are spread over, if they have any.
+    pub(crate) zones: Option<usize>,
+    pub(crate) feed_bytes: usize,
     /// One invocation in this many is [not deterministic](mod@crate::fickle). Zero for none.
     pub(crate) fickle_one_in: u64,
 }
@@ -115,7 +118,9 @@ impl RunConfig {
             },
             has_cheap_calls: rng.below(2) == 0,
             has_additions: false,
-            shares_reads: false,
+            has_room: false,
+            zones: None,
+            feed_bytes: usize::MAX,
             fickle_one_in: 0,
         };
         // A shorter gap than the usual one is fixed, as an operator's is, so that faults meet checkpoints.
@@ -128,6 +133,16 @@ impl RunConfig {
     /// Half of the runs begin as an earlier release would, without outputs, and most of those stay so.
     pub(crate) fn draw_recording(&mut self, rng: &mut SeededRng) {
         self.settings.first_recorded_epoch = pick(rng, &[u64::MAX, u64::MAX, 100, 0, 0, 0]);
+    }
+
+    /// Gives workers the memory for standbys. Those are often fed more than their owners can keep.
+    pub(crate) fn make_room(&mut self, rng: &mut SeededRng) {
+        (self.has_room, self.settings.state_bytes) = (true, usize::MAX);
+        self.settings.first_recorded_epoch = pick(rng, &[100, 0, 0, 0, 0, 0]);
+        self.settings.load_bytes = pick(rng, &[2 << 20, self.settings.load_bytes]);
+        self.settings.inline_output_bytes = pick(rng, &[0, 0, self.settings.inline_output_bytes]);
+        self.zones = pick(rng, &[None, Some(2), Some(3)]);
+        self.feed_bytes = pick(rng, &[2000, usize::MAX, usize::MAX]);
     }
 
     /// Now and then enough for the exchange's grid, which costs as much as dozens of other seeds.

@@ -73,9 +73,7 @@ async fn stop_and_start(world: &Rc<World>) {
             world.clocks.borrow_mut().wrong.insert(worker.member.machine().into());
         }
         world.sleep_random(500..4000).await;
-        if world.is_fault_period() {
-            (0..world.size.get()).for_each(|index| world.start_worker(index));
-        }
+        (0..world.size.get()).for_each(|index| world.start_worker(index));
     }
 }
 

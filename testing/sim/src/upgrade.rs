@@ -157,7 +157,7 @@ pub(crate) async fn hand_over(world: &Rc<World>, luck: Luck) {
             let pause = world.millis(0..10);
             world.scheduler.sleep(pause).await;
             let mut workers = (size..size + count).filter_map(|index| world.live_worker(index));
-            if luck == Luck::Good && workers.any(|worker| worker.is_preloading.get()) {
+            if luck == Luck::Good && workers.any(|worker| worker.is_in_first_load.get()) {
                 dies += pause;
             }
             // Chance alone would seldom hit the moments before the new version's first cut.

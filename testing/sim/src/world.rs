@@ -77,6 +77,9 @@ impl World {
         let secrets = [(); 3]
             .map(|()| Secret::new(u128::from(aside.roll()) << 64 | u128::from(aside.roll())));
         config.draw_recording(&mut aside);
+        if seed & crate::ROOMY_SEEDS != 0 {
+            config.make_room(&mut aside);
+        }
         let application = match config.hot_calls {
             _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),

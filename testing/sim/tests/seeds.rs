@@ -49,7 +49,7 @@ fn two_thousand_seeds_keep_every_promise() {
     for rarity in [
         "crash reports in isolated retries",
         "broken links",
-        "catch-ups",
+        "loads of standbys",
         "clean-ups",
         "compactions",
         "crashes in a clean-up",
@@ -64,7 +64,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "late records in cuts",
         "old replies found in the store",
         "parts of records",
-        "preloads that failed",
+        "loads of standbys that failed",
         "prepared moves",
         "readers overtaken by a trim",
         "records that ran ahead of older ones",
@@ -258,24 +258,29 @@ fn two_hundred_more_seeds_hand_over_to_other_versions() {
     }
 }
 
-fn share_reads(seeds: Range<u64>) -> Counts {
-    let survey = survey_of(epochwright_sim::shared_reads, seeds, 5);
+fn keep_standbys(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::standbys, seeds, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
     survey.counts
 }
 
 #[test]
-fn a_few_seeds_share_their_reads_of_the_store() {
-    share_reads(0..12);
+fn a_few_seeds_promote_standbys() {
+    keep_standbys(0..15);
 }
 
 #[test]
 #[ignore = "slow: three hundred clusters"]
-fn three_hundred_more_seeds_share_their_reads_of_the_store() {
-    let counts = share_reads(12..312);
-    for rarity in ["", ": lies noticed", ": not answered", ": refused", ": from a mirror"] {
-        let rarity = format!("shared reads{rarity}");
-        assert!(counts.get(&*rarity) >= Some(&20), "too few {rarity}: {counts:#?}");
+fn three_hundred_more_seeds_promote_standbys() {
+    let counts = keep_standbys(15..315);
+    for rarity in [
+        "swaps",
+        "swaps beside a load",
+        "swaps with a redo",
+        "owners lost with their standby",
+        "heirs lost before they have standbys",
+    ] {
+        assert!(counts.get(rarity) >= Some(&20), "too few {rarity}: {counts:#?}");
     }
 }
 

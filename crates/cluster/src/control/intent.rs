@@ -13,7 +13,7 @@ use crate::View;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
     pub view: View,
-    /// Every member of `view` has preloaded what it gains, so worker 0 may append it.
+    /// Every member of `view` has standbys of what it gains, so worker 0 may append it.
     pub ready: bool,
 }
 

@@ -4,7 +4,7 @@
 //! Outputs are stored data. A later release must read these formats, and that of the engine's [`Writes`].
 
 use bytes::Bytes;
-use epochwright_engine::Writes;
+use epochwright_engine::{WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,6 +35,9 @@ pub struct Seal {
     pub(crate) bytes: usize,
     #[serde(rename = "_1")]
     checksum: u64,
+    /// The member that wrote it.
+    #[serde(rename = "_2")]
+    pub(crate) author: WorkerIndex,
 }
 
 /// Takes bytes that have passed a checksum. Only the version that wrote an output reads it.
@@ -43,12 +46,16 @@ pub(crate) fn decode(encoded: Bytes) -> Writes {
 }
 
 /// Makes records of at most `record_bytes` from an encoded output.
-pub(crate) fn divide(encoded: &[u8], record_bytes: usize) -> (Vec<Bytes>, Seal) {
+pub(crate) fn divide(
+    encoded: &[u8],
+    author: WorkerIndex,
+    record_bytes: usize,
+) -> (Vec<Bytes>, Seal) {
     let whole = zstd::bulk::compress(encoded, COMPRESSION_LEVEL).expect("any bytes compress");
     let pieces = whole
         .chunks(record_bytes - PIECE_HEADER_BYTES)
         .map(|body| [&[PIECE_TAG], &xxh3_64(body).to_le_bytes()[..], body].concat().into());
-    (pieces.collect(), Seal { bytes: encoded.len(), checksum: xxh3_64(&whole) })
+    (pieces.collect(), Seal { bytes: encoded.len(), checksum: xxh3_64(&whole), author })
 }
 
 /// The reverse of [`divide`]. `None` if these are not its records.
@@ -77,6 +84,12 @@ impl Cut {
         }
     }
 
+    /// Whether a recovery by this version takes the epoch's outputs, and does not replay it. Another
+    /// version's writes would bypass the schema check.
+    pub(crate) fn can_be_redone_by(&self, version: u64) -> bool {
+        self.outputs.is_some() && (self.application == version || !self.binds_version())
+    }
+
     /// Its outputs that are in the input log.
     pub(crate) fn logged_outputs(&self) -> impl Iterator<Item = (&[Place], Seal)> {
         self.outputs.iter().flatten().filter_map(|output| match output {
@@ -89,10 +102,10 @@ impl Cut {
 #[test]
 fn only_an_outputs_own_pieces_in_their_order_are_joined() {
     let encoded = Vec::from_iter((0..40u64).flat_map(|n| xxh3_64(&n.to_le_bytes()).to_le_bytes()));
-    let (pieces, seal) = divide(&encoded, 100);
+    let (pieces, seal) = divide(&encoded, 0, 100);
     assert!(pieces.len() > 2 && pieces.iter().all(|piece| piece.len() <= 100));
     assert_eq!(join(pieces.iter(), seal), Some(encoded.clone()));
     assert_eq!(join(pieces.iter().rev(), seal), None);
     assert_eq!(join(pieces.iter().skip(1), seal), None);
-    assert_eq!(join(divide(&encoded[1..], 100).0.iter(), seal), None);
+    assert_eq!(join(divide(&encoded[1..], 0, 100).0.iter(), seal), None);
 }

@@ -71,6 +71,9 @@ pub struct Cut {
     pub outputs: Option<Vec<Output>>,
     #[serde(rename = "_20")]
     pub time: TimeRecord,
+    /// The members took a checkpoint after this epoch, so standbys must too.
+    #[serde(rename = "_28", skip_serializing_if = "is_default")]
+    pub takes_checkpoint: bool,
     /// Set when the cut is read from the log. See [`Cut::hash`].
     #[serde(skip)]
     pub stored_hash: Option<u128>,

@@ -51,7 +51,10 @@ impl RestorePoint {
 
     pub fn checkpoint(&self) -> Checkpoint {
         let Self { epoch, secret, placement, view: number, .. } = self.clone();
-        Checkpoint { epoch, view: View { number, members: Vec::new(), placement, secret } }
+        Checkpoint {
+            epoch,
+            view: View { number, members: Vec::new(), placement, secret, standbys: Vec::new() },
+        }
     }
 
     /// The first record of a new control log, whose input has this many shards.

@@ -4,7 +4,7 @@
 //! Workers of any other version stay spares, however long they wait, until an operator asks for
 //! theirs with an [`Upgrade`]. The change is then a planned view in which every member is new:
 //!
-//! 1. A coordinator appends an intent. The new workers preload their partitions, and check every
+//! 1. A coordinator appends an intent. The new workers make standbys of their partitions, and check every
 //!    stored field against their schema. They also check what each later checkpoint changes.
 //! 2. When the intent is ready and a checkpoint was quick, worker 0 has the members
 //!    [drain](super::drain). It appends the view behind the cut that says that they have quiesced.

@@ -1,8 +1,8 @@
-//! Who the workers are, and what each one owns.
+//! Who the workers are, what each one owns, and where the standbys are.
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{Placement, Secret, WorkerIndex};
+use epochwright_engine::{PartitionId, Placement, Secret, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,6 +27,9 @@ pub struct Member {
     /// The [`version_hash`](crate::version_hash) of the application that it runs.
     #[serde(rename = "_4")]
     pub version: u64,
+    /// The machines of one zone may fail together.
+    #[serde(rename = "_5")]
+    pub zone: Option<String>,
 }
 
 impl Member {
@@ -47,6 +50,9 @@ pub struct View {
     /// Chosen with the first view, and the same in every later one. It also distinguishes this
     /// cluster's log and store from another cluster's.
     pub secret: Secret,
+    /// By partition, the member that should keep a standby of it. It is empty if there is only one member.
+    #[serde(default)]
+    pub standbys: Vec<WorkerIndex>,
 }
 
 impl View {
@@ -80,6 +86,21 @@ impl View {
     /// How many machines its members run on.
     pub fn machines(&self) -> u16 {
         BTreeSet::from_iter(self.members.iter().map(Member::machine)).len() as u16
+    }
+
+    pub fn owner_of(&self, partition: PartitionId) -> Option<&Member> {
+        self.members.get(usize::from(*self.placement.owners.get(partition as usize)?))
+    }
+
+    pub fn standby_of(&self, partition: PartitionId) -> Option<&Member> {
+        self.members.get(usize::from(*self.standbys.get(partition as usize)?))
+    }
+
+    /// The partitions of which this member should keep standbys.
+    pub fn standbys_of(&self, member: &Member) -> impl Iterator<Item = PartitionId> + use<'_> {
+        let index = self.index_of(member);
+        let pairs = (0..).zip(self.standbys.iter().zip(&self.placement.owners));
+        pairs.filter(move |(_, (it, owner))| Some(**it) == index && it != owner).map(|(id, _)| id)
     }
 
     pub fn index_of(&self, member: &Member) -> Option<WorkerIndex> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochwright_engine::Placement;
 
 use super::heartbeats::ClusterHealth;
-use crate::control::placement::{Takers, next_view_by_load};
+use crate::control::placement::{Claims, Takers, next_view_by_count, next_view_by_load};
 use crate::tuning::TUNING;
 use crate::{Member, View, next_view};
 
@@ -29,9 +29,44 @@ pub(super) struct Balance {
     busiest: f64,
     /// In this view, as of the last sample.
     pub(super) imbalance: Option<Imbalance>,
+    /// The incarnation of each partition's owner in this view.
+    owners: Vec<u64>,
+    /// The owners that have left a view. One that is alive keeps its partitions up to date, and gets them back.
+    former_owners: Claims,
 }
 
 impl Balance {
+    pub(super) fn view_changed(&mut self, view: &View) {
+        self.imbalance = None;
+        let has_left = |worker: &u64| view.members.iter().all(|it| it.incarnation != *worker);
+        let owners = (0..).map_while(|id| view.owner_of(id)).map(|owner| owner.incarnation);
+        let before = std::mem::replace(&mut self.owners, owners.collect());
+        self.former_owners.retain(|_, worker| has_left(worker));
+        self.former_owners.extend((0..).zip(before).filter(|(_, worker)| has_left(worker)));
+    }
+
+    /// The view in which standbys take the place of the members that leave. Nothing else moves, so it needs
+    /// the store only for partitions whose standby is gone too.
+    pub(super) fn swap(
+        &self,
+        view: &View,
+        members: Vec<Member>,
+        health: &ClusterHealth<'_>,
+    ) -> View {
+        let claim = |id| {
+            let (owner, standby) = (view.owner_of(id)?, view.standby_of(id)?);
+            (!members.contains(owner)
+                && members.contains(standby)
+                && health.keeps_standbys(standby))
+            .then_some((id, standby.incarnation))
+        };
+        let claims = Claims::from_iter((0..view.standbys.len() as u32).filter_map(claim));
+        if claims.is_empty() {
+            return self.plan(view, members, health);
+        }
+        next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody)
+    }
+
     pub(super) fn examine(&mut self, now: Duration, view: &View, health: &ClusterHealth<'_>) {
         let loads = || health.heard.iter().map(|member| &member.load);
         let is_whole =
@@ -53,10 +88,18 @@ impl Balance {
     }
 
     /// The view after `view`. Only new members take partitions from members that stay.
-    pub(super) fn plan(&self, view: &View, members: Vec<Member>) -> View {
+    pub(super) fn plan(
+        &self,
+        view: &View,
+        members: Vec<Member>,
+        health: &ClusterHealth<'_>,
+    ) -> View {
         let weights = self.weights(view);
-        let by_count = next_view(Some(view), members.clone(), 0, view.secret);
-        let by_load = next_view_by_load(view, members, &weights, Takers::Newcomers);
+        let by_count = next_view_by_count(view, members.clone(), &self.former_owners, |it| {
+            health.keeps_standbys(it)
+        });
+        let by_load =
+            next_view_by_load(view, members, &self.former_owners, &weights, Takers::Newcomers);
         let keeps_counts = has_equal_counts(&view.placement)
             && !(self.is_busy() && relieves(&by_load, &by_count, &weights));
         if keeps_counts { by_count } else { by_load }
@@ -65,9 +108,13 @@ impl Balance {
     pub(super) fn rebalanced(&self, view: &View, imbalance: Imbalance) -> View {
         let members = view.members.clone();
         match imbalance {
-            Imbalance::Load => {
-                next_view_by_load(view, members, &self.weights(view), Takers::Anyone)
-            }
+            Imbalance::Load => next_view_by_load(
+                view,
+                members,
+                &Claims::new(),
+                &self.weights(view),
+                Takers::Anyone,
+            ),
             Imbalance::Counts => next_view(Some(view), members, 0, view.secret),
         }
     }

@@ -136,7 +136,11 @@ impl Coordinator {
             faults.iter().any(|(faulty, _)| faulty.name == spare.name)
                 && !self.probation.was_evicted(spare)
         });
-        members.extend(successors);
+        // A restarted worker would have to load what the standbys hold already, so it joins later.
+        let has_standbys = !nobody_left
+            && members.iter().all(|member| health.keeps_standbys(member))
+            && Room::of(&members, health) == Room::Enough;
+        members.extend(successors.into_iter().filter(|_| !has_standbys));
         // Other spares make survivors give up partitions, and lengthen the recovery.
         let stops_commits = faults.iter().any(|(_, symptom)| !symptom.lets_epochs_run());
         if nobody_left || (stops_commits && Room::of(&members, health) == Room::None) {

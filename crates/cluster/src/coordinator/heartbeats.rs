@@ -15,8 +15,8 @@ pub(super) struct Entry {
     progressed: Duration,
     /// When its progress counter last rose.
     pub(super) advanced: Duration,
-    /// The same for its preloads as a member.
-    pub(super) preloaded: Duration,
+    /// The same for its loads of standbys as a member.
+    pub(super) standbys_advanced: Duration,
     /// When it last took a step of a replay, which needs every member.
     pub(super) replayed: Duration,
     /// When it last got further in the control log.
@@ -60,9 +60,9 @@ impl HeartbeatTable {
             let (new, progress) = (heartbeat.condition, heartbeat.self_check.progress);
             let same = old.filter(|old| old.heartbeat.self_check.progress == progress);
             let advanced = same.map_or(now, |old| old.advanced);
-            let progress = heartbeat.self_check.preload_progress;
-            let same = old.filter(|old| old.heartbeat.self_check.preload_progress == progress);
-            let preloaded = same.map_or(now, |old| old.preloaded);
+            let progress = heartbeat.self_check.standby_progress;
+            let same = old.filter(|old| old.heartbeat.self_check.standby_progress == progress);
+            let standbys_advanced = same.map_or(now, |old| old.standbys_advanced);
             let same = old.filter(|old| old.heartbeat.condition.read == new.read);
             let read_at = same.map_or(now, |old| old.read_at);
             let in_view = old.filter(|old| old.heartbeat.condition.view == new.view);
@@ -80,7 +80,7 @@ impl HeartbeatTable {
                 heard: now,
                 progressed,
                 advanced,
-                preloaded,
+                standbys_advanced,
                 replayed,
                 read_at,
                 waits_since,
@@ -222,6 +222,10 @@ impl<'a> ClusterHealth<'a> {
     pub(super) fn misses_checkpoint(&self) -> bool {
         let mut lately = self.members.iter().filter_map(|member| self.lately(member));
         lately.any(|it| it.heartbeat.condition.misses_checkpoint)
+    }
+
+    pub(super) fn keeps_standbys(&self, member: &Member) -> bool {
+        self.last_heartbeat(member).is_some_and(|it| it.condition.keeps_standbys)
     }
 
     pub(super) fn any_is(&self, activity: Activity) -> bool {

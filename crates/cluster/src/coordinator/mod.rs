@@ -2,8 +2,8 @@
 //!
 //! A coordinator receives heartbeats, follows the control log, and acts only by proposing the next
 //! view. Several run at once and never talk to each other: the log accepts the first proposal with
-//! each number. No answer depends on a coordinator being right. A wrong view costs only a rollback
-//! and a replay. In order of urgency, a coordinator
+//! each number. No answer depends on a coordinator being right. A wrong view costs only the epochs
+//! in flight. In order of urgency, a coordinator
 //!
 //! 1. bootstraps a view from the spares, if there is no view or none of its members can be heard;
 //! 2. evicts the members that the `detector` finds faulty, if the rest have `room` for the state;
@@ -166,7 +166,7 @@ impl Coordinator {
             ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.log.view()),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();
-                self.balance.imbalance = None;
+                self.balance.view_changed(view);
                 self.views_since_cut += 1;
                 self.takeovers_since_cut += u32::from(is_takeover);
                 self.pending = None;
@@ -258,7 +258,12 @@ impl Coordinator {
                 View { number: view.number + 1, ..back }
             }
             (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
-            (_, Some(view)) => self.balance.plan(view, change.members.clone()),
+            (Reason::Eviction(_) | Reason::Relief(_), Some(view)) => {
+                self.balance.swap(view, change.members.clone(), &self.heartbeats.health(Some(view)))
+            }
+            (_, Some(view)) => {
+                self.balance.plan(view, change.members.clone(), &self.heartbeats.health(Some(view)))
+            }
         };
         let record = if matches!(
             change.reason,

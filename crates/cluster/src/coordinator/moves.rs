@@ -4,12 +4,13 @@
 //! whoever proposed it. One that wants all of its changes and more replaces it. Any other waits for
 //! the intent to happen or to expire.
 //!
-//! Only a finished preload shows that a view fits in memory, and will load in time. So a view that
-//! releases a member is never forced before it is ready, however long that takes. One that only adds
-//! workers makes more room, and is forced in the end, since a preload may never catch up with the
-//! checkpoints. That does not hold for a newcomer with less memory for each partition than any member.
+//! A worker is *prepared* once it has standbys of all that it gains, and the view is then a swap. Only that
+//! shows that a view fits in memory. So a view that releases a member is never forced before it is ready,
+//! however long that takes. One that only adds workers makes more room, and is forced in the end, since a
+//! standby may never catch up. That does not hold for a newcomer with less memory for each partition than
+//! any member.
 //!
-//! No preload holds up the other changes for ever. A newcomer that is stuck, or is small and overdue,
+//! No load holds up the other changes for ever. A newcomer that is stuck, or is small and overdue,
 //! drops out and tries again later. A member that is stuck still commits, and the rest may have no room
 //! for its partitions. So it is not evicted. The move is planned again, and gives it nothing new.
 
@@ -67,7 +68,7 @@ impl Moves {
     }
 
     /// What to append now, if anything, on the way to a view with these members. An urgent move
-    /// waits only briefly for a recent checkpoint.
+    /// waits only briefly for worker 0.
     pub(super) fn next_record(
         &mut self,
         now: Duration,
@@ -106,7 +107,7 @@ impl Moves {
         Some(record)
     }
 
-    /// The incarnations of the newcomers whose preloads are stuck, if other changes wait only for them.
+    /// The incarnations of the newcomers whose loads are stuck, if other changes wait only for them.
     pub(super) fn stuck_newcomers(&self, now: Duration, health: &ClusterHealth<'_>) -> Vec<u64> {
         let is_resize = |seen: &&SeenIntent| seen.intent.view.version() == health.version;
         let Some(seen) = self.seen(now).filter(is_resize) else { return Vec::new() };
@@ -140,7 +141,7 @@ impl SeenIntent {
         let advanced = health.lately(member).map_or(now, |it| it.advanced);
         !health.members.contains(member)
             && !self.is_prepared(member, health)
-            && (now - advanced.max(self.first_read) >= TUNING.views.stuck_preload
+            && (now - advanced.max(self.first_read) >= TUNING.views.stuck_newcomer
                 || self.is_overdue(now, health) && self.may_not_fit(member, health))
     }
 
@@ -154,14 +155,14 @@ impl SeenIntent {
         room(&self.intent.view, member) < present.reduce(f64::min)
     }
 
-    /// The same change of members, in which those whose preloads are stuck gain nothing. There is
-    /// none until the other preloads are ready, which shows that the store works.
+    /// The same change of members, in which those whose loads are stuck gain nothing. There is
+    /// none until the other loads are ready, which shows that the store works.
     fn around_stuck_members(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Intent> {
         let (old, planned) = (health.view?, &self.intent.view);
         let is_stuck = |member: &Member| {
-            let preloaded = health.lately(member).map_or(now, |it| it.preloaded);
+            let standbys_advanced = health.lately(member).map_or(now, |it| it.standbys_advanced);
             old.members.contains(member)
-                && now - preloaded.max(self.first_read) >= TUNING.views.stuck_member_preload
+                && now - standbys_advanced.max(self.first_read) >= TUNING.views.stuck_member
         };
         let is_resize = planned.version() == old.version()
             && (planned.adds_to(&old.members) || old.adds_to(&planned.members));
@@ -191,17 +192,17 @@ impl SeenIntent {
         (view != *planned).then_some(Intent { view, ready: false })
     }
 
-    /// Whether the preloads have had the time to fill their workers' memory.
+    /// Whether the loads have had the time to fill their workers' memory.
     fn is_overdue(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
         let loading = self.intent.view.members.iter().filter(|it| !self.is_prepared(it, health));
         let memory =
             loading.filter_map(|it| Some(health.lately(it)?.heartbeat.condition.state_bytes));
         // The first test spares most polls the second.
         now - self.first_read >= TUNING.views.intent_timeout
-            && now - self.first_read >= TUNING.views.preload_timeout(memory.max().unwrap_or(0))
+            && now - self.first_read >= TUNING.views.load_timeout(memory.max().unwrap_or(0))
     }
 
-    /// Whether it only adds workers, and need not wait for their preloads any longer.
+    /// Whether it only adds workers, and need not wait for their loads any longer.
     fn is_overdue_growth(&self, now: Duration, health: &ClusterHealth<'_>) -> bool {
         let view = &self.intent.view;
         view.adds_to(health.members)

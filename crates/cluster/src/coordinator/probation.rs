@@ -3,8 +3,8 @@
 //! The spare must reach the log, the store and every member that it watches, and be about as fast
 //! as the members. After a failure it must reach them continuously for a time that backs off, and
 //! keep up for that much longer than it is slow. A failure is an eviction, or dropping out of a
-//! planned view, which restarts every preload. Once a spare has passed, its speed is no longer
-//! checked, since its own preload may slow it.
+//! planned view, which restarts every load. Once a spare has passed, its speed is no longer
+//! checked, since its own load may slow it.
 //!
 //! A worker that was relieved must be nearly as fast as the members, unless they need it. Its wait can
 //! grow to minutes, since some machines are slow only under load.

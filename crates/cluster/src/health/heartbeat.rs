@@ -35,6 +35,8 @@ pub struct Condition {
     pub leaving: bool,
     /// The fingerprint of the intent that it is ready for.
     pub prepared: Option<u64>,
+    /// It holds all the standbys that the view gives it, or is loading them.
+    pub keeps_standbys: bool,
     /// It has too little memory for what the current intent gives it.
     pub lacks_memory: bool,
     /// Its memory for state.
@@ -83,8 +85,8 @@ pub struct SelfCheck {
     pub engine: EngineState,
     /// Its [`ProgressCounter`](crate::ProgressCounter).
     pub progress: u64,
-    /// The same for the preloads that it makes as a member.
-    pub preload_progress: u64,
+    /// The same for the standbys that it loads as a member.
+    pub standby_progress: u64,
     /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.
     pub starved: bool,
     /// The share of the last half second or so in which it was ready to run, and did not.

@@ -25,7 +25,7 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct ProgressCounter {
     count: Arc<AtomicU64>,
-    of_preloads: Arc<AtomicU64>,
+    of_standbys: Arc<AtomicU64>,
 }
 
 impl ProgressCounter {
@@ -37,9 +37,9 @@ impl ProgressCounter {
         self.count.load(Ordering::Relaxed)
     }
 
-    /// A second counter, for preloads. In the first, they would hide a stall of a member's epochs.
-    pub fn of_preloads(&self) -> Self {
-        Self { count: Arc::clone(&self.of_preloads), ..self.clone() }
+    /// A second counter, for new standbys. In the first, they would hide a stall of a member's epochs.
+    pub fn of_standbys(&self) -> Self {
+        Self { count: Arc::clone(&self.of_standbys), ..self.clone() }
     }
 }
 
@@ -330,7 +330,7 @@ impl Liveness {
             lacks_gateway: self.lacks_gateway,
             engine: self.engine_state(now),
             progress: self.progress.read(),
-            preload_progress: self.progress.of_preloads().read(),
+            standby_progress: self.progress.of_standbys().read(),
             starved: self.seems_starved(now),
             cpu_probe_slowdown: self.cpu_probe_slowdown,
             round_trip: self.coordinators.0.iter().min().copied(),

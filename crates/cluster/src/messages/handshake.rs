@@ -31,9 +31,9 @@ pub enum Handshake {
     /// From a gateway to the member with this incarnation. Its later frames are each a
     /// [`ReadBatch`](crate::ReadBatch), and the worker answers as it does to `Gateway`.
     Reads(GatewayId, u64),
-    /// From a worker that is loading partitions to the member with this incarnation. Each later frame
-    /// asks for some bytes of the store, and is answered with them or with an empty frame.
-    SharedReads(u64),
+    /// From a standby to the owner with this incarnation. Later frames have a length of eight bytes. The next
+    /// is a [`Subscription`](crate::Subscription), and the owner answers with a frame for each output.
+    Feed(u64),
 }
 
 impl Handshake {
@@ -46,7 +46,7 @@ impl Handshake {
             Self::Peer(_, wanted)
             | Self::Previews(wanted)
             | Self::Reads(_, wanted)
-            | Self::SharedReads(wanted) => *wanted == incarnation,
+            | Self::Feed(wanted) => *wanted == incarnation,
             Self::Gateway(_) | Self::ReplyRelay(..) | Self::Probe | Self::WorkerStats => true,
         }
     }

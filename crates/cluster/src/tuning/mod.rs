@@ -11,6 +11,7 @@ pub(crate) mod overload;
 mod placement;
 mod quarantine;
 mod settings;
+mod standbys;
 mod time;
 mod views;
 mod worker;
@@ -26,6 +27,7 @@ pub struct Tuning {
     pub(crate) quarantine: quarantine::Quarantine,
     pub(crate) exchange: exchange::Exchange,
     pub(crate) outputs: outputs::Outputs,
+    pub(crate) standbys: standbys::Standbys,
     pub(crate) time: time::Time,
     pub(crate) worker: worker::Worker,
 }
@@ -37,6 +39,7 @@ pub const TUNING: Tuning = Tuning {
     quarantine: quarantine::QUARANTINE,
     exchange: exchange::EXCHANGE,
     outputs: outputs::OUTPUTS,
+    standbys: standbys::STANDBYS,
     time: time::TIME,
     worker: worker::WORKER,
 };

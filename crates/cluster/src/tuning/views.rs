@@ -36,17 +36,17 @@ pub struct Views {
     /// needed most.
     pub(crate) ready_timeout: Duration,
     /// Any other view is appended once it has been ready for this long, unless it is an upgrade.
-    /// Cleaning the store waits at least as long for a preload, but cannot wait for ever.
+    /// Cleaning the store waits at least as long for a load, but cannot wait for ever.
     pub(crate) intent_timeout: Duration,
-    /// Cleaning waits longer for a worker whose memory a preload would not have filled by then, at this
+    /// Cleaning waits longer for a worker whose memory a load would not have filled by then, at this
     /// many bytes a second.
-    pub(crate) min_preload_rate: u64,
+    pub(crate) min_load_rate: u64,
     pub(crate) max_intent_timeout: Duration,
-    /// A newcomer whose preload has made no progress for this long lets the other changes go ahead.
-    pub(crate) stuck_preload: Duration,
-    /// A member whose preload has made none for this long leaves its gains to the others. That is
+    /// A newcomer whose load has made no progress for this long lets the other changes go ahead.
+    pub(crate) stuck_newcomer: Duration,
+    /// A member whose load has made none for this long leaves its gains to the others. That is
     /// sooner, since a mistake costs only some balance.
-    pub(crate) stuck_member_preload: Duration,
+    pub(crate) stuck_member: Duration,
     /// How often a command repeats its request for an upgrade or a drain, so that it does not
     /// expire.
     pub request_interval: Duration,
@@ -56,14 +56,15 @@ pub struct Views {
     /// A lease expires after this much of the cluster's time without a repeat. It outlasts a short
     /// outage of the command, and bounds how long a dead command keeps garbage in the store.
     pub lease_ttl: Duration,
-    /// How long a worker keeps its preload after the last intent. Preloads are expensive, so they
+    /// How long a worker keeps the standbys for an intent after its last repeat. They are expensive, so they
     /// outlast a coordinator's hesitation.
     pub(crate) planned_view_ttl: Duration,
+    /// Worker 0 appends a planned view this long after it is ready, so that the members have connected to
+    /// their new shards. It tries again as often.
+    pub(crate) handover_delay: Duration,
     /// Each second of waiting for a recent checkpoint raises the acceptable age by this many
     /// seconds, so that the wait ends.
     pub(crate) handover_relaxation: f64,
-    /// How many checkpoints a preload applies at a time. It bounds the memory for their changes.
-    pub(crate) preload_checkpoints: usize,
     /// How long a worker that should stop waits for a coordinator to plan its release, or to repeat
     /// that plan.
     pub(crate) shutdown_timeout: Duration,
@@ -74,8 +75,8 @@ pub struct Views {
 impl Views {
     /// How long cleaning waits for a worker that has this much memory for state, which is about half
     /// of all its memory.
-    pub(crate) fn preload_timeout(&self, state_bytes: u64) -> Duration {
-        Duration::from_secs(state_bytes / self.min_preload_rate * 2)
+    pub(crate) fn load_timeout(&self, state_bytes: u64) -> Duration {
+        Duration::from_secs(state_bytes / self.min_load_rate * 2)
             .clamp(self.intent_timeout, self.max_intent_timeout)
     }
 }
@@ -94,16 +95,16 @@ pub(super) const VIEWS: Views = Views {
     intent_ttl: Duration::from_secs(3),
     ready_timeout: Duration::from_secs(3),
     intent_timeout: Duration::from_secs(120),
-    min_preload_rate: 32_000_000,
+    min_load_rate: 32_000_000,
     max_intent_timeout: Duration::from_secs(3600),
     request_interval: Duration::from_millis(200),
-    stuck_preload: Duration::from_secs(45),
-    stuck_member_preload: Duration::from_secs(20),
+    stuck_newcomer: Duration::from_secs(45),
+    stuck_member: Duration::from_secs(20),
     request_ttl: Duration::from_secs(2),
     lease_ttl: Duration::from_secs(30),
     planned_view_ttl: Duration::from_secs(10),
+    handover_delay: Duration::from_millis(100),
     handover_relaxation: 0.1,
-    preload_checkpoints: 32,
     shutdown_timeout: Duration::from_secs(5),
     shutdown_recovery_timeout: Duration::from_secs(30),
 };

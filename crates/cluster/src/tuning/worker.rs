@@ -71,9 +71,6 @@ pub(crate) struct Worker {
     /// Large values get at least this fraction of the memory for state, however large the rows are,
     /// so that calls can still read them.
     pub(crate) min_value_divisor: usize,
-    /// A preload that did not fit waits this many times as long as a load, since it is not urgent
-    /// and each attempt gets calls refused for a moment.
-    pub(crate) preload_pause_factor: u32,
     /// A checkpoint is due once this fraction of [`Settings::unsaved_time`](super::Settings::unsaved_time)
     /// or of any worker's [`unsaved_bytes`](super::Settings::unsaved_bytes) is used. The rest is for an
     /// outage of the store. `journal/checkpoints-by-work.md` has the measurements.
@@ -131,7 +128,6 @@ pub(super) const WORKER: Worker = Worker {
     unreadable_value_pause: Duration::from_secs(2),
     max_slow_fetch_bytes: limits::FIELD_BYTES,
     min_value_divisor: 8,
-    preload_pause_factor: 6,
     checkpoint_divisor: 8,
     checkpoint_epochs: 1000,
     view_age_divisor: 4,

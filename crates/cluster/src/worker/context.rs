@@ -45,6 +45,8 @@ pub(super) struct Context {
     /// Some member said that of itself in the last epoch.
     pub(super) is_anyone_cut_off: bool,
     pub(super) pressure: Pressure,
+    /// The memory that the partitions outside the engine take.
+    pub(super) standby_bytes: usize,
     pub(super) mailbox: Mailbox<PeerSummary>,
     pub(super) effects: VecDeque<Effect>,
 }
@@ -78,6 +80,7 @@ impl Context {
             meter: LoadMeter::default(),
             progress,
             pressure: Pressure::Low,
+            standby_bytes: 0,
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),
         }

@@ -9,12 +9,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Absent, Epoch, EventChunk, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret, Topic,
-    WorkerIndex,
+    Absent, Changes, Epoch, EventChunk, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
+    Topic, WorkerIndex,
 };
 
-use super::{Observation, PeerFrame, PeerMessage, PieceAppend, Replies, Snapshot};
-use crate::{Checkpoint, Member, View, ViewNumber};
+use super::{LoadTicket, Observation, PeerFrame, PeerMessage, PieceAppend, Replies, Snapshot};
+use crate::{Checkpoint, FedOutput, Member, Subscription, View, ViewNumber};
 
 #[allow(clippy::large_enum_variant, reason = "most effects are frames")]
 pub enum Effect {
@@ -74,6 +74,13 @@ pub enum Effect {
     SendMessage(PeerMessage),
     Reply(Replies),
 
+    /// Add this to the process's [`Feed`](crate::Feed).
+    Feed(FedOutput),
+    /// Follow this worker's feed, in place of any earlier subscription to it. It outlives the view.
+    Subscribe(Member, Subscription),
+    /// End the subscription to the worker with this incarnation.
+    Unsubscribe(u64),
+
     /// Mark the store as this cluster's, unless it is another's. It outlives the view. Every other
     /// use of the store finds damage unless the store is marked with the secret of that use's view.
     ClaimStore(Secret),
@@ -95,36 +102,26 @@ pub enum Effect {
     LookUpReplies(Vec<ReplyLookup>),
     /// Load partitions, without their large values. Loads outlive the view that asked for them.
     Load {
+        ticket: LoadTicket,
         checkpoint: Checkpoint,
         partitions: Vec<PartitionId>,
         /// If another version stored them, its schema. All their fields must then be checked,
         /// including the large values, before any partition is delivered.
         schema: Option<SchemaHistory>,
+        /// The most bytes to read in a second, unless the cluster is waiting for them.
+        rate: Option<f64>,
     },
     CancelLoads,
+    /// Check what another version, with this schema, has written since a load.
+    Check {
+        changes: Vec<Changes>,
+        schema: SchemaHistory,
+    },
     /// Read a large value from this view's snapshots.
     Fetch {
         wanted: Absent,
         with_neighbours: bool,
     },
-    /// Load partitions that the worker does not own yet. One preload or catch-up is in flight at a
-    /// time.
-    Preload {
-        ticket: u64,
-        checkpoint: Checkpoint,
-        partitions: Vec<PartitionId>,
-        /// As in a load.
-        schema: Option<SchemaHistory>,
-    },
-    /// Apply the changes of these consecutive checkpoints.
-    CatchUp {
-        ticket: u64,
-        checkpoints: Vec<Checkpoint>,
-        partitions: Vec<Partition>,
-        /// As in a load, but only the changes are checked.
-        schema: Option<SchemaHistory>,
-    },
-    CancelPreload,
     /// Cancel the shard readers, an audit, and all that `OpenSnapshots` began.
     LeaveView,
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic, Unreadable};
 
-use super::{Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pressure};
+use super::{LoadTicket, Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pressure};
 use crate::time::CarriedTime;
-use crate::{Member, Preview, ReadBatch, ViewNumber};
+use crate::{FedParts, Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -86,6 +86,8 @@ pub enum Event {
 
     Frame(PeerFrame),
     PeerMessage(PeerMessage),
+    /// From the subscription to the worker with this incarnation.
+    Fed(u64, FedParts),
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.
     Connected(Member),
     /// The peer with this incarnation has stopped answering pings, perhaps only for a moment.
@@ -129,21 +131,18 @@ pub enum Event {
     },
     /// Some or all of the partitions of a load.
     Loaded {
-        checkpoint: Epoch,
+        ticket: LoadTicket,
         partitions: Vec<Partition>,
     },
     /// An object that the load needs is missing or damaged.
     LoadFailed {
-        checkpoint: Epoch,
+        ticket: LoadTicket,
         detail: String,
     },
-    /// The check of a load, a preload or a catch-up has failed.
+    /// A `Check` has passed.
+    Checked,
+    /// A `Check` has failed, or the check of a load.
     Unreadable(Unreadable),
-    /// All the partitions of a preload or a catch-up, or what was missing or damaged.
-    Preloaded {
-        ticket: u64,
-        partitions: Result<Vec<Partition>, String>,
-    },
     /// The value that a `Fetch` asked for under this key and its neighbours, or what was missing or
     /// damaged. That is no loss if the value has been overwritten since.
     Fetched {

@@ -1,33 +1,32 @@
 //! What a worker does as its memory runs out.
 //!
-//! Large values that are safely in the store may use only the part of
+//! Standbys, and then the large values that are safely in the store, may use only the part of
 //! [`Settings::state_bytes`](super::Settings) that rows and replies leave free. That part is
 //! calculated, because the process's size shrinks late or never when a value is dropped. The
 //! measured size is a second line of defence.
 //!
 //! If the worker died, its partitions would go to the others, which would then die too. So as the
-//! process nears its limit, the worker first drops every value that is not in use, and then makes
-//! every worker refuse new calls. If memory still grows, for example because a view gives it more
-//! rows than it can hold, it cancels its loads. The view cannot start then, and the worker reports
+//! process nears its limit, the worker first drops its standbys and every value that is not in use, and
+//! then makes every worker refuse new calls. If memory still grows, for example because a view gives it
+//! more rows than it can hold, it cancels its loads. The view cannot start then, and the worker reports
 //! that it is [out of memory](crate::Activity::OutOfMemory) until more workers join, or a later
-//! attempt fits. A planned move never gets that far: a worker whose preload does not fit reports
-//! that, and the move waits.
+//! attempt fits. A planned move never gets that far: a worker that cannot hold what it would gain
+//! reports that, and the move waits.
 
 use std::time::Duration;
 
 use crate::tuning::TUNING;
 use epochwright_engine::Partition;
 
-use super::checkpoint::owned_partitions::OwnedPartitions;
-use super::recovery::preload::Preloads;
-use super::{Context, Effect, Observation, Phase, Wake};
+use super::replicas::{Allowance, Replicas};
+use super::{Context, Effect, Observation, Wake};
 
 /// How near the process is to its memory limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
     #[default]
     Low,
-    /// It keeps only the large values that are in use.
+    /// It keeps no standbys, and only the large values that are in use.
     High,
     /// New calls are refused.
     Short,
@@ -40,15 +39,12 @@ pub(super) struct MemoryGuard {
     /// Cancelling a load frees memory, which does not mean that the load would now fit. So loads
     /// pause.
     loads_paused_until: Option<Duration>,
-    /// The intent whose preload did not fit, by its fingerprint, and when to try it again.
+    standbys_paused_until: Option<Duration>,
+    /// The intent whose partitions did not fit, by its fingerprint, and when to try it again.
     too_large: Option<(u64, Duration)>,
 }
 
 impl MemoryGuard {
-    pub(super) fn allows_preloads(&self, cx: &Context) -> bool {
-        self.loads_paused_until.is_none() && !self.is_intent_too_large(cx)
-    }
-
     pub(super) fn is_intent_too_large(&self, cx: &Context) -> bool {
         let both = self.too_large.zip(cx.planned_view.as_ref());
         both.is_some_and(|((fingerprint, _), planned)| fingerprint == planned.fingerprint)
@@ -57,18 +53,17 @@ impl MemoryGuard {
     pub(super) fn advance(
         &mut self,
         cx: &mut Context,
-        phase: &Phase,
-        owned_partitions: &mut OwnedPartitions,
-        preloads: &mut Preloads,
+        is_member: bool,
+        replicas: &mut Replicas,
     ) -> Wake {
         let now = cx.now.elapsed;
+        let long_pause = cx.settings.load_pause * TUNING.standbys.pause_factor;
         // A member that is short of memory makes every worker refuse calls. A spare may be short for
-        // as long as its preload needs buffers.
-        let is_member = !matches!(phase, Phase::Spare);
-        let is_short = cx.pressure >= Pressure::Short && (is_member || preloads.is_close());
+        // as long as its loads need buffers.
+        let is_short =
+            cx.pressure >= Pressure::Short && (is_member || replicas.prepared(cx).is_some());
         self.too_large.take_if(|(_, until)| *until <= now);
         if (is_short || cx.pressure == Pressure::Full)
-            && !preloads.is_claimed()
             && !self.is_intent_too_large(cx)
             && let Some(planned_view) = cx.planned_view.as_ref().filter(|it| !it.gains.is_empty())
         {
@@ -77,25 +72,33 @@ impl MemoryGuard {
                 "too little memory for the partitions of a planned move, so they stay where they \
                  are; add workers, or give them more memory"
             );
-            let pause = cx.settings.load_pause * TUNING.worker.preload_pause_factor;
-            self.too_large = Some((planned_view.fingerprint, now + pause));
-            preloads.abandon(cx);
+            self.too_large = Some((planned_view.fingerprint, now + long_pause));
         }
+        self.standbys_paused_until.take_if(|until| *until <= now);
+        if cx.pressure >= Pressure::High
+            && self.standbys_paused_until.replace(now + long_pause).is_none()
+            && replicas.bytes() > 0
+        {
+            tracing::warn!(
+                "too little memory for standbys, so a failover has to load from the store"
+            );
+        }
+        self.loads_paused_until.take_if(|until| *until <= now);
         if cx.pressure == Pressure::Full {
-            preloads.abandon(cx);
-            if owned_partitions.cancel_loads(cx) {
+            if replicas.is_loading() && replicas.lacking() > 0 {
                 tracing::warn!(
-                    partitions = owned_partitions.lacking(),
+                    partitions = replicas.lacking(),
                     "too little memory for this view's partitions, so nothing can commit; \
                      add workers, or give them more memory"
                 );
             }
             self.loads_paused_until = Some(now + cx.settings.load_pause);
-        } else if self.loads_paused_until.take_if(|until| *until <= now).is_some()
-            && matches!(phase, Phase::Loading(_))
-        {
-            owned_partitions.ask_for_lacking(cx);
         }
+        let loads = self.loads_paused_until.is_none();
+        let heirs = loads && !self.is_intent_too_large(cx);
+        replicas
+            .allow(cx, Allowance { loads, heirs, standbys: self.standbys_paused_until.is_none() });
+        cx.standby_bytes = replicas.bytes();
         self.loads_paused_until
     }
 }
@@ -105,10 +108,10 @@ fn room_for_values(cx: &Context) -> usize {
     if cx.pressure > Pressure::Low {
         return 0;
     }
-    let fixed = cx.engine.partitions().map(Partition::fixed_bytes).sum();
+    let fixed: usize = cx.engine.partitions().map(Partition::fixed_bytes).sum();
     cx.settings
         .state_bytes
-        .saturating_sub(fixed)
+        .saturating_sub(fixed + cx.standby_bytes)
         .max(cx.settings.state_bytes / TUNING.worker.min_value_divisor)
 }
 

@@ -3,17 +3,14 @@
 //! A worker follows the control log. Each view that includes it takes it through the same phases,
 //! whether the view results from a start, a failure or a resize:
 //!
-//! 1. *Joining*: it drops unconfirmed work, and requests the partitions that it lacks from the
-//!    newest checkpoint.
-//! 2. *Loading*: while those arrive, it rolls the others back in memory. Large values stay in the
-//!    store until they are read (`fetches`). If another version of the application stored the
-//!    partitions, the load also checks that this version can decode every field.
-//! 3. *Replaying*: it applies the writes of the epochs since the checkpoint (`redo`). Earlier releases did not
-//!    record those, so the members run such an epoch again, and check its digest.
-//! 4. *Running*: the members run new epochs, and worker 0 appends their cuts.
+//! 1. *Joining*: it takes back its unconfirmed epochs. All its partitions are then `replicas`, whether it
+//!    was their owner or their standby.
+//! 2. *Recovering*: it brings those that it now owns to the last cut, and promotes them. It loads any that it
+//!    lacks from the newest checkpoint, and gets any writes that it lacks from the log (`recovery`).
+//! 3. *Running*: the members run new epochs, and worker 0 appends their cuts.
 //!
-//! The next view may arrive in any phase, and starts again from the first. Workers prepare for a
-//! planned view, so that the first three phases are short (`planned_view`). The invariants are:
+//! The next view may arrive in any phase, and starts again from the first. In every phase, and as a spare,
+//! the worker keeps its standbys up to date. The invariants are:
 //!
 //! - Neither a reply nor a snapshot leaves until this worker has itself read that epoch's accepted
 //!   cut. An evicted worker therefore sends nothing.
@@ -39,10 +36,11 @@ mod observation;
 mod peer_message;
 mod reactions;
 mod recovery;
+mod replicas;
 
 use std::time::Duration;
 
-use epochwright_engine::{Engine, Epoch, Secret};
+use epochwright_engine::{Engine, Epoch, Partition, Secret};
 
 use crate::time::CarriedTime;
 pub use crate::tuning::Settings;
@@ -56,17 +54,17 @@ pub use halt::Halt;
 pub use memory_guard::Pressure;
 pub use observation::{Observation, RecoveryTimes};
 pub use peer_message::PeerMessage;
+pub use replicas::{LoadTicket, StandbyCount};
 
 use crate::{Activity, Condition, Member, ProgressCounter, View, ViewNumber, Wait};
-use checkpoint::owned_partitions::OwnedPartitions;
 use checkpoint::store_watch::StoreWatch;
 use context::Context;
 use epoch::membership::Membership;
 use epoch::running::Running;
 use memory_guard::MemoryGuard;
-use recovery::preload::Preloads;
+use recovery::Recovery;
 use recovery::shutdown::Shutdown;
-use recovery::{Loading, Replaying};
+use replicas::Replicas;
 
 /// What stays the same for the life of a worker's process.
 #[derive(Clone, Debug)]
@@ -83,8 +81,7 @@ pub struct Identity {
 /// out every [`next_effect`](Self::next_effect), and repeat.
 pub struct Worker {
     context: Context,
-    owned_partitions: OwnedPartitions,
-    preloads: Preloads,
+    replicas: Replicas,
     memory_guard: MemoryGuard,
     shutdown: Option<Shutdown>,
     phase: Phase,
@@ -112,9 +109,9 @@ enum Phase {
     Spare,
     /// A member of a view that it has entered before or given up, and so cannot enter again.
     NeedsView,
-    Joining,
-    Loading(Box<Loading>),
-    Replaying(Box<Replaying>),
+    /// With the time at which it read the view.
+    Joining(Duration),
+    Recovering(Box<Recovery>),
     Running(Box<Running>),
     Halted(Halt),
 }
@@ -132,8 +129,7 @@ impl Worker {
     ) -> Self {
         Self {
             context: Context::new(identity, settings, engine, progress),
-            owned_partitions: OwnedPartitions::default(),
-            preloads: Preloads::default(),
+            replicas: Replicas::default(),
             memory_guard: MemoryGuard::default(),
             shutdown: None,
             phase: Phase::CatchingUp { end: None },
@@ -157,19 +153,19 @@ impl Worker {
     /// Returns the [`Now::elapsed`] at which to call again if no event comes first.
     pub fn advance(&mut self, now: Now) -> Result<Option<Duration>, Halt> {
         self.context.now = now;
-        self.context.planned_view.take_if(|planned_view| planned_view.is_forgotten(now.elapsed));
-        let Self { context, phase, owned_partitions, preloads, memory_guard, .. } = self;
-        let retry = memory_guard.advance(context, phase, owned_partitions, preloads);
-        // A view that is being joined may claim the preload, so it is not abandoned yet.
-        if !matches!(self.phase, Phase::Joining) && self.memory_guard.allows_preloads(&self.context)
-        {
-            self.preloads.advance(&mut self.context, &mut self.owned_partitions);
-        }
+        let retry = self.manage_replicas();
         self.inspect_store();
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
         self.phase = phase;
-        let wake = [wake, retry, self.manage_values()].into_iter().flatten().min();
+        // Frames and replies leave first, and standbys get the time that is left.
+        if self.context.effects.is_empty() && wake.is_none_or(|wake| wake > now.elapsed) {
+            self.replicas.follow(&mut self.context, true);
+        }
+        let wake = [wake, retry, self.replicas.wake(now.elapsed), self.manage_values()]
+            .into_iter()
+            .flatten()
+            .min();
         if let Phase::Halted(halt) = &self.phase {
             self.context.effects.clear();
             return Err(halt.clone());
@@ -190,17 +186,16 @@ impl Worker {
     pub fn condition(&self) -> Condition {
         let activity = match self.phase {
             Phase::CatchingUp { .. } | Phase::Spare => Activity::Spare,
-            Phase::Loading(_) if self.owned_partitions.has_given_up() => Activity::OutOfMemory,
-            Phase::Joining | Phase::Loading(_) => Activity::Loading,
-            Phase::Replaying(_) => Activity::Replaying,
+            Phase::Recovering(_) if self.replicas.is_out_of_memory() => Activity::OutOfMemory,
+            Phase::Recovering(_) if self.replicas.lacking() == 0 => Activity::Replaying,
+            Phase::Joining(_) | Phase::Recovering(_) => Activity::Loading,
             Phase::Running(_) => Activity::Running,
             Phase::NeedsView | Phase::Halted(_) => Activity::NeedsView,
         };
         let caught_up = !matches!(self.phase, Phase::CatchingUp { .. });
         let view = if caught_up { self.context.history.view_number() } else { 0 };
         let (membership, checkpoint) = match &self.phase {
-            Phase::Loading(it) => (Some(&it.membership), None),
-            Phase::Replaying(it) => (Some(&it.membership), None),
+            Phase::Recovering(it) => (Some(&it.membership), None),
             Phase::Running(it) => (Some(&it.membership), it.checkpoint_part()),
             _ => (None, None),
         };
@@ -210,7 +205,8 @@ impl Worker {
             epoch: self.epoch(),
             step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
             leaving: self.shutdown.is_some(),
-            prepared: self.preloads.prepared(&self.context),
+            prepared: self.replicas.prepared(&self.context),
+            keeps_standbys: self.replicas.has_room(),
             lacks_memory: self.memory_guard.is_intent_too_large(&self.context),
             state_bytes: self.context.settings.state_bytes as u64,
             memory_bytes: self.context.settings.memory_bytes as u64,
@@ -227,12 +223,9 @@ impl Worker {
     fn wait(&self) -> Option<Wait> {
         let cx = &self.context;
         match &self.phase {
-            Phase::Joining => Some(Wait::Store),
-            Phase::Loading(_) if self.owned_partitions.has_given_up() => Some(Wait::Cluster),
-            Phase::Loading(it) => {
-                it.redo.wait().or_else(|| it.membership.wait(cx)).or(Some(Wait::Store))
-            }
-            Phase::Replaying(it) => it.redo.wait().or_else(|| it.membership.wait(cx)),
+            Phase::Joining(_) => Some(Wait::Store),
+            Phase::Recovering(_) if self.replicas.is_out_of_memory() => Some(Wait::Cluster),
+            Phase::Recovering(it) => it.wait(cx, &self.replicas),
             Phase::Running(it) => it.wait(cx),
             _ => Some(Wait::Cluster),
         }
@@ -299,6 +292,11 @@ impl Worker {
         is_news.then(|| Witness::of(history.log(), epoch)).flatten()
     }
 
+    /// The partitions that it holds outside its engine.
+    pub fn replicas(&self) -> impl Iterator<Item = &Partition> {
+        self.replicas.partitions()
+    }
+
     pub fn engine(&self) -> &Engine {
         &self.context.engine
     }
@@ -306,7 +304,7 @@ impl Worker {
     /// The last epoch that it finished in this view.
     fn epoch(&self) -> Epoch {
         match &self.phase {
-            Phase::Replaying(replaying) => replaying.membership.epoch(),
+            Phase::Recovering(recovery) => recovery.membership.epoch(),
             Phase::Running(running) => running.membership.epoch(),
             _ => 0,
         }
@@ -324,7 +322,7 @@ impl Worker {
     fn inspect_store(&mut self) {
         let is_claimed =
             self.context.history.last_cut().is_some() || matches!(self.claim, StoreClaim::Made(_));
-        let is_joining = matches!(self.phase, Phase::Joining);
+        let is_joining = matches!(self.phase, Phase::Joining(_));
         if is_claimed
             && (is_joining || matches!(self.phase, Phase::Spare))
             && let Err(halt) = StoreWatch::inspect(&mut self.context, is_joining)
@@ -336,7 +334,7 @@ impl Worker {
     fn proceed(&mut self, phase: Phase) -> Result<(Phase, Wake), Halt> {
         let cx = &mut self.context;
         match phase {
-            Phase::Joining => {
+            Phase::Joining(since) => {
                 let secret = cx.history.view().expect("a view is being joined").secret;
                 if cx.history.last_cut().is_none() && self.claim != StoreClaim::Made(secret) {
                     if std::mem::replace(&mut self.claim, StoreClaim::Asked(secret))
@@ -344,18 +342,18 @@ impl Worker {
                     {
                         cx.effects.push_back(Effect::ClaimStore(secret));
                     }
-                    return Ok((Phase::Joining, None));
+                    return Ok((phase, None));
                 }
                 if !cx.store.is_log_current() {
-                    return Ok((Phase::Joining, None));
+                    return Ok((phase, None));
                 }
                 self.entered = cx.history.view_number();
-                let loading = Loading::begin(cx, &mut self.owned_partitions, &mut self.preloads)?;
-                Ok((Phase::Loading(Box::new(loading)), Some(cx.now.elapsed)))
+                let recovery = Recovery::begin(cx, &mut self.replicas, since)?;
+                Ok((Phase::Recovering(Box::new(recovery)), Some(cx.now.elapsed)))
             }
-            Phase::Loading(loading) => loading.advance(cx, &self.owned_partitions),
-            Phase::Replaying(replaying) => replaying.advance(cx),
+            Phase::Recovering(recovery) => recovery.advance(cx, &mut self.replicas),
             Phase::Running(mut running) => {
+                running.loads_standbys = self.replicas.is_loading();
                 let wake = running.advance(cx)?;
                 if running.has_given_up() {
                     cx.effects.push_back(Effect::LeaveView);
@@ -367,8 +365,23 @@ impl Worker {
         }
     }
 
+    fn manage_replicas(&mut self) -> Wake {
+        let Self { context: cx, phase, replicas, memory_guard, .. } = self;
+        // The views on the way are stale.
+        if matches!(phase, Phase::CatchingUp { .. }) {
+            return None;
+        }
+        let now = cx.now.elapsed;
+        if cx.planned_view.take_if(|planned_view| planned_view.is_forgotten(now)).is_some() {
+            replicas.assign_roles(cx);
+        }
+        let retry = memory_guard.advance(cx, !matches!(phase, Phase::Spare), replicas);
+        replicas.follow(cx, false);
+        retry
+    }
+
     fn manage_values(&mut self) -> Wake {
-        let is_loading = matches!(self.phase, Phase::Loading(_));
+        let is_loading = matches!(self.phase, Phase::Recovering(_)) && self.replicas.lacking() > 0;
         let fetches = &mut self.phase.membership()?.fetches;
         let fetching = fetches.advance(&mut self.context);
         memory_guard::drop_values(&mut self.context, is_loading).or(fetching)
@@ -378,8 +391,7 @@ impl Worker {
 impl Phase {
     fn membership(&mut self) -> Option<&mut Membership> {
         match self {
-            Self::Loading(loading) => Some(&mut loading.membership),
-            Self::Replaying(replaying) => Some(&mut replaying.membership),
+            Self::Recovering(recovery) => Some(&mut recovery.membership),
             Self::Running(running) => Some(&mut running.membership),
             _ => None,
         }

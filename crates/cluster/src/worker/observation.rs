@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use epochwright_engine::{CallReport, Epoch, EpochStats, GatewayId};
 
+use super::StandbyCount;
 use crate::{Load, StepId, View, ViewNumber};
 
 /// For metrics, logs and heartbeats.
@@ -66,6 +67,7 @@ pub enum Observation {
         fixed_bytes: usize,
         reply_bytes: usize,
         old_ids: usize,
+        standbys: StandbyCount,
     },
     Load(Load),
     Recovered(RecoveryTimes),
@@ -87,6 +89,8 @@ pub struct RecoveryTimes {
     pub rollback: Duration,
     pub load: Duration,
     pub loaded_partitions: usize,
+    pub promoted_partitions: usize,
+    /// Those that some partition, of any member, had to get from the log.
     pub redone_epochs: u64,
     /// Some writes failed their check, and were handed over again.
     pub redo_refused: bool,

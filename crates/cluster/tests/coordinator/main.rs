@@ -8,6 +8,7 @@ mod room;
 mod shared_faults;
 mod silence;
 mod stalls;
+mod standbys;
 mod starvation;
 mod versions;
 

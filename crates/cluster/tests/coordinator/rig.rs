@@ -40,6 +40,7 @@ pub(crate) struct Worker {
     pub(crate) wait: Wait,
     pub(crate) leaving: bool,
     pub(crate) preloads: bool,
+    pub(crate) keeps_standbys: bool,
     /// It is ready only for an intent in which it gains nothing.
     pub(crate) reads_hang: bool,
     /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
@@ -151,6 +152,7 @@ impl Rig {
         let (name, address) =
             (index.to_string(), format!("host-{}:{index}", index / self.workers_a_machine));
         let member = Member {
+            zone: None,
             name,
             incarnation: self.incarnations,
             address,
@@ -173,6 +175,7 @@ impl Rig {
             wait: Wait::default(),
             leaving: false,
             preloads: true,
+            keeps_standbys: false,
             reads_hang: false,
             lacks_memory: false,
             misses_checkpoint: false,
@@ -214,7 +217,7 @@ impl Rig {
     }
 
     pub(crate) fn advance_preload(&self, index: usize) {
-        self.workers[index].liveness.progress().of_preloads().advance();
+        self.workers[index].liveness.progress().of_standbys().advance();
     }
 
     /// How many partitions this view gives that worker.
@@ -297,6 +300,7 @@ impl Rig {
         let part = |is_saved| CheckpointPart { epoch, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
         let condition = Condition { wait: worker.wait, memory_bytes: 2 * state_bytes, ..condition };
+        let condition = Condition { keeps_standbys: worker.keeps_standbys, ..condition };
         worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);

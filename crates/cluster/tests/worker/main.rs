@@ -5,7 +5,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=]` | start workers, as new incarnations |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [standbys=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
@@ -21,10 +21,10 @@
 //! | `call-large ID` | append a call that also writes 10 kB |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
-//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `saves`, `loads`, or `W`'s control reads |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `saves`, `loads`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `break W W`, `heal W W` | a link |
-//! | `damage input`, `damage store` | |
+//! | `damage input`, `damage output`, `damage store` | |
 //! | `garble OLD NEW` | replace these bytes in the next frame between workers that has them |
 //! | `status` | what each worker would tell a coordinator |
 
@@ -58,6 +58,7 @@ impl Runner for World {
                     screening: Duration::from_millis(
                         arguments.lookup_parse("screening-ms")?.unwrap_or(0),
                     ),
+                    keeps_standbys: arguments.lookup_parse("standbys")?.unwrap_or(false),
                     record_bytes,
                     shard_record_bytes: record_bytes,
                     inline_output_bytes: arguments.lookup_parse("inline")?.unwrap_or(4000),
@@ -103,6 +104,7 @@ impl Runner for World {
             ("break", [one, other]) => self.set_link(one, other, false),
             ("heal", [one, other]) => self.set_link(one, other, true),
             ("damage", ["input"]) => self.damage_input(),
+            ("damage", ["output"]) => self.replace_output(),
             ("damage", ["store"]) => self.store.clear(),
             ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
             ("store", [whose]) => self.is_store_taken = *whose == "taken",
@@ -145,6 +147,7 @@ scenarios! {
     failure_during_recovery
     outputs_in_shards
     all_workers_lost
+    standbys
     planned_move
     stalled_store
     compaction_is_behind

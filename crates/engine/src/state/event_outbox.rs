@@ -16,7 +16,7 @@ use crate::model::kind::OUTBOX;
 use crate::{Changes, Epoch, EventChunk, Malformed, PartitionId, Topic, Unpublished};
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct ChunkId {
+pub(super) struct ChunkId {
     topic: Topic,
     epoch: Epoch,
     /// Counts the chunks of that topic and epoch.
@@ -37,6 +37,9 @@ impl ChunkId {
         Some(Self { topic: str::from_utf8(topic).ok()?.into(), epoch, part })
     }
 }
+
+/// Chunks that have left an outbox.
+pub(super) type Published = Vec<(ChunkId, Bytes)>;
 
 #[derive(Default)]
 pub(crate) struct EventOutbox {
@@ -62,16 +65,29 @@ impl EventOutbox {
     }
 
     /// Removes the chunks from before `epoch`, but for those that are `unpublished`.
-    pub(crate) fn remove_published(&mut self, epoch: Epoch, unpublished: &Unpublished) {
-        let mut after = Unbounded;
-        while let Some((id, _)) = self.chunks.range((after.as_ref(), Unbounded)).next() {
+    pub(super) fn remove_published(
+        &mut self,
+        epoch: Epoch,
+        unpublished: &Unpublished,
+    ) -> Published {
+        let (mut after, mut published) = (Unbounded, Published::new());
+        while let Some((id, bytes)) = self.chunks.range((after.as_ref(), Unbounded)).next() {
             let id = id.clone();
             if id.epoch < unpublished.get(&id.topic).copied().unwrap_or(epoch) {
+                published.push((id.clone(), bytes.clone()));
                 self.set(id, None);
             } else {
                 after = Excluded(ChunkId { epoch: Epoch::MAX, ..id });
             }
         }
+        published
+    }
+
+    /// Returns to the state after `epoch`, given all that has been removed since.
+    pub(super) fn rewind(&mut self, epoch: Epoch, published: Published) {
+        self.chunks.extend(published);
+        self.chunks.retain(|id, _| id.epoch <= epoch);
+        self.bytes = self.chunks.values().map(Bytes::len).sum();
     }
 
     /// Each topic's chunks are in order.

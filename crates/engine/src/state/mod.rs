@@ -32,7 +32,7 @@ mod work;
 pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
 pub(crate) use partition::{EntryKey, field_key, split_field_key};
-pub use partition::{Partition, SavingAgain};
+pub use partition::{Partition, SavingAgain, Standby};
 pub(crate) use work::Work;
 
 use crate::model::key::EntityKey;
@@ -74,8 +74,16 @@ impl State {
     }
 
     pub(crate) fn install(&mut self, mut partition: Partition) {
+        partition.begin(self.placement.owners.len(), 0);
+        self.insert(partition);
+    }
+
+    pub(crate) fn take_all(&mut self) -> impl Iterator<Item = Partition> {
+        self.partitions.iter_mut().filter_map(Option::take)
+    }
+
+    pub(crate) fn insert(&mut self, partition: Partition) {
         assert_eq!(partition.entities.secret, self.secret, "a partition of another cluster");
-        partition.begin(self.placement.owners.len());
         let id = partition.id() as usize;
         self.partitions.resize_with(self.partitions.len().max(id + 1), || None);
         self.partitions[id] = Some(partition);

@@ -36,6 +36,9 @@ pub(super) enum Record<'a> {
     Events(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
     /// All the calls that are deferred now.
     Deferred(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Five bytes of the hash of each new call that began at one of the partition's entities. They are no
+    /// state. They tell a later owner which calls are repeats, before it runs them.
+    Seen(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// What one epoch wrote on one worker. Clones share the bytes.
@@ -114,7 +117,7 @@ pub(super) fn read_part(
 }
 
 /// One partition's writes of rows and entries between two checkpoints.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Stretch {
     records: Vec<u8>,
     /// The before-image of each [`Record::Row`]. A rollback restores it, and a snapshot patches it.
@@ -123,6 +126,18 @@ pub(super) struct Stretch {
     omitted_bytes: usize,
     /// The records before this are in some epoch's [`Writes`].
     taken: usize,
+}
+
+/// The lengths of a stretch's records, before-images and omitted names.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct StretchLength([usize; 3]);
+
+impl std::ops::Add for StretchLength {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(std::array::from_fn(|at| self.0[at] + other.0[at]))
+    }
 }
 
 pub(super) enum Write<'a> {
@@ -148,6 +163,29 @@ impl Stretch {
     /// The records since the last call.
     pub(super) fn take_recent(&mut self) -> &[u8] {
         &self.records[std::mem::replace(&mut self.taken, self.records.len())..]
+    }
+
+    pub(super) fn length(&self) -> StretchLength {
+        StretchLength([self.records.len(), self.old_rows.len(), self.omitted_bytes])
+    }
+
+    /// Removes and returns what has been added since it had this length.
+    pub(super) fn split_off(&mut self, length: StretchLength) -> Self {
+        let StretchLength([records, old_rows, omitted_bytes]) = length;
+        self.taken = self.taken.min(records);
+        Self {
+            records: self.records.split_off(records),
+            old_rows: self.old_rows.split_off(old_rows),
+            omitted_bytes: std::mem::replace(&mut self.omitted_bytes, omitted_bytes)
+                - omitted_bytes,
+            taken: 0,
+        }
+    }
+
+    pub(super) fn append(&mut self, later: &Self) {
+        self.records.extend_from_slice(&later.records);
+        self.old_rows.extend_from_slice(&later.old_rows);
+        self.omitted_bytes += later.omitted_bytes;
     }
 
     /// Oldest first.

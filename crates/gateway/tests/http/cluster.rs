@@ -245,7 +245,13 @@ impl Cluster {
         self.change(|state| {
             let number = state.view.as_ref().map_or(1, |view| view.number + 1);
             let placement = Placement { workers: 2, owners: vec![0; 16] };
-            let view = View { number, members, placement, secret: Secret::new(state.secret) };
+            let view = View {
+                number,
+                members,
+                placement,
+                secret: Secret::new(state.secret),
+                standbys: Vec::new(),
+            };
             state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);
             state.hang_up();

@@ -101,7 +101,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
 async fn take(cluster: &Cluster, backups: &Backups, max_rate: u32) -> anyhow::Result<Backup> {
     cluster.snapshots().await?;
     let rate = if max_rate == 0 { f64::INFINITY } else { f64::from(max_rate) * 1e6 };
-    let store = PacedStore::new(open_with_retries(&cluster.store)?, rate, Duration::MAX);
+    let store = PacedStore::new(open_with_retries(&cluster.store)?, rate);
     let source = Snapshots::new(Arc::new(store), Arc::new(TokioSpawner), Default::default());
     let (began, mut attempts) = (Instant::now(), 0);
     loop {

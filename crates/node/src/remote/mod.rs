@@ -345,7 +345,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_deposed_leader_cannot_pass_an_old_checkpoint_off_as_fresh() {
         let placement = Placement::even(1, 1);
-        let view = View { number: 1, members: Vec::new(), placement, secret: Secret::PUBLIC };
+        let view = View {
+            number: 1,
+            members: Vec::new(),
+            placement,
+            secret: Secret::PUBLIC,
+            standbys: Vec::new(),
+        };
         let point = RestorePoint::new(&Checkpoint { epoch: 5, view }, 0, Default::default());
         let mut control = ControlLog::default();
         assert!(control.accept(0, &point.first_record(1)) && control.checkpoint().is_some());

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use clap::builder::NonEmptyStringValueParser;
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use epochwright_cluster::worker::Settings;
 use epochwright_link::{SecurityArgs, TokenArgs};
 use epochwright_log::LogAddress;
@@ -29,6 +29,14 @@ pub(crate) struct WorkerArgs {
     /// addresses, as containers do [default: the host of its address]
     #[arg(long, env = "EPOCHWRIGHT_MACHINE", value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     pub(super) machine: Option<String>,
+    /// The availability zone of that machine. Each partition's standby is kept in another zone than its
+    /// owner, if there is one
+    #[arg(long, env = "EPOCHWRIGHT_ZONE", value_name = "NAME")]
+    pub(super) zone: Option<String>,
+    /// Keep no standbys of other workers' partitions. That saves their memory and CPU time, but a failover
+    /// then waits for the store
+    #[arg(long, env = "EPOCHWRIGHT_NO_STANDBYS", value_parser = BoolishValueParser::new())]
+    no_standbys: bool,
     /// embedded://HOST:PORT,... or kafka://HOST:PORT,...[/PREFIX]
     #[arg(long)]
     pub(super) log: LogAddress,
@@ -79,6 +87,7 @@ impl WorkerArgs {
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
         settings.record_bytes = epochwright_log::MAX_RECORD_BYTES;
         settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
+        settings.keeps_standbys = !self.no_standbys;
         self.memory.divide(&mut settings);
         if let Some(gap) = self.checkpoint_gap {
             (settings.checkpoint_gap, settings.max_checkpoint_gap) = (gap, gap);

@@ -2,18 +2,18 @@
 
 use std::io;
 
-use epochwright_cluster::Handshake;
+use epochwright_cluster::{Feed, Handshake};
 use epochwright_link::Links;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::gateways::Gateways;
 use super::inbox::{Inbox, InboxMessage};
 use super::status::StatusRecorder;
-use super::storage::SpanCache;
-use super::{frames, previews, reads, reply_relay};
+use super::{feeds, frames, previews, reads, reply_relay};
 use crate::health::HealthReporter;
 use crate::tuning::TUNING;
 
@@ -26,7 +26,7 @@ pub(super) struct Handlers {
     pub(super) gateways: Gateways,
     pub(super) health: HealthReporter,
     pub(super) status_recorder: StatusRecorder,
-    pub(super) spans: SpanCache,
+    pub(super) feed: watch::Receiver<Feed>,
 }
 
 pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
@@ -54,7 +54,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { incarnation, links, inbox, gateways, health, status_recorder, spans } = handlers;
+    let Handlers { incarnation, links, inbox, gateways, health, status_recorder, feed } = handlers;
     // Otherwise a gateway that has been cut off would seem to be connected for minutes.
     SockRef::from(&socket).set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
     let mut socket = links.accept(socket).await?;
@@ -71,7 +71,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
             reply_relay::relay(&links, &member, gateway, socket).await?;
         }
         Handshake::Previews(_) => previews::receive(socket, &inbox).await?,
-        Handshake::SharedReads(_) => spans.serve(socket).await?,
+        Handshake::Feed(_) => drop(tokio::spawn(feeds::serve(socket, feed))),
         Handshake::Reads(gateway, _) => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;
         }

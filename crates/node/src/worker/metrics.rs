@@ -53,6 +53,9 @@ struct Instruments {
     value_fetch_seconds: Histogram,
     reply_bytes: Gauge,
     old_ids: Gauge,
+    standbys_assigned: Gauge,
+    standbys_ready: Gauge,
+    standby_bytes: Gauge,
     memory_bytes: Gauge,
     memory_limit_bytes: Gauge,
     checkpoint_epoch: Gauge,
@@ -177,6 +180,21 @@ impl Default for Metrics {
             ),
             reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
             old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
+            standbys_assigned: new(
+                r,
+                "standbys_assigned",
+                "Partitions of which it should keep a standby",
+            ),
+            standbys_ready: new(
+                r,
+                "standbys_ready",
+                "Those that it could take over without the store",
+            ),
+            standby_bytes: new(
+                r,
+                "standby_bytes",
+                "An estimate of the memory that its standbys take",
+            ),
             memory_bytes: new(r, "memory_bytes", "The process's resident memory"),
             memory_limit_bytes: new(
                 r,
@@ -289,6 +307,7 @@ impl Metrics {
                 cached_bytes,
                 reply_bytes,
                 old_ids,
+                standbys,
                 ..
             } => {
                 m.value_bytes.set(*value_bytes as i64);
@@ -296,6 +315,9 @@ impl Metrics {
                 m.live_bytes.set(*live_bytes as i64);
                 m.reply_bytes.set(*reply_bytes as i64);
                 m.old_ids.set(*old_ids as i64);
+                m.standbys_assigned.set(standbys.assigned as i64);
+                m.standbys_ready.set(standbys.ready as i64);
+                m.standby_bytes.set(standbys.bytes as i64);
             }
             Observation::Recovered(times) => {
                 m.recoveries.inc();

@@ -64,6 +64,7 @@ impl Cluster {
             snapshots: Snapshots::new(store.clone(), Arc::new(InlineSpawner), tuning),
             store,
             view: View {
+                standbys: Vec::new(),
                 number: 0,
                 members: Vec::new(),
                 placement: placement.clone(),
@@ -83,8 +84,12 @@ impl Cluster {
     /// Returns the old view's writers. The caller rolls `state` back, if it has moved on.
     pub(crate) fn change_view(&mut self, placement: Placement) -> Vec<Writer> {
         self.changes = vec![Changes::default(); placement.owners.len()];
-        self.view =
-            View { number: self.view.number + 1, members: Vec::new(), placement, ..self.view };
+        self.view = View {
+            number: self.view.number + 1,
+            members: Vec::new(),
+            placement,
+            ..self.view.clone()
+        };
         let from = self.announced.last();
         self.epoch = from.map_or(0, |checkpoint| checkpoint.epoch);
         let resume = |me| retry(|| self.snapshots.resume(&self.view, me, from)).unwrap();

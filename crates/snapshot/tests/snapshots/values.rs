@@ -120,7 +120,7 @@ fn a_check_sees_each_live_value_once_and_then_only_the_changes() {
         seen.send((key.to_vec(), value.to_vec())).unwrap();
         Ok(())
     });
-    let [.., before, last] = &cluster.announced[..] else { panic!("too few checkpoints") };
+    let [.., before, _] = &cluster.announced[..] else { panic!("too few checkpoints") };
     block_on(cluster.snapshots.check(before, &[0, 1], &check)).unwrap();
     let mut found = Vec::from_iter(entries.try_iter());
     let live = (0..100).filter(|entity| entity % 10 > 0);
@@ -129,8 +129,10 @@ fn a_check_sees_each_live_value_once_and_then_only_the_changes() {
     expected.sort();
     assert!(found == expected);
 
-    let last = std::slice::from_ref(last);
-    block_on(cluster.snapshots.check_changes(last, &[0, 1], &check)).unwrap();
+    let mut changes = epochwright_engine::Changes::default();
+    [6, 7].into_iter().for_each(|seed| changes.put(&key("f", 1), &noise(seed)));
+    changes.delete(&key("f", 2));
+    block_on(cluster.snapshots.check_changes(changes, &check)).unwrap();
     assert_eq!(Vec::from_iter(entries.try_iter()), [(key("f", 1), noise(7))]);
 }
 

@@ -30,6 +30,7 @@ spec:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: EPOCHWRIGHT_MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            - { name: EPOCHWRIGHT_ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
           {{- include "epochwright.storeEnvironment" . | nindent 10 }}
           args:
             - worker

@@ -60,11 +60,25 @@ fn a_sale_stays_right_while_the_cluster_grows_and_shrinks() {
             scale(cluster, workers);
         }
     });
-    assert!(times_logged(&cluster, "worker-3", "preloading") > 0);
+    assert!(times_logged(&cluster, "worker-3", "preparing a move") > 0);
     for coordinator in ["coordinator-0", "coordinator-1"] {
         assert_eq!(times_logged(&cluster, coordinator, "(Dead)"), 0, "a worker left too soon");
     }
     cluster.stop().unwrap();
+}
+
+#[test]
+fn a_move_and_a_failover_load_nothing_during_their_pause() {
+    let (_dir, mut cluster) = start(&["--workers", "1"]);
+    during_a_sale(&mut cluster, |cluster| {
+        scale(cluster, 2);
+        cluster.kill("worker-1").unwrap();
+        for worker in ["worker-1", "worker-0"] {
+            let has_swapped = || times_logged(cluster, worker, "partitions=0 promoted=512") > 0;
+            eventually("a swap", || has_swapped().then_some(()));
+        }
+    });
+    assert_eq!(times_logged(&cluster, "worker-0", "panicked"), 0);
 }
 
 #[test]
@@ -79,10 +93,10 @@ fn a_sale_stays_right_when_either_side_of_a_move_crashes() {
             (3, "worker-1", "worker-3"),
             (2, "worker-1", "worker-1"),
         ] {
-            let before = times_logged(cluster, taker, "preloading");
+            let before = times_logged(cluster, taker, "preparing a move");
             let mut scaling = cluster.scale(workers).unwrap();
-            let has_begun = || times_logged(cluster, taker, "preloading") > before;
-            eventually("a preload", || has_begun().then_some(()));
+            let has_begun = || times_logged(cluster, taker, "preparing a move") > before;
+            eventually("a move", || has_begun().then_some(()));
             if cluster.manifest().process(victim).is_err() {
                 cluster.reread().unwrap();
             }

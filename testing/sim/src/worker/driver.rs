@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, Observation, PeerFrame, Worker};
-use epochwright_cluster::{ControlRecord, EngineState, ViewNumber};
+use epochwright_cluster::{Activity, ControlRecord, EngineState, ViewNumber};
 use epochwright_engine::Engine;
 use epochwright_engine::testing::SeededRng;
 use futures::StreamExt;
@@ -18,7 +18,7 @@ use futures::channel::mpsc;
 use super::links::Links;
 use super::monitor::{ErraticMonitor, tick_limit_micros};
 use super::snapshots::StoreTasks;
-use super::{Host, machine_of};
+use super::{Host, feeds, machine_of};
 use crate::fickle::Fickle;
 use crate::log::{Stream, Trimmed};
 use crate::network::NetworkFault;
@@ -36,6 +36,7 @@ pub(super) struct Driver {
     control_reader: Rc<Scope>,
     shard_readers: Rc<Scope>,
     paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
+    subscriptions: BTreeMap<u64, Rc<Scope>>,
     /// The last view in which this worker read outputs from a shard.
     read_pieces_in: ViewNumber,
     /// What this worker last appended to the control log.
@@ -67,6 +68,7 @@ impl Driver {
             control_reader: Scope::inside(&process.scope),
             shard_readers: Scope::inside(&process.scope),
             paused_shards: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
             read_pieces_in: 0,
             last_record: Bytes::new(),
             host,
@@ -197,31 +199,36 @@ impl Driver {
             Effect::OpenSnapshots { view, me, from } => self.store_tasks.open(host, view, me, from),
             Effect::Save(snapshot) => self.store_tasks.save(snapshot),
             Effect::LookUpReplies(lookups) => self.store_tasks.look_up_replies(lookups),
-            Effect::Load { checkpoint, partitions, schema } => {
-                self.store_tasks.load(host, checkpoint, partitions, schema.map(|_| check()))
+            Effect::Load { ticket, checkpoint, partitions, schema, rate: None } => {
+                self.store_tasks.load(host, ticket, checkpoint, partitions, schema.map(|_| check()))
             }
-            Effect::CancelLoads => self.store_tasks.cancel_loads(),
-            Effect::Preload { ticket, checkpoint, partitions, schema } => {
-                self.store_tasks.preload(
-                    host,
-                    ticket,
-                    checkpoint,
-                    partitions,
-                    schema.map(|_| check()),
-                );
+            Effect::Load { ticket, checkpoint: from, partitions, schema, rate: Some(_) } => {
+                let mut progress = host.process.liveness.borrow().progress();
+                if self.worker.condition().activity != Activity::Spare {
+                    progress = progress.of_standbys();
+                }
+                let check = schema.map(|_| check());
+                self.store_tasks
+                    .load_in_background(host, ticket, from, partitions, check, progress);
             }
-            Effect::CatchUp { ticket, checkpoints, partitions, schema } => {
-                self.store_tasks.catch_up(
-                    host,
-                    ticket,
-                    checkpoints,
-                    partitions,
-                    schema.map(|_| check()),
-                );
+            Effect::CancelLoads => {
+                host.process.is_in_first_load.set(false);
+                self.store_tasks.cancel_loads();
             }
-            Effect::CancelPreload => {
-                host.process.is_preloading.set(false);
-                self.store_tasks.cancel_preload();
+            Effect::Check { changes, .. } => self.store_tasks.check(host, changes, check()),
+            Effect::Feed(output) => {
+                host.process.feed.borrow_mut().push(output, world.scheduler.now());
+                host.process.subscribers.take().into_iter().for_each(|it| _ = it.send(()));
+            }
+            Effect::Subscribe(owner, subscription) => {
+                let scope = Scope::inside(&host.process.scope);
+                self.subscriptions
+                    .insert(owner.incarnation, Rc::clone(&scope))
+                    .inspect(|it| it.end());
+                host.spawn(&scope, |host| feeds::follow(host, owner, subscription));
+            }
+            Effect::Unsubscribe(owner) => {
+                self.subscriptions.remove(&owner).expect("it has one").end()
             }
             Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
             Effect::Fetch { wanted, with_neighbours } => {
@@ -250,14 +257,22 @@ impl Driver {
                 let view = self.worker.condition().view;
                 world.note_beginning(view, epoch, at);
             }
-            Effect::Observe(Observation::Checkpoint(_)) if world.config.shares_reads => {
-                self.store_tasks.update_mirrors(host);
+            Effect::Observe(Observation::MemoryUse { standbys, .. }) => {
+                host.process.standbys.set(standbys)
             }
             Effect::Observe(Observation::Load(load)) => {
                 host.process.liveness.borrow_mut().set_load(load);
             }
             Effect::Observe(Observation::Recovered(times)) => {
                 world.trace(format_args!("{node:?}: {times:?}"));
+                host.process.last_recovery.set(times);
+                if times.promoted_partitions > 0 {
+                    world.count(match (times.loaded_partitions, times.redone_epochs) {
+                        (0, 0) => "swaps",
+                        (0, _) => "swaps with a redo",
+                        _ => "swaps beside a load",
+                    });
+                }
                 if times.redone_epochs > 0 {
                     world.count("recoveries with a redo");
                     if self.read_pieces_in == times.view {
@@ -304,7 +319,7 @@ fn check_handover(Host { world, process }: &Host, before: &[u8], record: &[u8]) 
 fn damage_kept_writes(world: &World, frame: &mut PeerFrame) {
     /// A redo batch without writes is shorter.
     const SHORTEST: usize = 24;
-    if (frame.step.epoch, frame.step.step) == (0, 1)
+    if (frame.step.epoch, frame.step.step) == (0, 2)
         && let Some(message_batch) =
             frame.message_batches.iter_mut().find(|it| it.bytes.len() >= SHORTEST)
         && world.config.damages_redos

@@ -1,10 +1,10 @@
 //! A worker's process, and the ways in which it starts and ends.
 
 mod driver;
+mod feeds;
 mod health;
 mod links;
 mod monitor;
-mod shared_reads;
 mod snapshots;
 
 use std::cell::{Cell, RefCell};
@@ -13,20 +13,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::time::CarriedTime;
-use epochwright_cluster::worker::{Event, Now, Pressure};
+use epochwright_cluster::worker::{Event, Now, Pressure, RecoveryTimes, StandbyCount};
 use epochwright_cluster::{
-    Condition, ControlRecord, CrashKind, CrashReport, EngineState, Liveness, Member, Preview,
+    Condition, ControlRecord, CrashKind, CrashReport, EngineState, Feed, Liveness, Member, Preview,
     ReadBatch, version_hash,
 };
 use epochwright_engine::Running;
-use futures::channel::mpsc;
+use futures::channel::{mpsc, oneshot};
 use parking_lot::Mutex;
 
 use self::driver::Driver;
 pub(crate) use self::monitor::BadCalls;
 use self::monitor::Observed;
-pub use self::shared_reads::shared_reads;
-use self::shared_reads::{Mirrors, SpanCache};
 use crate::additions::TRUE_CLOCK;
 use crate::census::Traffic;
 use crate::log::Stream;
@@ -55,17 +53,20 @@ pub(crate) struct Process {
     pub(crate) liveness: RefCell<Liveness>,
     pub(crate) condition: Cell<Condition>,
     pub(crate) awaits_record: Cell<bool>,
-    /// This process's first preload is reading its first checkpoint.
-    pub(crate) is_preloading: Cell<bool>,
-    has_preloaded: Cell<bool>,
+    /// This process's first background load is in flight.
+    pub(crate) is_in_first_load: Cell<bool>,
+    pub(crate) has_loaded: Cell<bool>,
     beat: Cell<u64>,
     pressure: Cell<Pressure>,
     /// The tasks in progress, each with the name under which a crash now would be counted.
     pub(crate) tasks: RefCell<Vec<&'static str>>,
     pub(crate) traffic: RefCell<Traffic>,
     observed: Arc<Mutex<Observed>>,
-    spans: SpanCache,
-    mirrors: Mirrors,
+    feed: RefCell<Feed>,
+    /// Those that wait for its next output.
+    subscribers: RefCell<Vec<oneshot::Sender<()>>>,
+    pub(crate) standbys: Cell<StandbyCount>,
+    pub(crate) last_recovery: Cell<RecoveryTimes>,
 }
 
 impl Process {
@@ -149,6 +150,7 @@ impl World {
             incarnation,
             address: format!("container-{index}:1"),
             machine: Some(format!("host-{}", index % self.config.hosts)),
+            zone: self.config.zones.map(|zones| (index % self.config.hosts % zones).to_string()),
             version: version_hash(&self.releases.on_machine(index)),
         };
         let (inbox, events) = mpsc::unbounded();
@@ -163,8 +165,8 @@ impl World {
             engine: Cell::default(),
             tests_store: Cell::new(false),
             awaits_record: Cell::new(false),
-            is_preloading: Cell::new(false),
-            has_preloaded: Cell::new(false),
+            is_in_first_load: Cell::new(false),
+            has_loaded: Cell::new(false),
             has_power: Cell::new(true),
             node: Node::Worker(index),
             inbox,
@@ -172,8 +174,10 @@ impl World {
             beat: Cell::default(),
             pressure: Cell::default(),
             observed: Arc::default(),
-            spans: SpanCache::default(),
-            mirrors: Mirrors::default(),
+            feed: Feed::new(self.config.feed_bytes).into(),
+            subscribers: RefCell::default(),
+            standbys: Cell::default(),
+            last_recovery: Cell::default(),
             tasks: RefCell::default(),
             traffic: RefCell::default(),
         });
@@ -183,7 +187,9 @@ impl World {
         }
         let host = Host { world: Rc::clone(self), process };
         host.spawn(&host.process.scope, health::beat);
-        host.spawn(&host.process.scope, drop_values_at_random);
+        if !self.config.has_room {
+            host.spawn(&host.process.scope, drop_values_at_random);
+        }
         host.spawn(&host.process.scope, |host| Driver::new(host).run(events));
     }
 

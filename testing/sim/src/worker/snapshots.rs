@@ -3,15 +3,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochwright_cluster::worker::{Event, Loss, LostStack, Snapshot, TrimPoint};
-use epochwright_cluster::{Checkpoint, View, ViewNumber};
+use epochwright_cluster::worker::{Event, LoadTicket, Loss, LostStack, Snapshot, TrimPoint};
+use epochwright_cluster::{Checkpoint, ProgressCounter, View, ViewNumber};
 use epochwright_engine::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
-use epochwright_engine::{Absent, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex};
+use epochwright_engine::{
+    Absent, Changes, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex,
+};
 use epochwright_snapshot::{Check, Error, LoadProgress, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
-use super::{Host, shared_reads};
+use super::Host;
 use crate::log::Stream;
 use crate::scheduler::Scope;
 
@@ -23,7 +25,6 @@ const FIRST_WORKER_WAIT: Duration = Duration::from_secs(1);
 pub(super) struct StoreTasks {
     snapshots: Snapshots,
     loads: Rc<Scope>,
-    preloading: Rc<Scope>,
     /// All that belongs to the present view.
     writing: Rc<Scope>,
     saves: Option<mpsc::UnboundedSender<Snapshot>>,
@@ -37,7 +38,6 @@ impl StoreTasks {
         Self {
             snapshots,
             loads: Scope::inside(&process.scope),
-            preloading: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
             saves: None,
             lookups: None,
@@ -92,97 +92,89 @@ impl StoreTasks {
     pub(super) fn load(
         &self,
         host: &Host,
+        ticket: LoadTicket,
         from: Checkpoint,
         wanted: Vec<PartitionId>,
         check: Option<Check>,
     ) {
         for share in wanted.chunks(1 + host.world.below(wanted.len())) {
             let (snapshots, from, share) = (self.snapshots.clone(), from.clone(), share.to_vec());
-            let (check, wanted, scope) = (check.clone(), wanted.clone(), Rc::clone(&self.loads));
+            let check = check.clone();
             host.spawn(&self.loads, async move |host| {
-                let checkpoint = from.epoch;
                 host.world.count("loads");
                 let progress = LoadProgress::new(&host.process.liveness.borrow().progress());
-                if host.world.config.shares_reads && check.is_none() {
-                    let parts = (&scope, &snapshots, &progress);
-                    let shared = shared_reads::load(&host, parts, &from, (&wanted, &share));
-                    if let Some(partitions) = shared.await {
-                        return host.tell(Event::Loaded { checkpoint, partitions });
-                    }
-                }
                 let load = async || {
                     check_and_load(&progress.attempt(&snapshots), &from, &share, check.as_ref())
                         .await
                 };
                 host.tell(match persist(&host, load).await {
-                    Ok(partitions) => Event::Loaded { checkpoint, partitions },
+                    Ok(partitions) => Event::Loaded { ticket, partitions },
                     Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
-                    Err(error) => Event::LoadFailed { checkpoint, detail: error.to_string() },
+                    Err(error) => Event::LoadFailed { ticket, detail: error.to_string() },
                 });
             });
         }
-    }
-
-    pub(super) fn update_mirrors(&self, host: &Host) {
-        shared_reads::update_mirrors(host, &self.snapshots);
     }
 
     pub(super) fn cancel_loads(&mut self) {
         self.loads.renew();
     }
 
-    pub(super) fn preload(
+    pub(super) fn load_in_background(
         &self,
         host: &Host,
-        ticket: u64,
+        ticket: LoadTicket,
         from: Checkpoint,
         ids: Vec<PartitionId>,
         check: Option<Check>,
+        progress: ProgressCounter,
     ) {
         let snapshots = self.snapshots.clone();
-        host.world
-            .trace(format_args!("{:?}: preloads {ids:?} at {}", host.process.node, from.epoch));
-        host.spawn(&self.preloading, async move |host| {
+        host.spawn(&self.loads, async move |host| {
+            let Host { world, process } = &host;
+            world.trace(format_args!(
+                "{:?}: loads standbys {ids:?} at {}",
+                process.node, from.epoch
+            ));
             // As if they were large, so that checkpoints and compactions pass meanwhile.
-            if host.world.one_in(3) {
-                host.world.sleep_random(0..1500).await;
+            if world.one_in(3) {
+                world.sleep_random(0..1500).await;
             }
-            let load = async || check_and_load(&snapshots, &from, &ids, check.as_ref()).await;
-            host.process.is_preloading.set(!host.process.has_preloaded.replace(true));
+            let progress = LoadProgress::new(&progress);
+            let load = async || {
+                check_and_load(&progress.attempt(&snapshots), &from, &ids, check.as_ref()).await
+            };
+            process.is_in_first_load.set(!process.has_loaded.replace(true));
             let loaded = persist(&host, load).await;
-            host.process.is_preloading.set(false);
-            preloaded(&host, ticket, loaded);
-        });
-    }
-
-    pub(super) fn catch_up(
-        &self,
-        host: &Host,
-        ticket: u64,
-        to: Vec<Checkpoint>,
-        held: Vec<Partition>,
-        check: Option<Check>,
-    ) {
-        let snapshots = self.snapshots.clone();
-        host.spawn(&self.preloading, async move |host| {
-            host.world.count("catch-ups");
-            let ids = Vec::from_iter(held.iter().map(Partition::id));
-            let read = async || {
-                if let Some(check) = &check {
-                    snapshots.check_changes(&to, &ids, check).await?;
+            process.is_in_first_load.set(false);
+            // Clean-up seldom overtakes a load by itself, so some are failed for no reason.
+            let is_unlucky = world.is_fault_period() && world.one_in(12);
+            host.tell(match loaded {
+                Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
+                Ok(partitions) if !is_unlucky => {
+                    world.count("loads of standbys");
+                    Event::Loaded { ticket, partitions }
                 }
-                snapshots.delta(&to, &ids).await
-            };
-            let amended = match persist(&host, read).await {
-                Ok(delta) => snapshots.apply(delta, held).await,
-                Err(damage) => Err(damage),
-            };
-            preloaded(&host, ticket, amended);
+                failed => {
+                    world.count("loads of standbys that failed");
+                    let detail = failed.err().map_or("bad luck".into(), |it| it.to_string());
+                    Event::LoadFailed { ticket, detail }
+                }
+            });
         });
     }
 
-    pub(super) fn cancel_preload(&mut self) {
-        self.preloading.renew();
+    pub(super) fn check(&self, host: &Host, all: Vec<Changes>, check: Check) {
+        let snapshots = self.snapshots.clone();
+        host.spawn(&host.process.scope, async move |host| {
+            host.world.sleep_random(0..50).await;
+            for changes in all {
+                if let Err(unreadable) = snapshots.check_changes(changes, &check).await {
+                    return host.tell(Event::Unreadable(unreadable));
+                }
+            }
+            host.tell(Event::Checked);
+        });
     }
 
     pub(super) fn fetch(&self, wanted: Absent, with_neighbours: bool) {
@@ -363,23 +355,6 @@ async fn check_and_load(
         snapshots.check(from, ids, check).await?;
     }
     snapshots.load_without_values(from, ids).await
-}
-
-/// Clean-up seldom overtakes a preload by itself, so some are failed for no reason.
-fn preloaded(host: &Host, ticket: u64, result: Result<Vec<Partition>, Error>) {
-    let outcome = result.as_ref().map(Vec::len);
-    host.world.trace(format_args!("{:?}: has preloaded {outcome:?}", host.process.node));
-    if let Err(Error::Unreadable(unreadable)) = result {
-        return host.tell(Event::Unreadable(unreadable));
-    }
-    let mut partitions = result.map_err(|damage| damage.to_string());
-    if host.world.is_fault_period() && host.world.one_in(12) {
-        partitions = Err("bad luck".into());
-    }
-    if partitions.is_err() {
-        host.world.count("preloads that failed");
-    }
-    host.tell(Event::Preloaded { ticket, partitions });
 }
 
 fn report_damage(host: &Host, view: ViewNumber, result: Result<(), Error>) {

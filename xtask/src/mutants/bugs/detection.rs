@@ -26,7 +26,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/coordinator/versions.rs", "commonest.filter(|_| allows_any)", "commonest.filter(|_| allows_any || true)")],
     },
     Mutant {
-        bug: "a coordinator forces a view whose preload is slow",
+        bug: "a coordinator forces a view whose load is slow",
         edits: &[("cluster/src/coordinator/moves.rs", "(self.intent.ready && fits) ||", "fits ||")],
     },
     Mutant {

@@ -88,8 +88,4 @@ const MUTANTS: &[Mutant] = &[
         bug: "a rollback leaves the outbox as it is",
         edits: &[("engine/src/state/partition/undo.rs", "self.event_outbox = undo.event_outbox;", "")],
     },
-    Mutant {
-        bug: "a preloaded partition misses later changes to its outbox",
-        edits: &[("engine/src/state/partition/entries.rs", "self.event_outbox.restore(key, chunk)?", "{}")],
-    },
 ];

@@ -11,8 +11,8 @@ pub(super) const AREA: Area = Area {
 #[rustfmt::skip]
 const MUTANTS: &[Mutant] = &[
     Mutant {
-        bug: "a new version does not check what changed after its preload began",
-        edits: &[("cluster/src/worker/recovery/preload.rs", "let schema = self.schema.clone();", "let schema = None;")],
+        bug: "a new version does not check what changed after its load began",
+        edits: &[("cluster/src/worker/replicas/checks.rs", "!it.is_empty()", "it.is_empty()")],
     },
     Mutant {
         bug: "a new version does not check large values",
@@ -23,8 +23,8 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/run/schema_check.rs", "[ENTITY, FIELD, ENTRY];", "[ENTITY, FIELD, FIELD];")],
     },
     Mutant {
-        bug: "a new version does not check what it loads without a preload",
-        edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.schema_to_check()", "None")],
+        bug: "a new version does not check what it loads during the pause",
+        edits: &[("cluster/src/worker/replicas/loads.rs", "self.checks.schema.clone()", "self.checks.schema.clone().filter(|_| !is_urgent)")],
     },
     Mutant {
         bug: "worker 0 hands over as soon as the drain begins",

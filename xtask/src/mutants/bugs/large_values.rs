@@ -41,12 +41,4 @@ const MUTANTS: &[Mutant] = &[
         bug: "a replay does not fetch the values that it lacks",
         edits: &[("cluster/src/worker/epoch/membership.rs", "self.fetches.want(lacking);", "")],
     },
-    Mutant {
-        bug: "a preload keeps a value that a later checkpoint has replaced",
-        edits: &[(
-            "engine/src/state/partition/entries.rs",
-            "([FIELD, ..], _) => {}",
-            "([FIELD, ..], _) | ([VALUE_ID, ..], Some(_)) => {}",
-        )],
-    },
 ];

@@ -62,8 +62,4 @@ const MUTANTS: &[Mutant] = &[
         bug: "redone entries do not reach the next checkpoint",
         edits: &[("engine/src/state/partition/redo.rs", "self.redo_entries(entries);", "self.set_entries(entries);")],
     },
-    Mutant {
-        bug: "a preload misses the entries of later checkpoints",
-        edits: &[("engine/src/state/partition/entries.rs", "self.set_entries([(EntryKey::check(rest, value)?, value)])", "_ = (rest, value)")],
-    },
 ];

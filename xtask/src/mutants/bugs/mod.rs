@@ -15,7 +15,7 @@ mod protocol;
 mod recovery;
 mod replicas;
 mod restores;
-mod shared_reads;
+mod standbys;
 mod store;
 mod time;
 mod timer_queues;
@@ -30,7 +30,7 @@ pub(super) const AREAS: &[Area] = &[
     recovery::AREA,
     outputs::AREA,
     large_values::AREA,
-    shared_reads::AREA,
+    standbys::AREA,
     maps::AREA,
     additions::AREA,
     time::AREA,

@@ -1,4 +1,4 @@
-//! Bugs in rollbacks, redos, preloads and the quarantine.
+//! Bugs in rollbacks, redos and the quarantine.
 
 use super::{Area, Finder, Mutant};
 
@@ -19,16 +19,8 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/health/quarantine.rs", "suspect.is_confirmed |= *is_isolated_retry && !is_kill;", "suspect.is_confirmed |= *is_isolated_retry;")],
     },
     Mutant {
-        bug: "a preload that lags skips a checkpoint",
-        edits: &[(
-            "snapshot/src/delta.rs",
-            "try_join_all(manifests).await?) {",
-            "try_join_all(manifests).await?).rev().take(1) {",
-        )],
-    },
-    Mutant {
         bug: "survivors do not roll back",
-        edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.engine.roll_back(base);", "")],
+        edits: &[("engine/src/engine.rs", "Standby::from_owned(owned, epoch)", "Standby::from_owned(owned, Epoch::MAX)")],
     },
     Mutant {
         bug: "a redo forgets the deferred calls",
@@ -40,7 +32,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a redo skips the outputs that are in the cut",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "inline_parts(all, view, me)", "inline_parts(&all[..0], view, me)")],
+        edits: &[("cluster/src/worker/replicas/roles.rs", "self.read_cuts_after(history, first_unread);", "")],
     },
     Mutant {
         bug: "damaged writes are redone",

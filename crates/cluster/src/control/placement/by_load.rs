@@ -12,6 +12,7 @@ use epochwright_engine::{Placement, WorkerIndex};
 /// Which workers may be given a partition that already has an owner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Takers {
+    Nobody,
     Newcomers,
     Anyone,
 }
@@ -37,8 +38,11 @@ pub(crate) fn deal(
     }
     let everyone = Vec::from_iter(0..workers);
     let mut may_take = everyone.clone();
-    may_take
-        .retain(|worker| takers == Takers::Anyone || assignments[*worker].partitions.is_empty());
+    may_take.retain(|worker| match takers {
+        Takers::Nobody => false,
+        Takers::Newcomers => assignments[*worker].partitions.is_empty(),
+        Takers::Anyone => true,
+    });
 
     let max_count =
         (TUNING.placement.max_count_ratio * holders.len() as f64 / workers as f64) as usize;

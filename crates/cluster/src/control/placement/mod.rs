@@ -7,16 +7,22 @@
 //!
 //! This module balances partition counts, and `by_load` balances weights.
 //!
-//! Ownership follows a worker's name, so a restarted worker keeps the partitions that it had.
+//! Ownership follows a worker's name, so a restarted worker keeps the partitions that it had. But a
+//! worker that still has a partition in memory comes first. `standbys` chooses who else should have each.
 
 mod by_load;
+mod standbys;
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use epochwright_engine::{Placement, Secret, WorkerIndex};
+use epochwright_engine::{PartitionId, Placement, Secret, WorkerIndex};
 
 pub(crate) use self::by_load::Takers;
 use crate::{Member, View};
+
+/// Partitions that go to the worker with this incarnation if it is a member, because it holds a replica.
+pub(crate) type Claims = BTreeMap<PartitionId, u64>;
 
 /// The view after `previous`, with these members. `partitions` and `secret` matter only for the
 /// first view.
@@ -25,13 +31,34 @@ use crate::{Member, View};
 /// If there are no members.
 pub fn next_view(
     previous: Option<&View>,
-    members: Vec<Member>,
+    mut members: Vec<Member>,
     partitions: u32,
     secret: Secret,
 ) -> View {
-    build_next(previous, members, partitions, secret, |holders, workers| match previous {
-        Some(_) => deal(holders, quotas(holders, workers)),
-        None => Placement::even(partitions, workers as u16),
+    match previous {
+        Some(previous) => next_view_by_count(previous, members, &Claims::new(), |_| false),
+        None => {
+            arrange(&mut members, &[]);
+            let placement = Placement::even(partitions, members.len() as u16);
+            let standbys = standbys::choose(None, &members, &placement);
+            View { number: 1, members, placement, secret, standbys }
+        }
+    }
+}
+
+/// A partition that has to move goes to its standby, if that is below its quota and `keeps_standbys`.
+pub(crate) fn next_view_by_count(
+    previous: &View,
+    members: Vec<Member>,
+    claims: &Claims,
+    keeps_standbys: impl Fn(&Member) -> bool,
+) -> View {
+    build_next(previous, members, claims, |holders, members| {
+        let standby = |id| {
+            let standby = previous.standby_of(id).filter(|it| keeps_standbys(it))?;
+            members.iter().position(|member| member == standby)
+        };
+        deal(holders, standby, quotas(holders, members.len()))
     })
 }
 
@@ -39,33 +66,37 @@ pub fn next_view(
 pub(crate) fn next_view_by_load(
     previous: &View,
     members: Vec<Member>,
+    claims: &Claims,
     weights: &[f64],
     takers: Takers,
 ) -> View {
-    let place = |holders: &[_], workers| by_load::deal(holders, workers, weights, takers);
-    build_next(Some(previous), members, 0, previous.secret, place)
+    build_next(previous, members, claims, |holders, members| {
+        by_load::deal(holders, members.len(), weights, takers)
+    })
 }
 
-/// `place` is given the member that holds each partition, if any does, and the number of members.
+/// `place` is given the member that holds each partition, if any does, and the members in their order.
 fn build_next(
-    previous: Option<&View>,
+    previous: &View,
     mut members: Vec<Member>,
-    partitions: u32,
-    secret: Secret,
-    place: impl FnOnce(&[Option<usize>], usize) -> Placement,
+    claims: &Claims,
+    place: impl FnOnce(&[Option<usize>], &[Member]) -> Placement,
 ) -> View {
-    let before = previous.map_or(&[][..], |view| &view.members);
+    let before = &previous.members;
     arrange(&mut members, before);
     let successors: Vec<Option<usize>> =
         before.iter().map(|old| members.iter().position(|new| new.name == old.name)).collect();
     let successor = |old: &WorkerIndex| *successors.get(usize::from(*old))?;
-    let holders: Vec<Option<usize>> = match previous {
-        Some(view) => view.placement.owners.iter().map(successor).collect(),
-        None => vec![None; partitions as usize],
+    let claimant = |id| {
+        let claim = claims.get(&id)?;
+        members.iter().position(|member| member.incarnation == *claim)
     };
-    let placement = place(&holders, members.len());
-    let (number, secret) = previous.map_or((1, secret), |view| (view.number + 1, view.secret));
-    View { number, members, placement, secret }
+    let owners = (0..).zip(&previous.placement.owners);
+    let holders =
+        Vec::from_iter(owners.map(|(id, owner)| claimant(id).or_else(|| successor(owner))));
+    let placement = place(&holders, &members);
+    let standbys = standbys::choose(Some(previous), &members, &placement);
+    View { number: previous.number + 1, members, placement, secret: previous.secret, standbys }
 }
 
 /// Keeps the old order, and puts each newcomer after the others on its machine, so that they
@@ -92,14 +123,22 @@ fn quotas(holders: &[Option<usize>], workers: usize) -> Vec<usize> {
     quotas
 }
 
-fn deal(holders: &[Option<usize>], mut room: Vec<usize>) -> Placement {
+fn deal(
+    holders: &[Option<usize>],
+    standby: impl Fn(PartitionId) -> Option<usize>,
+    mut room: Vec<usize>,
+) -> Placement {
     let workers = room.len();
     let mut take = |worker: &usize| {
         let fits = room[*worker] > 0;
         room[*worker] -= usize::from(fits);
         fits
     };
-    let kept: Vec<Option<usize>> = holders.iter().map(|holder| holder.filter(&mut take)).collect();
+    let mut kept: Vec<Option<usize>> =
+        holders.iter().map(|holder| holder.filter(&mut take)).collect();
+    for (id, kept_by) in (0..).zip(&mut kept).filter(|(_, kept_by)| kept_by.is_none()) {
+        *kept_by = standby(id).filter(&mut take);
+    }
     let owners = kept.into_iter().map(|kept_by| {
         let owner = kept_by.or_else(|| (0..workers).find(&mut take));
         owner.expect("the quotas add up to the number of partitions") as WorkerIndex

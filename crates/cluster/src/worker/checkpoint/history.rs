@@ -1,15 +1,16 @@
 //! The part of the control log that a worker may still need: the cuts from the newest checkpoint
-//! on.
+//! on, those that its replicas have yet to apply, and their views.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use epochwright_engine::Epoch;
+use epochwright_engine::{Epoch, PartitionId};
 
 use crate::control::lease::Leases;
 use crate::worker::{Halt, TrimPoint};
 use crate::{
-    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, UnreadableRecord, View, ViewNumber,
+    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Seal, UnreadableRecord, View,
+    ViewNumber,
 };
 
 #[derive(Default)]
@@ -18,11 +19,13 @@ pub(crate) struct History {
     next_offset: u64,
     /// Consecutive.
     cuts: VecDeque<AcceptedCut>,
+    views: BTreeMap<ViewNumber, View>,
     pub(crate) leases: Leases,
 }
 
-/// A cut that was read from the control log and accepted. Only this module can make one.
-pub(crate) struct AcceptedCut(Cut);
+/// A cut that was read from the control log and accepted, with the size of its record. Only this module can
+/// make one.
+pub(crate) struct AcceptedCut(Cut, usize);
 
 impl AcceptedCut {
     pub(crate) fn cut(&self) -> &Cut {
@@ -35,6 +38,8 @@ pub(crate) enum Entry {
     View,
     Intent(Intent),
     Drain(Drain),
+    Cut,
+    /// A cut that announces this checkpoint.
     Announcement(Epoch),
     Other,
 }
@@ -57,7 +62,15 @@ impl History {
         })?;
         // Several records are accepted at once only while catching up, when entries are ignored.
         let mut entry = Entry::Other;
-        self.log.read(offset, &record, |_, accepted| entry = Self::keep(&mut self.cuts, accepted));
+        self.log.read(offset, &record, |_, accepted| {
+            entry = Self::keep(&mut self.cuts, accepted, bytes.len());
+            if let ControlRecord::View(view)
+            | ControlRecord::Cut(Cut { checkpoint: Some(Checkpoint { view, .. }), .. }) =
+                accepted
+            {
+                self.views.entry(view.number).or_insert_with(|| view.clone());
+            }
+        });
         match record {
             // A lease also stands if it lies before the cut from which this reader decides.
             ControlRecord::Lease(lease) => self.leases.read(offset, lease),
@@ -71,7 +84,7 @@ impl History {
         Ok(entry)
     }
 
-    fn keep(cuts: &mut VecDeque<AcceptedCut>, record: &ControlRecord) -> Entry {
+    fn keep(cuts: &mut VecDeque<AcceptedCut>, record: &ControlRecord, bytes: usize) -> Entry {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
             ControlRecord::View(_) => return Entry::View,
@@ -86,11 +99,43 @@ impl History {
             ControlRecord::Drain(drain) => return Entry::Drain(*drain),
         };
         assert!(cuts.back().is_none_or(|last| last.0.epoch + 1 == cut.epoch), "a gap in the cuts");
-        cuts.push_back(AcceptedCut(cut.clone()));
+        cuts.push_back(AcceptedCut(cut.clone(), bytes));
+        cut.checkpoint.as_ref().map_or(Entry::Cut, |it| Entry::Announcement(it.epoch))
+    }
 
-        let Some(checkpoint) = &cut.checkpoint else { return Entry::Other };
-        while cuts.pop_front_if(|accepted| accepted.0.epoch < checkpoint.epoch).is_some() {}
-        Entry::Announcement(checkpoint.epoch)
+    /// Drops the cuts that are before both `epoch` and the checkpoint.
+    pub(crate) fn forget_before(&mut self, epoch: Epoch) {
+        let first = epoch.min(self.base());
+        while self.cuts.pop_front_if(|accepted| accepted.0.epoch < first).is_some() {}
+        if let Some(AcceptedCut(oldest, _)) = self.cuts.front() {
+            self.views.retain(|number, _| *number >= oldest.view);
+        }
+    }
+
+    /// About the memory that the cuts before `epoch` take.
+    pub(crate) fn bytes_before(&self, epoch: Epoch) -> usize {
+        let before = self.cuts.iter().take_while(|accepted| accepted.0.epoch < epoch);
+        before.map(|accepted| size_of_val(accepted) + accepted.1).sum()
+    }
+
+    pub(crate) fn view_numbered(&self, number: ViewNumber) -> Option<&View> {
+        self.views.get(&number)
+    }
+
+    /// Whether the output of `cut` with this seal may have a part for the partition.
+    pub(crate) fn may_have_written(&self, cut: &Cut, seal: Seal, id: PartitionId) -> bool {
+        self.view_numbered(cut.view)
+            .is_none_or(|it| it.placement.owners[id as usize] == seal.author)
+    }
+
+    /// False while the cuts have no outputs, as those of earlier releases.
+    pub(crate) fn can_be_followed(&self) -> bool {
+        self.last_cut().is_none_or(|cut| cut.outputs.is_some())
+    }
+
+    /// That of the last accepted cut, or 0.
+    pub(crate) fn last_epoch(&self) -> Epoch {
+        self.last_cut().map_or(0, |cut| cut.epoch)
     }
 
     pub(crate) fn next_offset(&self) -> u64 {

@@ -39,12 +39,15 @@ pub(crate) struct CheckpointSchedule {
     time_since: Duration,
     /// The time taken by the epochs that ran while the last announced checkpoint was in flight.
     backlog: Duration,
-    /// A planned view change, or a drain, is waiting for a recent checkpoint.
+    /// An upgrade, or a drain, is waiting for a recent checkpoint.
     pub(crate) is_wanted_for_change: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
     pub(crate) is_wanted_for_memory: bool,
     /// A command's [`Lease`](crate::Lease) asks for checkpoints.
     pub(crate) is_wanted_by_lease: bool,
+    /// A planned view needs new standbys. They have the writes only from their subscriptions on, so they
+    /// may need a later checkpoint.
+    pub(crate) is_wanted_by_standbys: bool,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -78,7 +81,7 @@ impl CheckpointSchedule {
         };
         let gap = if self.is_wanted_for_change || self.is_wanted_for_memory {
             gap.min(settings.handover_gap)
-        } else if self.is_wanted_by_lease {
+        } else if self.is_wanted_by_lease || (self.is_wanted_by_standbys && self.changed) {
             gap.min(TUNING.worker.max_lease_gap)
         } else {
             gap

@@ -13,8 +13,8 @@ pub(crate) struct LoadMeter {
     /// The work since the last epoch began. It excludes reads, or heavy read traffic would make
     /// epochs take ever fewer calls. Reads count as waiting instead, which makes epochs larger.
     pub(crate) epoch_work: Duration,
-    /// The time that is added next was spent on reads.
-    pub(crate) is_reading: bool,
+    /// The time that is added next was spent on reads, or on standbys.
+    pub(crate) is_side_work: bool,
     /// In the last whole window, which may have been in an earlier view.
     busy_permille: u32,
 }
@@ -22,7 +22,7 @@ pub(crate) struct LoadMeter {
 impl LoadMeter {
     pub(crate) fn add(&mut self, time: Duration) {
         self.worked += time;
-        if !std::mem::take(&mut self.is_reading) {
+        if !std::mem::take(&mut self.is_side_work) {
             self.epoch_work += time;
         }
     }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::output::{self, Place, Seal};
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
-use crate::{Output, View, ViewNumber, Wait};
+use crate::{FedOutput, Output, View, ViewNumber, Wait};
 
 /// One worker's report for one epoch's cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +88,7 @@ impl Recorder {
         }
     }
 
-    pub(crate) fn record(&mut self, cx: &Context, epoch: Epoch, writes: &Writes) {
+    pub(crate) fn record(&mut self, cx: &mut Context, epoch: Epoch, writes: &Writes) {
         if writes.bytes() == 0 {
             return self.add_report(cx, epoch, None);
         }
@@ -97,8 +97,10 @@ impl Recorder {
         if encoded.len() <= room.min(cx.settings.inline_output_bytes / self.workers) {
             return self.add_report(cx, epoch, Some(Output::Inline(encoded)));
         }
+        let fed = FedOutput { view: self.view, epoch, writes: writes.clone() };
+        cx.effects.push_back(Effect::Feed(fed));
         let piece_bytes = TUNING.outputs.piece_bytes.min(cx.settings.shard_record_bytes);
-        let (pieces, seal) = output::divide(&encoded, piece_bytes);
+        let (pieces, seal) = output::divide(&encoded, self.me, piece_bytes);
         let pieces = pieces.into_iter().map(Piece::Unsent).collect();
         let fallback = (encoded.len() <= room).then_some(encoded);
         self.appending.push_back(Appending { epoch, fallback, pieces, seal });

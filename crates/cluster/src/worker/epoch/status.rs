@@ -45,6 +45,8 @@ pub(crate) struct EpochStatus {
     pub(crate) is_store_unsound: bool,
     /// Some worker reaches neither the log nor a coordinator, so the others report that for it.
     pub(crate) is_cut_off: bool,
+    /// Some worker is loading standbys, so cleaning the store waits.
+    pub(crate) loads_standbys: bool,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(crate) saved: u16,
     /// The largest number of earlier epochs whose replies one worker still holds.
@@ -83,6 +85,7 @@ impl Merge for PeerSummary {
         ours.wants_checkpoint |= theirs.wants_checkpoint;
         ours.is_store_unsound |= theirs.is_store_unsound;
         ours.is_cut_off |= theirs.is_cut_off;
+        ours.loads_standbys |= theirs.loads_standbys;
         ours.busy_permille += theirs.busy_permille;
         ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
         ours.draining += theirs.draining;

@@ -1,8 +1,14 @@
-//! From a new view to the end of the log: roll back, load, and then redo or replay each epoch.
+//! From a new view to the end of the log.
+//!
+//! Each member brings the [replicas](super::replicas) that it now owns to the last cut, and promotes them.
+//! After a swap they are all there already, and the recovery is two steps: one shows that nobody lacks
+//! anything, and the other that everybody is ready. Otherwise partitions are loaded from the newest
+//! checkpoint, and `redo` fetches the writes that they lack from the log.
+//!
+//! Earlier releases recorded no writes. The members run such an epoch again, and check its digest.
 
 mod output_reader;
 pub(super) mod planned_view;
-pub(super) mod preload;
 pub(super) mod redo;
 pub(super) mod shutdown;
 
@@ -11,93 +17,43 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, EpochInput, EpochReport, is_source_version};
 
-use super::checkpoint::owned_partitions::OwnedPartitions;
 use super::epoch::confirm::Unconfirmed;
 use super::epoch::membership::{Membership, StepOutcome};
 use super::epoch::running::Running;
 use super::epoch::screening::silences_replay;
 use super::epoch::status::EpochStatus;
+use super::replicas::Replicas;
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
-use crate::Cut;
-use preload::Preloads;
+use crate::{Cut, Wait};
 use redo::Redo;
 
-pub(super) struct Loading {
+pub(super) struct Recovery {
     pub(super) membership: Membership,
     pub(super) redo: Redo,
-    began: Duration,
-    has_rolled_back: bool,
-    /// When the rollback ended. It is known only at the next call, which brings the time.
-    rolled_back: Option<Duration>,
-    partitions: usize,
-}
-
-pub(super) struct Replaying {
-    pub(super) membership: Membership,
-    pub(super) redo: Redo,
+    stage: Stage,
     last: Epoch,
-    /// It has reached that epoch, and waits until all members have.
-    is_waiting: bool,
-    /// The transactions that the last epoch left to the next.
+    /// A replay has differed from the first run. Later writes came from another state, and are not redone.
+    has_diverged: bool,
+    /// The transactions that the last replayed epoch left to the next.
     deferred: u64,
     began: Duration,
     times: RecoveryTimes,
 }
 
-impl Loading {
-    pub(super) fn begin(
-        cx: &mut Context,
-        owned_partitions: &mut OwnedPartitions,
-        preloads: &mut Preloads,
-    ) -> Result<Self, Halt> {
-        let view = cx.history.view().expect("a view is being joined").clone();
-        check_replayable(cx)?;
-        let membership = Membership::join(cx, view.clone());
-        owned_partitions.join(cx, &membership, preloads);
-        let from = cx.history.checkpoint().cloned();
-        cx.effects.push_back(Effect::OpenSnapshots { view, me: membership.me, from });
-        let redo = Redo::new(cx);
-        let (began, partitions) = (cx.now.elapsed, owned_partitions.lacking());
-        Ok(Self { membership, redo, began, has_rolled_back: false, rolled_back: None, partitions })
-    }
+#[derive(Clone, Copy)]
+enum Stage {
+    /// The partitions are replicas, on their way to this epoch.
+    Redoing(Epoch),
+    /// They are in the engine.
+    Replaying,
+    /// They are at the last cut. The time limits of a running view must not begin until everyone's are.
+    Waiting,
+}
 
-    pub(super) fn advance(
-        mut self: Box<Self>,
-        cx: &mut Context,
-        owned_partitions: &OwnedPartitions,
-    ) -> Result<(Phase, Wake), Halt> {
-        let now = cx.now.elapsed;
-        // Agreeing on the redo opens the shards, which are then read while the partitions roll back
-        // and load.
-        let queued = cx.effects.len();
-        if !self.redo.agree(cx, &mut self.membership)? && owned_partitions.lacking() > 0 {
-            return Ok((Phase::Loading(self), None));
-        }
-        if cx.effects.len() > queued {
-            return Ok((Phase::Loading(self), Some(now)));
-        }
-        if !std::mem::replace(&mut self.has_rolled_back, true) {
-            owned_partitions.roll_back(cx);
-            return Ok((Phase::Loading(self), Some(now)));
-        }
-        let rolled_back = *self.rolled_back.get_or_insert(now);
-        self.redo.apply(cx, false);
-        if owned_partitions.lacking() > 0 {
-            return Ok((Phase::Loading(self), None));
-        }
-        let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);
-        let times = RecoveryTimes {
-            view: self.membership.view.number,
-            rollback: rolled_back - self.began,
-            load: now - rolled_back,
-            loaded_partitions: self.partitions,
-            ..RecoveryTimes::default()
-        };
-        let Self { membership, redo, .. } = *self;
-        let replaying =
-            Replaying { membership, redo, last, is_waiting: false, deferred: 0, began: now, times };
-        Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
-    }
+/// The last epoch that can be reached from `epoch` without a replay.
+fn last_to_redo(cx: &Context, epoch: Epoch) -> Epoch {
+    let later = cx.history.cuts(epoch + 1..=Epoch::MAX);
+    epoch + later.take_while(|cut| cut.can_be_redone_by(cx.application)).count() as Epoch
 }
 
 /// Checks, before any replay, that this worker can replay the cuts after the checkpoint.
@@ -140,49 +96,120 @@ fn other_version(cx: &Context, &Cut { epoch, application: needed, .. }: &Cut) ->
     }
 }
 
-impl Replaying {
-    pub(super) fn advance(mut self: Box<Self>, cx: &mut Context) -> Result<(Phase, Wake), Halt> {
+impl Recovery {
+    /// `read_at` is when the worker read the view, and began to take back its unconfirmed epochs.
+    pub(super) fn begin(
+        cx: &mut Context,
+        replicas: &mut Replicas,
+        read_at: Duration,
+    ) -> Result<Self, Halt> {
+        let view = cx.history.view().expect("a view is being joined").clone();
+        check_replayable(cx)?;
+        let mut membership = Membership::join(cx, view.clone());
+        let kept = cx.engine.join(membership.me, view.placement.clone(), view.secret);
+        assert!(kept.is_empty(), "the engine has kept partitions from an earlier view");
+        replicas.load_owned(cx);
+        let times = RecoveryTimes {
+            view: view.number,
+            rollback: cx.now.elapsed - read_at,
+            loaded_partitions: replicas.lacking(),
+            promoted_partitions: replicas.promoted(),
+            ..RecoveryTimes::default()
+        };
+        let from = cx.history.checkpoint().cloned();
+        cx.effects.push_back(Effect::OpenSnapshots { view, me: membership.me, from });
+        // The shards are read while the partitions catch up.
+        let target = last_to_redo(cx, cx.history.base());
+        membership.open_shards(cx, target);
+        Ok(Self {
+            membership,
+            redo: Redo::default(),
+            stage: Stage::Redoing(target),
+            last: cx.history.last_epoch(),
+            has_diverged: false,
+            deferred: 0,
+            began: cx.now.elapsed,
+            times,
+        })
+    }
+
+    pub(super) fn wait(&self, cx: &Context, replicas: &Replicas) -> Option<Wait> {
+        let store = || (replicas.lacking() > 0).then_some(Wait::Store);
+        self.redo.wait().or_else(|| self.membership.wait(cx)).or_else(store)
+    }
+
+    pub(super) fn advance(
+        mut self: Box<Self>,
+        cx: &mut Context,
+        replicas: &mut Replicas,
+    ) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
-        if self.membership.is_between_epochs() {
-            if !self.redo.agree(cx, &mut self.membership)? {
-                return Ok((Phase::Replaying(self), None));
-            }
-            if self.redo.apply(cx, true) {
-                return Ok((Phase::Replaying(self), Some(now)));
-            }
-        }
-        if self.membership.epoch() == self.last {
-            // The time limits of a running view must not begin while a member is still loading.
-            if !std::mem::replace(&mut self.is_waiting, true) {
-                let nothing = vec![Bytes::new(); self.membership.view.members.len()];
-                self.membership.begin_recovery_step(cx, nothing);
-            }
-            if self.membership.finish_recovery_step(cx).is_none() {
-                return Ok((Phase::Replaying(self), None));
-            }
-            self.times.replay = now - self.began;
-            self.times.redone_epochs = self.redo.epochs;
-            self.times.redo_refused = self.redo.is_refused;
-            self.times.replayed_epochs = self.last - cx.history.base() - self.redo.epochs;
-            cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-            let running = Running::new(cx, self.membership, self.deferred, self.times.replay);
-            return Ok((Phase::Running(Box::new(running)), Some(now)));
-        }
-        let progressed = if self.membership.is_between_epochs() {
-            self.begin_epoch(cx)
-        } else {
-            match self.membership.next_step(cx) {
-                StepOutcome::Waiting => false,
-                StepOutcome::Stepped => true,
-                StepOutcome::Finished(report, _) => {
-                    self.finish_epoch(cx, *report).map(|()| true)?
-                }
+        let progressed = match self.stage {
+            Stage::Redoing(target) => self.redo(cx, replicas, target)?,
+            Stage::Replaying => self.replay(cx, replicas)?,
+            Stage::Waiting if self.membership.finish_recovery_step(cx).is_none() => false,
+            Stage::Waiting => {
+                self.times.replay = now - self.began - self.times.load;
+                self.times.redone_epochs = self.redo.epochs;
+                self.times.redo_refused = self.redo.is_refused;
+                cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
+                let running = Running::new(cx, self.membership, self.deferred, self.times.replay);
+                return Ok((Phase::Running(Box::new(running)), Some(now)));
             }
         };
         if progressed {
             cx.progress.advance();
         }
-        Ok((Phase::Replaying(self), progressed.then_some(now)))
+        Ok((Phase::Recovering(self), progressed.then_some(now)))
+    }
+
+    /// Returns whether it has got any further.
+    fn redo(
+        &mut self,
+        cx: &mut Context,
+        replicas: &mut Replicas,
+        target: Epoch,
+    ) -> Result<bool, Halt> {
+        // Memory may have stopped the loads for a while.
+        replicas.load_owned(cx);
+        if self.times.loaded_partitions > 0 && self.times.load.is_zero() && replicas.lacking() == 0
+        {
+            self.times.load = cx.now.elapsed - self.began;
+        }
+        let is_filled = self.redo.advance(cx, &mut self.membership, replicas, target)?;
+        if replicas.catch_up(cx) {
+            return Ok(true);
+        }
+        let is_promoted = is_filled && replicas.promote(cx, target);
+        if is_promoted {
+            self.membership.start_after(cx, target);
+            self.stage = Stage::Replaying;
+        }
+        Ok(is_promoted)
+    }
+
+    /// Returns whether it has got any further.
+    fn replay(&mut self, cx: &mut Context, replicas: &mut Replicas) -> Result<bool, Halt> {
+        if !self.membership.is_between_epochs() {
+            return match self.membership.next_step(cx) {
+                StepOutcome::Waiting => Ok(false),
+                StepOutcome::Stepped => Ok(true),
+                StepOutcome::Finished(report, _) => self.finish_epoch(cx, *report).map(|()| true),
+            };
+        }
+        let epoch = self.membership.epoch();
+        let target = if self.has_diverged { epoch } else { last_to_redo(cx, epoch) };
+        if epoch == self.last {
+            let nothing = vec![Bytes::new(); self.membership.view.members.len()];
+            self.membership.begin_recovery_step(cx, nothing);
+            self.stage = Stage::Waiting;
+        } else if target > epoch {
+            replicas.take_from_engine(cx);
+            (self.stage, self.deferred) = (Stage::Redoing(target), 0);
+        } else {
+            return Ok(self.begin_epoch(cx));
+        }
+        Ok(true)
     }
 
     /// Returns false if the epoch's input has not been read yet.
@@ -218,10 +245,12 @@ impl Replaying {
         }
         self.deferred = report.deferred;
         cx.engine.remove_published(epoch, &accepted.cut().events.unpublished);
+        cx.engine.set_savepoint(epoch, epoch);
+        self.times.replayed_epochs += 1;
         if report.digest != accepted.cut().digest {
             if is_waived(cx, epoch) {
                 tracing::warn!(epoch, "accepting a replay that differs from the first run");
-                self.redo.abandon();
+                self.has_diverged = true;
                 return Ok(());
             }
             if is_source_version(accepted.cut().application) {

@@ -1,17 +1,20 @@
 //! Fetches the [outputs](crate::control::output) that some cuts name in the input log. Each is fetched by
 //! one member, which is the reader of the shard that has its first piece.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, WorkerIndex, Writes};
+use epochwright_engine::{Epoch, Writes};
 
 use crate::control::output::{self, Place, Seal};
-use crate::worker::{Effect, Halt};
-use crate::{Cut, View, Wait, shard_reader};
+use crate::worker::epoch::membership::Membership;
+use crate::worker::{Context, Effect, Halt};
+use crate::{Wait, shard_reader};
+
+pub(super) type LoggedOutput = (Epoch, Vec<Place>, Seal);
 
 pub(super) struct OutputReader {
-    outputs: Vec<(Epoch, Vec<Place>, Seal)>,
+    outputs: Vec<LoggedOutput>,
     lacking: BTreeSet<Place>,
     pieces: BTreeMap<Place, Bytes>,
     /// The records of calls between the pieces count too.
@@ -20,20 +23,14 @@ pub(super) struct OutputReader {
 
 impl OutputReader {
     pub(super) fn open(
-        cuts: &[&Cut],
-        view: &View,
-        me: WorkerIndex,
-        effects: &mut VecDeque<Effect>,
+        mut outputs: Vec<LoggedOutput>,
+        Membership { view, me, .. }: &Membership,
+        Context { identity, effects, .. }: &mut Context,
     ) -> Self {
-        let (mut outputs, mut lacking) = (Vec::new(), BTreeSet::new());
-        for cut in cuts {
-            for (places, seal) in cut.logged_outputs() {
-                if shard_reader(places[0].0, cut.ends.len(), view.members.len()) == me {
-                    outputs.push((cut.epoch, places.to_vec(), seal));
-                    lacking.extend(places);
-                }
-            }
-        }
+        let reader = |shard| shard_reader(shard, identity.shards.into(), view.members.len());
+        outputs.retain(|(_, places, _)| reader(places[0].0) == *me);
+        let lacking =
+            BTreeSet::from_iter(outputs.iter().flat_map(|(_, places, _)| places).copied());
         let places: Vec<Place> = lacking.iter().copied().collect();
         for of_shard in places.chunk_by(|one, other| one.0 == other.0) {
             let ((shard, first), (_, last)) = (of_shard[0], of_shard[of_shard.len() - 1]);
@@ -60,7 +57,7 @@ impl OutputReader {
 
     /// The outputs, once all their pieces have been read.
     pub(super) fn finish(&self) -> Result<Option<Vec<(Epoch, Writes)>>, Halt> {
-        let join = |(epoch, places, seal): &(Epoch, Vec<Place>, Seal)| {
+        let join = |(epoch, places, seal): &LoggedOutput| {
             let (shard, offset) = places[0];
             let Some(encoded) = output::join(places.iter().map(|it| &self.pieces[it]), *seal)
             else {

@@ -1,31 +1,26 @@
 //! A planned view change, as a worker sees it.
 //!
-//! It ends in the same recovery as any other view change. That recovery is short because there is
-//! little to load and little to redo:
+//! It ends in the same recovery as any other view change, in which every partition is swapped:
 //!
 //! 1. A coordinator appends an [`Intent`]. The old view keeps running, and postpones cleaning the
 //!    store.
-//! 2. Future owners `preload` their partitions, and apply each later checkpoint.
+//! 2. Future owners make standbys of the partitions that they gain, unless they have those already.
 //! 3. When all have reported that, the coordinator marks the intent ready. Future members open
 //!    their shards.
-//! 4. Worker 0 takes checkpoints in quick succession. It appends the view just after a cut that
-//!    announces a recent one. A view that adds workers soon stops waiting for a recent checkpoint.
-//!    It is then appended just before an announcement, when the preloads have had longest to catch
-//!    up, and the redo is longer instead. If no checkpoint completes at all, a coordinator appends
-//!    the view.
+//! 4. Worker 0 appends the view behind one of its cuts.
 //!
-//! So the pause consists of loading one small delta, and a redo of about the time that it takes to
-//! store one. A failure at any point causes its own view, and the intent is forgotten.
+//! A failure at any point causes its own view, and the intent is forgotten.
 //!
-//! Another version can neither redo nor replay. So in an [upgrade](crate::control::upgrade) the
-//! members drain at the point where the view would be appended, and the view follows once they have
-//! quiesced.
+//! No version takes over epochs of another that are not in a checkpoint. So in an
+//! [upgrade](crate::control::upgrade), worker 0 takes checkpoints in quick succession at the last step. The
+//! members drain after a quick one, and the view follows once they have quiesced.
 
 use std::time::Duration;
 
 use epochwright_engine::PartitionId;
 
 use crate::tuning::TUNING;
+use crate::worker::checkpoint::store_watch::StoreWatch;
 use crate::worker::epoch::input_reader;
 use crate::worker::{Context, Effect};
 use crate::{Intent, View};
@@ -41,13 +36,8 @@ pub(crate) struct PlannedView {
     ready_since: Option<Duration>,
     /// On worker 0: the upgrade waits only for the members to quiesce.
     is_draining: bool,
-}
-
-/// A planned view, and where it goes in relation to the cut that announces a checkpoint.
-pub(crate) enum Handover {
-    /// The view goes first, so that cut is not accepted unless the view's append fails.
-    Ahead(View),
-    Behind(View),
+    /// On worker 0: when it last attached the view to a cut.
+    handed_over: Option<Duration>,
 }
 
 impl PlannedView {
@@ -61,14 +51,18 @@ impl PlannedView {
         gains.retain(|partition| held.binary_search(partition).is_err());
 
         let same = cx.planned_view.take().filter(|known| known.fingerprint == fingerprint);
+        if same.is_none() && !gains.is_empty() {
+            tracing::info!(view = intent.view.number, partitions = gains.len(), "preparing a move");
+        }
         let is_draining = same.as_ref().is_some_and(|known| known.is_draining);
         let is_upgrade = cx.history.view().is_some_and(|it| it.version() != intent.view.version());
+        let handed_over = same.as_ref().and_then(|known| known.handed_over);
         let ready_since = same.and_then(|known| known.ready_since).or(intent.ready.then_some(now));
         let view = intent.view;
         if let Some(me) = view.index_of(me).filter(|_| intent.ready)
-            && let Some(base) = cx.history.accepted(cx.history.base())
+            && let Some(last) = cx.history.last_cut()
         {
-            let shards = input_reader::shards_of(&view, me, &base.cut().ends);
+            let shards = input_reader::shards_of(&view, me, &last.ends);
             cx.effects.push_back(Effect::ExpectShards(shards));
         }
         cx.planned_view = Some(Self {
@@ -79,6 +73,7 @@ impl PlannedView {
             last_read: now,
             ready_since,
             is_draining,
+            handed_over,
         });
     }
 
@@ -86,7 +81,7 @@ impl PlannedView {
         now - self.last_read >= TUNING.views.planned_view_ttl
     }
 
-    /// For how long the view has been waiting only for a recent checkpoint.
+    /// For how long the view has been waiting only for worker 0.
     pub(crate) fn ready_for(&self, now: Duration) -> Option<Duration> {
         self.ready_since
             .filter(|_| now - self.last_read < TUNING.views.intent_ttl)
@@ -101,32 +96,31 @@ impl PlannedView {
         &self.view
     }
 
-    /// The view to append with a cut, if any. If the cut announces a checkpoint, `span` is the time
-    /// since the previous one was taken. The changes of that time must be loaded or replayed during
-    /// the pause.
-    pub(crate) fn due(
-        cx: &mut Context,
-        span: Option<Duration>,
-        quiesced: bool,
-    ) -> Option<Handover> {
-        let planned_view = cx.planned_view.as_mut()?;
-        let waited = planned_view.ready_for(cx.now.elapsed)?;
-        if planned_view.is_upgrade && quiesced {
-            return Some(Handover::Behind(planned_view.view.clone()));
-        }
-        let is_recent =
-            span? <= cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
-        let is_growth = planned_view.view.adds_to(&cx.history.view()?.members);
-        let is_due = is_recent || (is_growth && waited >= TUNING.views.ready_timeout / 2);
-        if planned_view.is_upgrade {
-            planned_view.is_draining |= is_due;
+    /// The view to append behind a cut, if any. If the cut announces a checkpoint, `span` is the time
+    /// since the previous one was taken. An upgrade's drain takes about as long.
+    pub(crate) fn due(cx: &mut Context, span: Option<Duration>, quiesced: bool) -> Option<View> {
+        // The owners may hold the only copy of a large value or a reply, and must save it first.
+        if StoreWatch::knows_of_loss(cx) {
             return None;
         }
-        // A view leaves a checkpoint of its own, or each of a series of moves would redo more.
-        let has_checkpoint =
-            cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
-        let handover =
-            if has_checkpoint && !is_recent { Handover::Ahead } else { Handover::Behind };
-        is_due.then(|| handover(planned_view.view.clone()))
+        let strikes = cx.history.log().strikes();
+        let seeks_bad_input = strikes.screens() || strikes.len() > 0;
+        let (now, planned) = (cx.now.elapsed, cx.planned_view.as_mut()?);
+        let waited = planned.ready_for(now)?;
+        let is_due = if planned.is_upgrade {
+            let quick =
+                cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
+            planned.is_draining |=
+                span.is_some_and(|span| span <= quick || waited >= TUNING.views.ready_timeout / 2);
+            quiesced
+        } else if seeks_bad_input && waited < TUNING.views.ready_timeout / 2 {
+            // Every view makes gateways repeat their calls, and screening begin again. If each worker that
+            // bad input has killed came back at once, there would be twice as many views.
+            false
+        } else {
+            planned.handed_over.map_or(waited, |at| now - at) >= TUNING.views.handover_delay
+        };
+        planned.handed_over = is_due.then_some(now).or(planned.handed_over);
+        is_due.then(|| planned.view.clone())
     }
 }

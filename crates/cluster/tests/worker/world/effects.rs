@@ -1,5 +1,7 @@
 //! Performs a worker's effects, and records them in the transcript.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
 use epochwright_cluster::{Checkpoint, ControlRecord, InputRecord, Intent, ScreenedBatch};
@@ -78,24 +80,33 @@ impl World {
                 self.tell(name, Event::Audited { view, checkpoint: checkpoint.epoch, loss: None });
             }
             Effect::Save(snapshot) => self.save(name, snapshot),
-            Effect::Load { checkpoint, partitions, schema } => {
-                self.load(name, &checkpoint, &partitions);
-                self.check(schema.is_some());
-            }
-            Effect::Preload { ticket, checkpoint, partitions, schema } => {
+            Effect::Load { ticket, checkpoint, partitions, schema, rate } => {
+                let what = if rate.is_some() { "standbys of " } else { "" };
+                let check = if schema.is_some() { ", with a check" } else { "" };
+                let epoch = checkpoint.epoch;
                 self.say(
                     name,
-                    format!("preloads {partitions:?} from checkpoint {}", checkpoint.epoch),
+                    format!("loads {what}{partitions:?} from checkpoint {epoch}{check}"),
                 );
-                self.check(schema.is_some());
-                self.preload(name, ticket, &checkpoint, &partitions);
+                let event = match self.restore(&checkpoint, &partitions) {
+                    Some(partitions) => Event::Loaded { ticket, partitions },
+                    None => Event::LoadFailed { ticket, detail: "an object is missing".into() },
+                };
+                self.tell(name, event);
             }
-            Effect::CatchUp { ticket, checkpoints, partitions, schema } => {
-                let epochs = Vec::from_iter(checkpoints.iter().map(|it| it.epoch));
-                self.say(name, format!("applies the changes of {epochs:?}"));
-                self.check(schema.is_some());
-                let ids = Vec::from_iter(partitions.iter().map(Partition::id));
-                self.preload(name, ticket, checkpoints.last().unwrap(), &ids);
+            Effect::Check { .. } => {
+                self.say(name, "checks what a checkpoint has changed");
+                self.tell(name, Event::Checked);
+            }
+            Effect::Feed(output) => {
+                let now = Duration::from_millis(self.millis);
+                self.node(name).feed.push(output, now);
+            }
+            Effect::Subscribe(owner, subscription) => {
+                self.node(name).subscriptions.insert(owner, subscription);
+            }
+            Effect::Unsubscribe(owner) => {
+                self.node(name).subscriptions.retain(|it, _| it.incarnation != owner);
             }
             Effect::Exit => {
                 self.say(name, "exits");
@@ -125,13 +136,27 @@ impl World {
                 if times.redo_refused {
                     self.say(name, "has refused damaged writes".to_owned());
                 }
-                self.say(name, format!("runs in view {view}, having {redone}replayed {epochs}"));
+                let promoted = match times.promoted_partitions {
+                    0 => String::new(),
+                    partitions => format!("promoted {partitions} and "),
+                };
+                self.say(
+                    name,
+                    format!("runs in view {view}, having {promoted}{redone}replayed {epochs}"),
+                );
             }
-            Effect::LookUpReplies(_) => unreachable!("no reply is evicted here"),
+            Effect::LookUpReplies(mut answers) => {
+                let (view, (saved_in, epoch)) = self.node(name).saving;
+                for lookup in &mut answers {
+                    let key = [&[epochwright_engine::kind::REPLY], &lookup.id[..]].concat();
+                    lookup.reply =
+                        self.store[&(saved_in, epoch, lookup.partition)].get(&key).cloned();
+                }
+                self.tell(name, Event::RepliesLookedUp { view, answers });
+            }
             Effect::PauseShard { .. }
             | Effect::ExpectShards(_)
             | Effect::CancelLoads
-            | Effect::CancelPreload
             | Effect::Fetch { .. }
             | Effect::Discard(_)
             | Effect::Observe(_) => {}
@@ -254,28 +279,6 @@ impl World {
     pub(crate) fn report_compaction(&mut self, name: &str, is_behind: bool) {
         let (view, _) = self.node(name).saving;
         self.tell(name, Event::CompactionBehind { view, is_behind });
-    }
-
-    /// Adds to the line that was just said.
-    fn check(&mut self, is_checked: bool) {
-        if is_checked {
-            self.transcript.insert_str(self.transcript.len() - 1, ", with a check");
-        }
-    }
-
-    fn load(&mut self, name: &str, from: &Checkpoint, ids: &[PartitionId]) {
-        let checkpoint = from.epoch;
-        self.say(name, format!("loads {ids:?} from checkpoint {checkpoint}"));
-        let event = match self.restore(from, ids) {
-            Some(partitions) => Event::Loaded { checkpoint, partitions },
-            None => Event::LoadFailed { checkpoint, detail: "an object is missing".into() },
-        };
-        self.tell(name, event);
-    }
-
-    fn preload(&mut self, name: &str, ticket: u64, from: &Checkpoint, ids: &[PartitionId]) {
-        let partitions = self.restore(from, ids).ok_or_else(|| "an object is missing".into());
-        self.tell(name, Event::Preloaded { ticket, partitions });
     }
 
     fn restore(&self, from: &Checkpoint, ids: &[PartitionId]) -> Option<Vec<Partition>> {

@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, Now, Settings, Worker};
 use epochwright_cluster::{
-    ControlLog, ControlRecord, Drain, Intent, Member, Preview, ReadBatch, ViewNumber, next_view,
-    version_hash,
+    ControlLog, ControlRecord, Drain, Feed, Intent, Member, Preview, ReadBatch, Subscription,
+    ViewNumber, next_view, version_hash,
 };
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Engine, Epoch, GatewayId, Partition,
@@ -62,6 +62,8 @@ struct Node {
     control: Option<u64>,
     readers: BTreeMap<u16, (ViewNumber, u64)>,
     peers: BTreeMap<WorkerIndex, Member>,
+    feed: Feed,
+    subscriptions: BTreeMap<Member, Subscription>,
     /// The view, and the snapshot that its next one builds on.
     saving: (ViewNumber, (ViewNumber, Epoch)),
 }
@@ -75,6 +77,7 @@ impl World {
             incarnation: self.incarnations,
             address,
             machine: None,
+            zone: None,
             version: version_hash(code.version()),
         };
         self.members.insert(name.into(), member.clone());
@@ -82,8 +85,10 @@ impl World {
         let identity = Identity { member, application_version, shards: SHARDS as u16, seed: 0 };
         let engine = Engine::new(code, Box::new(epochwright_engine::Unmonitored));
         let worker = Worker::new(identity, settings.clone(), engine, Default::default());
-        let (frozen, events, control, readers, peers, saving) = Default::default();
-        let node = Node { worker, frozen, events, control, readers, peers, saving };
+        let (frozen, events, control, readers, peers, subscriptions, saving) = Default::default();
+        let feed = Feed::new(usize::MAX);
+        let node =
+            Node { worker, frozen, events, control, readers, peers, feed, subscriptions, saving };
         self.nodes.insert(name.into(), node);
     }
 
@@ -174,6 +179,12 @@ impl World {
         self.shards[0].records.last_mut().unwrap().truncate(20);
     }
 
+    /// Replaces the last record of shard 0 with the one before it.
+    pub(crate) fn replace_output(&mut self) {
+        let [.., before, last] = &mut self.shards[0].records[..] else { panic!("too few records") };
+        *last = before.clone();
+    }
+
     pub(crate) fn fail_appends(&mut self, landing: &[&str]) {
         for (number, (name, effect)) in (1..).zip(std::mem::take(&mut self.delayed)) {
             let Effect::Append { view, attempt, record, .. } = effect else {
@@ -204,7 +215,10 @@ impl World {
             let it = worker.condition();
             let line =
                 format!("{:?}, view {}, epoch {}, holds {held:?}", it.activity, it.view, it.epoch);
-            self.say(&name, line);
+            let replicas = Vec::from_iter(worker.replicas().map(Partition::id));
+            let replicas =
+                (!replicas.is_empty()).then(|| format!(", has replicas of {replicas:?}"));
+            self.say(&name, line + &replicas.unwrap_or_default());
         }
     }
 
@@ -222,8 +236,26 @@ impl World {
         }
     }
 
+    fn read_feeds(&mut self, name: &str) {
+        let Some(node) = self.nodes.get_mut(name).filter(|_| !self.held.contains("feeds")) else {
+            return;
+        };
+        let mut subscriptions = std::mem::take(&mut node.subscriptions);
+        for (owner, subscription) in &mut subscriptions {
+            while let Some(node) = self.nodes.get(&owner.name)
+                && self.members[&owner.name] == *owner
+                && let Some(output) = node.feed.next(subscription)
+            {
+                let parts = subscription.receive(&subscription.message(&output).into()).unwrap();
+                self.tell(name, Event::Fed(owner.incarnation, parts));
+            }
+        }
+        self.node(name).subscriptions = subscriptions;
+    }
+
     /// Returns whether the worker did anything.
     fn next_step(&mut self, name: &str) -> bool {
+        self.read_feeds(name);
         let Some(node) = self.nodes.get_mut(name).filter(|node| !node.frozen) else { return false };
         if !self.held.contains(name) {
             node.read_control(&self.control);

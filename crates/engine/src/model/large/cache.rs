@@ -81,6 +81,11 @@ impl ValueCache {
         }
     }
 
+    pub(crate) fn drop_all(self) {
+        let cells = self.queue.into_iter().filter_map(|(cell, _)| cell.upgrade());
+        cells.for_each(|cell| *cell.content.lock() = None);
+    }
+
     /// Drops some values, if they take more than `keep` bytes. Returns whether it stopped early, and
     /// could drop more at once.
     pub(crate) fn shrink(

@@ -1,14 +1,12 @@
 //! A partition's form in a snapshot, which is a map from bytes to bytes.
 
-use smallvec::SmallVec;
-
 use super::Partition;
 use super::maps::EntryKey;
 use crate::model::key::EntityKey;
 use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
 use crate::model::large::{Large, ValueId};
 use crate::model::row::Row;
-use crate::{Absent, FieldId, Malformed, Secret};
+use crate::{Absent, Changes, FieldId, Malformed, Secret};
 
 impl Partition {
     /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values
@@ -49,38 +47,6 @@ impl Partition {
         Ok(())
     }
 
-    /// Takes one change from a later checkpoint, once restored in full and before it is installed.
-    /// Large values stay in the store.
-    pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
-        self.entities.index_loaded();
-        let secret = self.entities.secret;
-        let mut edit = |key: EntityKey, change: &dyn Fn(&mut Row)| {
-            let mut row = self.entities.read(&key);
-            change(&mut row);
-            self.entities.write(&key, &row);
-        };
-        match (key, value) {
-            ([ENTITY, key @ ..], small) => {
-                let key = EntityKey::from_bytes(&secret, key);
-                edit(key, &|row| row.small = SmallVec::from_slice(small.unwrap_or_default()));
-            }
-            ([FIELD, ..], _) => {}
-            ([VALUE_ID, rest @ ..], value_id) => {
-                let (key, field) = split_field_key(&secret, rest)?;
-                let value_id = value_id.map(ValueId::decode).transpose()?;
-                edit(key, &|row| row.set_large(field, value_id.map(Large::in_store)));
-            }
-            ([ENTRY, rest @ ..], value) => {
-                self.set_entries([(EntryKey::check(rest, value)?, value)])
-            }
-            ([DEFERRED], None) => self.deferred.clear(),
-            ([OUTBOX, key @ ..], chunk) => self.event_outbox.restore(key, chunk)?,
-            (key, Some(value)) => self.restore(key, value)?,
-            (_, None) => return Err(Malformed("snapshot key")),
-        }
-        Ok(())
-    }
-
     /// The large values that are not in memory, for tests. It reads every row.
     pub fn absent_values(&self) -> impl Iterator<Item = Absent> {
         self.rows().flat_map(|(key, row)| {
@@ -96,6 +62,9 @@ impl Partition {
         let undo = self.undo.back_mut().expect("an installed partition");
         let mut keep_old = |field| {
             let kept = undo.values.entry(field_key(FIELD, key, field));
+            if let Some(savepoint) = self.savepoints.back_mut() {
+                savepoint.values.push((kept.key().clone(), old.large(field).cloned()));
+            }
             kept.or_insert_with(|| old.large(field).cloned());
         };
         // A value may be written again unchanged. Its new cell is then no change, but is undone.
@@ -106,15 +75,21 @@ impl Partition {
             }
         }
         for (field, large) in new.large_changes(old) {
-            let value = large.map(|large| large.value().expect("it was just written"));
             keep_old(field);
             self.recent_values.push(field_key(FIELD, key, field));
-            self.changes.share(field_key(FIELD, key, field), value);
-            let key = field_key(VALUE_ID, key, field);
-            match large {
-                Some(large) => self.changes.put(&key, &large.value_id().encode()),
-                None => self.changes.delete(&key),
-            }
+            self.changes.set_large(key, field, large);
+        }
+    }
+}
+
+impl Changes {
+    pub(super) fn set_large(&mut self, key: &EntityKey, field: FieldId, large: Option<&Large>) {
+        let value = large.map(|large| large.value().expect("the store does not have it yet"));
+        self.share(field_key(FIELD, key, field), value);
+        let key = field_key(VALUE_ID, key, field);
+        match large {
+            Some(large) => self.put(&key, &large.value_id().encode()),
+            None => self.delete(&key),
         }
     }
 }

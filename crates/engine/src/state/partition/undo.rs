@@ -23,11 +23,11 @@ use crate::{Changes, Epoch, RequestHash};
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 pub(super) struct Undo {
     /// The checkpoint's epoch, or 0 for the state that was installed.
-    epoch: Epoch,
+    pub(super) epoch: Epoch,
     /// The cluster's time then, or 0.
     time: u64,
     /// The stream up to the next checkpoint, once that has been taken. It has the rows' before-images.
-    stretch: Arc<Stretch>,
+    pub(super) stretch: Arc<Stretch>,
     /// The large fields that have been written since, each as it was before the first such write.
     pub(super) values: BTreeMap<Vec<u8>, Option<Large>>,
     /// For each entry in the stream, the value that it had, and whether that is in `shared` instead.
@@ -45,12 +45,25 @@ pub(super) struct Undo {
     event_outbox: EventOutbox,
 }
 
+impl Undo {
+    /// Takes over the before-images of the next checkpoint, but for those in its stretch.
+    pub(super) fn append(&mut self, later: Self) {
+        for (key, old) in later.values {
+            self.values.entry(key).or_insert(old);
+        }
+        self.entries.extend(later.entries);
+        self.shared.extend(later.shared);
+        self.written.extend(later.written);
+        (self.shared_bytes, self.taken_bytes) = (self.shared_bytes + later.shared_bytes, 0);
+    }
+}
+
 impl Partition {
     /// Prepares the partition for an engine, in a cluster with this number of partitions.
-    pub(in crate::state) fn begin(&mut self, partitions: usize) {
+    pub(in crate::state) fn begin(&mut self, partitions: usize, checkpoint: Epoch) {
         self.entities.index_loaded();
         self.ids.share_among(partitions);
-        self.begin_undo(0, 0);
+        self.begin_undo(checkpoint, 0);
     }
 
     pub(crate) fn checkpoint(&mut self, epoch: Epoch, time: u64) -> Changes {
@@ -110,11 +123,20 @@ impl Partition {
             panic!("partition {} cannot roll back to epoch {epoch}, which was released", self.id);
         };
         let mut undone = Vec::from(self.undo.split_off(first));
-        undone.iter().rev().for_each(|undo| self.undo_writes(undo));
+        for undo in undone.iter().rev() {
+            self.undo_writes(&undo.stretch, (&undo.entries, &undo.shared), undo.values.iter());
+        }
         let undo = undone.swap_remove(0);
+        self.undo_replies(undo.replies);
+        (self.deferred, self.event_outbox) = (undo.deferred, undo.event_outbox);
+        self.savepoints.clear();
+        self.begin_undo(undo.epoch, undo.time);
+    }
+
+    pub(super) fn undo_replies(&mut self, mark: Mark) {
         let secret = self.entities.secret;
-        let seconds = Vec::from_iter(self.replies.ids_after(undo.replies).map(expiry::of));
-        let all = self.replies.truncate(undo.replies, |id| RequestHash::of(&secret, id).short());
+        let seconds = Vec::from_iter(self.replies.ids_after(mark).map(expiry::of));
+        let all = self.replies.truncate(mark, |id| RequestHash::of(&secret, id).short());
         let mut hashes = Vec::with_capacity(all.len());
         for (hash, second) in all.into_iter().zip(seconds) {
             match second {
@@ -126,17 +148,20 @@ impl Partition {
             ids::warm(some.iter().map(|hash| (&self.ids, shorten(*hash))));
             some.iter().rev().for_each(|hash| self.ids.remove(shorten(*hash)));
         }
-        self.deferred = undo.deferred;
-        self.event_outbox = undo.event_outbox;
-        self.begin_undo(undo.epoch, undo.time);
     }
 
-    fn undo_writes(&mut self, undo: &Undo) {
+    /// `values` are set in their order.
+    pub(super) fn undo_writes<'a>(
+        &mut self,
+        stretch: &Stretch,
+        (old_entries, shared): (&[u8], &[SharedValue]),
+        values: impl Iterator<Item = (&'a Vec<u8>, &'a Option<Large>)>,
+    ) {
         let (mut rows, mut entries) = (Vec::new(), Vec::new());
-        let mut shared = undo.shared.iter().map(SharedValue::value);
-        let mut old_entries = read_all(&undo.entries)
+        let mut shared = shared.iter().map(SharedValue::value);
+        let mut old_entries = read_all(old_entries)
             .map(|(copied, is_shared)| if is_shared { shared.next() } else { copied });
-        for write in undo.stretch.writes() {
+        for write in stretch.writes() {
             match write {
                 Write::Row { key, old, .. } => rows.push((self.entities.key(key), old)),
                 Write::Entry { map, key, .. } => {
@@ -146,7 +171,7 @@ impl Partition {
             }
         }
         self.set_entries(entries.into_iter().rev());
-        for (key, old) in &undo.values {
+        for (key, old) in values {
             let (key, field) = split_field_key(&self.entities.secret, &key[1..]).expect("a key");
             let mut row = self.entities.read(&key);
             row.set_large(field, old.clone());

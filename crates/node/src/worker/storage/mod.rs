@@ -2,38 +2,30 @@
 //! compaction, scrubbing and clean-up.
 
 mod backlog;
-mod mirrors;
 mod pacer;
 mod retry;
 mod saver;
-mod shared_reads;
 
 use std::sync::Arc;
 
-use epochwright_cluster::worker::{Event, Pressure, Settings, Snapshot};
+use epochwright_cluster::worker::{Event, LoadTicket, Settings, Snapshot};
 use epochwright_cluster::{
-    Checkpoint, Member, ProgressCounter, TUNING as CLUSTER_TUNING, View, ViewNumber,
+    Checkpoint, ProgressCounter, TUNING as CLUSTER_TUNING, View, ViewNumber,
 };
 use epochwright_engine::{
-    Absent, Application, Epoch, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
+    Absent, Application, Changes, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
     WorkerIndex,
 };
-use epochwright_link::Links;
-use epochwright_snapshot::{
-    Check, Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner,
-};
-use futures::future::{BoxFuture, OptionFuture};
+use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::mirrors::Mirrors;
 use self::pacer::Pacer;
 use self::retry::Retry;
 use self::saver::Saver;
-use self::shared_reads::Peers;
-pub(super) use self::shared_reads::SpanCache;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 use crate::paced_store::PacedStore;
@@ -45,15 +37,10 @@ const TEST_OBJECT: &str = "write-test";
 pub(super) struct Storage {
     application: Arc<dyn Application>,
     snapshots: VerifiedSnapshots,
-    links: Links,
-    /// The members of the newest view.
-    members: Arc<[Member]>,
     inbox: Inbox,
     retry: Retry,
     compaction_rate: f64,
-    preload_rate: f64,
     metrics: Metrics,
-    progress: ProgressCounter,
     /// The saver of the current view, and its queue.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
     /// Tells the saver that it has work.
@@ -63,54 +50,40 @@ pub(super) struct Storage {
     /// The worker bounds the number of open fetches.
     fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
     loads: Vec<Task>,
-    preload: Option<Task>,
     /// Tells the clean-up task which checkpoints to keep.
     clean: Option<watch::Sender<(Checkpoint, Vec<Checkpoint>)>>,
     audit: Option<Task>,
-    mirrors: Mirrors,
-    /// Tells the mirrors of the current view's checkpoints.
-    announced: watch::Sender<Epoch>,
 }
 
 impl Storage {
     pub(super) fn new(
-        spans: SpanCache,
+        store: Arc<dyn ObjectStore>,
         application: Arc<dyn Application>,
-        links: Links,
         inbox: Inbox,
         settings: &Settings,
         metrics: Metrics,
-        progress: ProgressCounter,
     ) -> Self {
-        let store = Arc::clone(&spans.store);
         let mut sizes = epochwright_snapshot::Tuning::default();
         let slices = settings.load_bytes / sizes.slice_bytes as usize;
         sizes.parallel_groups = (slices / TUNING.store.parallel_load_parts).max(1);
-        let snapshots = Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes);
+        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), sizes);
         let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
         let retry = Retry(settings.retry_pause);
-        let (saver, lookups, fetches, loads, preload, clean) = Default::default();
+        let (saver, lookups, fetches, loads, clean) = Default::default();
         Self {
             application,
             snapshots,
-            links,
-            members: Arc::default(),
             inbox,
             retry,
             compaction_rate: settings.compaction_rate,
-            preload_rate: settings.preload_rate,
             metrics,
-            progress,
             saver,
             needed: Arc::default(),
             lookups,
             fetches,
             loads,
-            preload,
             clean,
             audit: None,
-            mirrors: spans.mirrors,
-            announced: watch::Sender::default(),
         }
     }
 
@@ -147,18 +120,6 @@ impl Storage {
         }
     }
 
-    pub(super) fn set_view(&mut self, view: &View) {
-        self.members = view.members.as_slice().into();
-    }
-
-    pub(super) fn announce(&self, checkpoint: Epoch) {
-        self.announced.send_replace(checkpoint);
-    }
-
-    pub(super) fn set_pressure(&self, pressure: Pressure) {
-        self.mirrors.allow(pressure == Pressure::Low);
-    }
-
     pub(super) fn claim(&mut self, secret: Secret) {
         let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
         self.inbox.detach(|inbox| async move {
@@ -189,7 +150,6 @@ impl Storage {
     }
 
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
-        self.start_mirroring(view.clone(), me);
         let (queue, queued) = mpsc::channel(1);
         let (lookups, asked) = mpsc::unbounded_channel();
         let (fetches, wanted) = mpsc::unbounded_channel();
@@ -223,15 +183,6 @@ impl Storage {
         self.saver = Some((saver, queue));
     }
 
-    /// The task ends with the view, but first finishes the update that a recovery may be about to need.
-    fn start_mirroring(&mut self, view: View, me: WorkerIndex) {
-        let announced;
-        (self.announced, announced) = watch::channel(0);
-        let (mirrors, snapshots) = (self.mirrors.clone(), self.snapshots.snapshots.clone());
-        self.inbox
-            .detach(|_| async move { mirrors.follow(&snapshots, &view, me, announced).await });
-    }
-
     pub(super) fn save(&self, snapshot: Snapshot) {
         let (_, queue) = self.saver.as_ref().expect("a view opens its snapshots before it saves");
         // The queue is closed if the saver found corruption, which the worker is about to be told.
@@ -255,157 +206,71 @@ impl Storage {
     pub(super) fn close(&mut self) {
         (self.saver, self.lookups, self.fetches) = (None, None, None);
         (self.audit, self.clean) = (None, None);
-        self.announced = watch::Sender::default();
     }
 
     pub(super) fn load(
         &mut self,
-        checkpoint: Checkpoint,
+        ticket: LoadTicket,
+        from: Checkpoint,
         partitions: Vec<PartitionId>,
         schema: Option<&SchemaHistory>,
+        rate: Option<f64>,
+        counter: ProgressCounter,
     ) {
-        let check = self.check(schema);
-        let (snapshots, retry) = (self.snapshots.clone(), self.retry);
-        let counter = self.progress.clone();
-        let peers = self.peers(&checkpoint);
+        let check = schema.map(|schema| check_of(&self.application, schema));
+        let (mut snapshots, retry) = (self.snapshots.clone(), self.retry);
+        if let Some(rate) = rate {
+            snapshots.snapshots = snapshots.snapshots.through(|store| PacedStore::new(store, rate));
+        }
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
-            let parts = Vec::from_iter(
-                partitions.chunks(TUNING.store.load_part_partitions).map(<[_]>::to_vec),
-            );
-            let (snapshots, from, checkpoint) = (&snapshots, &checkpoint, checkpoint.epoch);
-            let sharing =
-                async { snapshots.get(&from.view).await?.sharing(from, &partitions, peers).await };
-            let sharing = &sharing.await.ok();
-            let loading =
-                stream::iter(parts).for_each_concurrent(TUNING.store.parallel_load_parts, |part| {
-                    let (inbox, check) = (&inbox, &check);
-                    let [progress, checking] = [(); 2].map(|()| LoadProgress::new(&counter));
-                    async move {
-                        let load = async |snapshots: Snapshots| {
-                            progress.attempt(&snapshots).load_without_values(from, &part).await
-                        };
-                        let direct =
-                            || async { load(snapshots.get(&from.view).await?.clone()).await };
-                        let loaded = async {
-                            if let Some(check) = check {
-                                let attempt = || async {
-                                    let snapshots =
-                                        checking.attempt(snapshots.get(&from.view).await?);
-                                    snapshots.check(from, &part, check).await
-                                };
-                                retry.until_available(attempt).await?;
-                            }
-                            // Only a direct read from the store can show that a snapshot is corrupt.
-                            match OptionFuture::from(sharing.clone().map(&load)).await {
-                                Some(Ok(partitions)) => Ok(partitions),
-                                _ => retry.until_available(direct).await,
-                            }
-                        };
-                        let event = match loaded.await {
-                            Ok(partitions) => Event::Loaded { checkpoint, partitions },
-                            Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
-                            Err(damage) => {
-                                Event::LoadFailed { checkpoint, detail: damage.to_string() }
-                            }
-                        };
-                        inbox.tell(event).await;
-                    }
-                });
-            loading.await;
+            let parts = partitions.chunks(TUNING.store.load_part_partitions).map(<[_]>::to_vec);
+            let load = async |part: Vec<PartitionId>| {
+                let [loading, checking] = [(); 2].map(|()| LoadProgress::new(&counter));
+                let snapshots = retry.until_available(|| snapshots.get(&from.view)).await?;
+                if let Some(check) = &check {
+                    let attempt =
+                        || async { checking.attempt(snapshots).check(&from, &part, check).await };
+                    retry.until_available(attempt).await?;
+                }
+                let attempt =
+                    || async { loading.attempt(snapshots).load_without_values(&from, &part).await };
+                retry.until_available(attempt).await
+            };
+            let tell = async |part| {
+                let event = match load(part).await {
+                    Ok(partitions) => Event::Loaded { ticket, partitions },
+                    Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
+                    Err(damage) => Event::LoadFailed { ticket, detail: damage.to_string() },
+                };
+                inbox.tell(event).await;
+            };
+            let parts = stream::iter(Vec::from_iter(parts));
+            parts.for_each_concurrent(TUNING.store.parallel_load_parts, &tell).await;
         }));
-    }
-
-    fn peers(&self, checkpoint: &Checkpoint) -> Arc<Peers> {
-        let former = checkpoint.view.members.clone();
-        Arc::new(Peers::new(self.links.clone(), former, Arc::clone(&self.members)))
     }
 
     pub(super) fn cancel_loads(&mut self) {
         self.loads.clear();
     }
 
-    pub(super) fn preload(
-        &mut self,
-        ticket: u64,
-        from: Checkpoint,
-        ids: Vec<PartitionId>,
-        schema: Option<&SchemaHistory>,
-        is_spare: bool,
+    pub(super) fn check_changes(
+        &self,
+        all: Vec<Changes>,
+        schema: &SchemaHistory,
+        progress: ProgressCounter,
     ) {
-        let counter = if is_spare { self.progress.clone() } else { self.progress.of_preloads() };
-        let [shared, direct] = [(); 2].map(|()| LoadProgress::new(&counter));
-        let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
-        let (rate, ramp) = (self.preload_rate, TUNING.store.preload_ramp);
-        let paced = move |store| PacedStore::new(store, rate, ramp);
-        let peers = self.peers(&from);
-        self.prepare(ticket, async move {
-            let snapshots = retry.until_available(|| snapshots.get(&from.view)).await?;
-            let slow = snapshots.through(paced);
-            if let Some(check) = &check {
-                for part in ids.chunks(TUNING.store.load_part_partitions) {
-                    retry.until_available(|| slow.check(&from, part, check)).await?;
-                    counter.advance();
+        let (snapshots, check) =
+            (self.snapshots.snapshots.clone(), check_of(&self.application, schema));
+        self.inbox.detach(|inbox| async move {
+            for changes in all {
+                let snapshots = LoadProgress::new(&progress).attempt(&snapshots);
+                if let Err(unreadable) = snapshots.check_changes(changes, &check).await {
+                    return inbox.tell(Event::Unreadable(unreadable)).await;
                 }
             }
-            if let Ok(sharing) = snapshots.sharing(&from, &ids, peers).await
-                && let Ok(partitions) =
-                    shared.attempt(&sharing.through(paced)).load_without_values(&from, &ids).await
-            {
-                return Ok(partitions);
-            }
-            let attempt = || async { direct.attempt(&slow).load_without_values(&from, &ids).await };
-            retry.until_available(attempt).await
+            inbox.tell(Event::Checked).await;
         });
-    }
-
-    pub(super) fn catch_up(
-        &mut self,
-        ticket: u64,
-        to: Vec<Checkpoint>,
-        held: Vec<Partition>,
-        schema: Option<&SchemaHistory>,
-    ) {
-        let (snapshots, retry, check) = (self.snapshots.clone(), self.retry, self.check(schema));
-        self.progress.of_preloads().advance();
-        // A view may have claimed the preload and be waiting for this, so report progress.
-        let [progress, checking] = [(); 2].map(|()| LoadProgress::new(&self.progress));
-        self.prepare(ticket, async move {
-            let ids = Vec::from_iter(held.iter().map(Partition::id));
-            let snapshots = retry.until_available(|| snapshots.get(&to[0].view)).await?;
-            let checked = retry.until_available(|| async {
-                let Some(check) = &check else { return Ok(()) };
-                checking.attempt(snapshots).check_changes(&to, &ids, check).await
-            });
-            let applied = async {
-                let delta = || async { progress.attempt(snapshots).delta(&to, &ids).await };
-                snapshots.apply(retry.until_available(delta).await?, held).await
-            };
-            tokio::try_join!(checked, applied).map(|((), partitions)| partitions)
-        });
-    }
-
-    fn check(&self, schema: Option<&SchemaHistory>) -> Option<Check> {
-        schema.map(|schema| check_of(&self.application, schema))
-    }
-
-    fn prepare<F>(&mut self, ticket: u64, work: F)
-    where
-        F: Future<Output = Result<Vec<Partition>, Error>> + Send + 'static,
-    {
-        self.preload = Some(self.inbox.spawn(|inbox| async move {
-            let event = match work.await {
-                Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
-                loaded => {
-                    Event::Preloaded { ticket, partitions: loaded.map_err(|it| it.to_string()) }
-                }
-            };
-            inbox.tell(event).await;
-        }));
-    }
-
-    pub(super) fn cancel_preload(&mut self) {
-        self.preload = None;
     }
 
     pub(super) fn discard(&self, partitions: Vec<Partition>) {

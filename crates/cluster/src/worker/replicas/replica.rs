@@ -1,0 +1,166 @@
+//! One partition that this worker holds outside its engine, or is about to.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Changes, Engine, Epoch, PartitionId, Standby};
+
+use crate::ViewNumber;
+use crate::worker::checkpoint::history::History;
+
+/// Why a worker holds a partition, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    /// The newest view makes it the owner, and the recovery has yet to promote it.
+    Owner,
+    /// The planned view would.
+    Heir,
+    Standby,
+}
+
+pub(super) enum Contents {
+    Absent,
+    Loading,
+    Held(Box<Standby>),
+}
+
+pub(super) struct Replica {
+    id: PartitionId,
+    pub(super) role: Role,
+    pub(super) contents: Contents,
+    /// The epoch of its contents. Without any, it collects the writes of later epochs.
+    pub(super) at: Epoch,
+    /// It has all that it needs to get to this accepted epoch.
+    pub(super) reach: Epoch,
+    /// It is worth loading once it reaches this epoch, which shows that the owner's writes arrive.
+    pub(super) wanted_reach: Epoch,
+    /// The writes after `at`. Some are of epochs that were not accepted, or are not yet.
+    parts: BTreeMap<(Epoch, ViewNumber), Bytes>,
+    /// Since when its reach has stood still behind the newest checkpoint.
+    pub(super) stuck_since: Option<Duration>,
+}
+
+impl Replica {
+    pub(super) fn new(id: PartitionId, role: Role, at: Epoch, history: &History) -> Self {
+        Self {
+            id,
+            role,
+            contents: Contents::Absent,
+            at,
+            reach: at,
+            wanted_reach: history.last_epoch(),
+            parts: BTreeMap::new(),
+            stuck_since: None,
+        }
+    }
+
+    pub(super) fn standby(&self) -> Option<&Standby> {
+        if let Contents::Held(standby) = &self.contents { Some(standby) } else { None }
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        self.standby().is_some()
+    }
+
+    pub(super) fn is_absent(&self) -> bool {
+        matches!(self.contents, Contents::Absent)
+    }
+
+    pub(super) fn is_loading(&self) -> bool {
+        matches!(self.contents, Contents::Loading)
+    }
+
+    pub(super) fn take_standby(&mut self) -> Option<Standby> {
+        match std::mem::replace(&mut self.contents, Contents::Absent) {
+            Contents::Held(standby) => Some(*standby),
+            _ => None,
+        }
+    }
+
+    /// Gives up its contents, and waits to be loaded from the newest checkpoint or a later one.
+    pub(super) fn start_over(&mut self, history: &History) -> Option<Standby> {
+        self.at = self.at.max(history.base());
+        self.parts = self.parts.split_off(&(self.at + 1, 0));
+        (self.reach, self.wanted_reach) = (self.reach.max(self.at), history.last_epoch());
+        self.stuck_since = None;
+        self.take_standby()
+    }
+
+    /// Returns to the checkpoint at `base`, if it has passed that.
+    pub(super) fn roll_back(&mut self, base: Epoch) {
+        if let Contents::Held(standby) = &mut self.contents
+            && self.at > base
+        {
+            standby.roll_back(base);
+        }
+        (self.at, self.reach) = (self.at.min(base), self.reach.min(base));
+    }
+
+    /// Takes what the partition's owner in `view` wrote in `epoch`.
+    pub(super) fn add(&mut self, epoch: Epoch, view: ViewNumber, part: Bytes) {
+        if epoch > self.reach {
+            self.parts.insert((epoch, view), part);
+        }
+    }
+
+    pub(super) fn bytes_through(&self, epoch: Epoch) -> usize {
+        self.parts.range(..(epoch + 1, 0)).map(|(_, part)| part.len()).sum()
+    }
+
+    /// Moves its reach over the cuts whose writes it has. `version` is this worker's.
+    pub(super) fn extend_reach(&mut self, history: &History, version: u64) {
+        for cut in history.cuts(self.reach + 1..=Epoch::MAX) {
+            // The members of a later view may have replayed such an epoch, and with other results.
+            let may_be_replayed = !cut.can_be_redone_by(version)
+                && cut.view < history.view_number()
+                && cut.epoch > history.base();
+            let lacks_writes = !self.parts.contains_key(&(cut.epoch, cut.view))
+                && cut
+                    .logged_outputs()
+                    .any(|(_, seal)| history.may_have_written(cut, seal, self.id));
+            if cut.outputs.is_none() || may_be_replayed || lacks_writes {
+                return;
+            }
+            (self.reach, self.stuck_since) = (cut.epoch, None);
+        }
+    }
+
+    pub(super) fn can_apply(&self) -> bool {
+        self.is_held() && self.at < self.reach
+    }
+
+    /// Applies at least one epoch, and stops at a checkpoint or when `room` is used up. Returns the
+    /// changes of that checkpoint.
+    pub(super) fn apply(
+        &mut self,
+        history: &History,
+        engine: &mut Engine,
+        room: &mut usize,
+    ) -> Option<Changes> {
+        let Contents::Held(standby) = &mut self.contents else { panic!("it has no contents") };
+        let (first, mut parts) = (self.at + 1, Vec::new());
+        let last = loop {
+            self.at += 1;
+            let cut = history.accepted(self.at).expect("cuts are kept for every replica").cut();
+            while let Some(entry) = self.parts.first_entry().filter(|it| it.key().0 <= cut.epoch) {
+                let (name, part) = entry.remove_entry();
+                *room = room.saturating_sub(part.len());
+                parts.extend((name == (cut.epoch, cut.view) && !part.is_empty()).then_some(part));
+            }
+            if cut.takes_checkpoint || *room == 0 || self.at == self.reach {
+                break cut;
+            }
+        };
+        if !parts.is_empty() {
+            engine.redo_standby(standby, &Vec::from_iter(parts.iter().map(|part| &part[..])));
+        }
+        for cut in history.cuts(first..=last.epoch) {
+            standby.close_epoch(cut.epoch, &cut.events.unpublished, !cut.inputs.is_empty());
+            if let Some(announced) = &cut.checkpoint {
+                standby.release(announced.epoch);
+            }
+        }
+        last.takes_checkpoint.then(|| standby.checkpoint(last.epoch, last.stamp.time))
+    }
+}

@@ -1,0 +1,139 @@
+//! Keeps standbys up to date, in the time that the engine's thread spends waiting for other workers.
+//!
+//! A *sweep* goes through the replicas in small slices, and takes each as far as it can. At its end the
+//! worker drops those that are stuck, subscribes to the owners of the rest, and starts the next load.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use epochwright_engine::{Partition, PartitionId};
+
+use super::Replicas;
+use super::replica::Role;
+use crate::tuning::TUNING;
+use crate::worker::{Context, Effect, Wake};
+use crate::{FedParts, Subscription};
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    due: Option<Duration>,
+    next: PartitionId,
+    /// The partitions that it has subscribed to, by the incarnation of their owner.
+    subscribed: BTreeMap<u64, Vec<PartitionId>>,
+    /// What owners have fed in views that this worker has yet to read, and its size.
+    early: Vec<(u64, FedParts)>,
+    early_bytes: usize,
+    /// The fingerprint of a planned view that needs nothing more from the store.
+    prepared: Option<u64>,
+    pub(super) bytes: usize,
+}
+
+impl Sweep {
+    pub(super) fn wake_by(&mut self, time: Duration) {
+        self.due = Some(self.due.map_or(time, |due| due.min(time)));
+    }
+
+    pub(super) fn keep_early(&mut self, owner: u64, fed: FedParts, max_bytes: usize) {
+        self.early_bytes += fed.parts.iter().map(|it| size_of_val(it) + it.1.len()).sum::<usize>();
+        self.early.extend((self.early_bytes <= max_bytes).then_some((owner, fed)));
+    }
+
+    pub(super) fn take_early(&mut self) -> Vec<(u64, FedParts)> {
+        self.early_bytes = 0;
+        std::mem::take(&mut self.early)
+    }
+
+    pub(super) fn clear(&mut self, effects: &mut VecDeque<Effect>) {
+        effects.extend(std::mem::take(self).subscribed.into_keys().map(Effect::Unsubscribe));
+    }
+}
+
+impl Replicas {
+    /// The fingerprint of the current intent, if this worker is ready for it.
+    pub(crate) fn prepared(&self, cx: &Context) -> Option<u64> {
+        let planned = cx.planned_view.as_ref()?;
+        let is_ready = planned.gains.is_empty()
+            || self.sweep.prepared == Some(planned.fingerprint)
+            || !cx.history.can_be_followed();
+        is_ready.then_some(planned.fingerprint)
+    }
+
+    /// When [`follow`](Self::follow) next has something to do.
+    pub(crate) fn wake(&self, now: Duration) -> Wake {
+        self.sweep.due.map(|due| due.max(now))
+    }
+
+    /// Does a slice of the sweep, if that is due. Unless the worker is idle, it must be overdue.
+    pub(crate) fn follow(&mut self, cx: &mut Context, is_idle: bool) {
+        let Some(delay) = self.sweep.due.and_then(|due| cx.now.elapsed.checked_sub(due)) else {
+            return;
+        };
+        let mut room = match delay >= TUNING.standbys.max_delay {
+            true => TUNING.standbys.urgent_slice_bytes,
+            false if is_idle => TUNING.standbys.slice_bytes,
+            false => return,
+        };
+        cx.meter.is_side_work |= is_idle;
+        let rest = self.all.range_mut(self.sweep.next..);
+        for (id, replica) in rest.filter(|(_, replica)| replica.role != Role::Owner) {
+            replica.extend_reach(&cx.history, cx.application);
+            while replica.can_apply() {
+                if room == 0 {
+                    self.sweep.next = *id;
+                    return;
+                }
+                self.checks.add(replica.apply(&cx.history, &mut cx.engine, &mut room));
+            }
+        }
+        // The first replicas have not seen what arrived during the sweep.
+        let was_divided = std::mem::take(&mut self.sweep.next) > 0;
+        self.sweep.due = was_divided.then(|| cx.now.elapsed + TUNING.standbys.sweep_gap);
+        self.finish_sweep(cx);
+    }
+
+    fn finish_sweep(&mut self, cx: &mut Context) {
+        let (now, base) = (cx.now.elapsed, cx.history.base());
+        for replica in self.all.values_mut().filter(|replica| replica.reach < base) {
+            replica.stuck_since.get_or_insert(now);
+        }
+        self.give_up(cx, |it| {
+            it.stuck_since.is_some_and(|at| now - at >= TUNING.standbys.patience)
+        });
+        self.checks.advance(&mut cx.effects);
+        self.subscribe(cx);
+        self.load_in_background(cx);
+        self.sweep.bytes = self.partitions().map(Partition::fixed_bytes).sum();
+        let is_ready = |id| {
+            self.all.get(id).is_some_and(|it| it.is_held() && it.at >= base.max(it.wanted_reach))
+        };
+        let prepared = cx.planned_view.as_ref().filter(|it| it.gains.iter().all(is_ready));
+        self.sweep.prepared = prepared.map(|planned| planned.fingerprint);
+    }
+
+    /// Each replica needs its present owner, and the one that wrote the next epoch that it lacks.
+    fn subscribe(&mut self, cx: &mut Context) {
+        let (history, me) = (&cx.history, cx.identity.member.incarnation);
+        let mut wanted = BTreeMap::new();
+        for (id, replica) in self.all.iter().filter(|(_, replica)| replica.role != Role::Owner) {
+            let lacked = history.accepted(replica.reach + 1);
+            let views =
+                [history.view(), lacked.and_then(|it| history.view_numbered(it.cut().view))];
+            let owners = views.into_iter().filter_map(|view| view?.owner_of(*id));
+            for owner in owners.filter(|owner| owner.incarnation != me) {
+                let new = Subscription { partitions: Vec::new(), after: replica.reach, next: 0 };
+                let (_, Subscription { partitions, after, .. }) =
+                    wanted.entry(owner.incarnation).or_insert((owner, new));
+                *after = replica.reach.min(*after);
+                partitions.extend((partitions.last() != Some(id)).then_some(id));
+            }
+        }
+        let ended = self.sweep.subscribed.extract_if(.., |owner, _| !wanted.contains_key(owner));
+        cx.effects.extend(ended.map(|(owner, _)| Effect::Unsubscribe(owner)));
+        for (incarnation, (owner, subscription)) in wanted {
+            if self.sweep.subscribed.get(&incarnation) != Some(&subscription.partitions) {
+                self.sweep.subscribed.insert(incarnation, subscription.partitions.clone());
+                cx.effects.push_back(Effect::Subscribe(owner.clone(), subscription));
+            }
+        }
+    }
+}

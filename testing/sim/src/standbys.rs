@@ -1,0 +1,169 @@
+//! Runs in which workers have the memory for standbys, and the faults that aim at those.
+//!
+//! In other runs memory is often short, so standbys come and go, and most recoveries need the store.
+
+use std::rc::Rc;
+
+use futures::future::join;
+
+use crate::network::{NetworkFault, Node};
+use crate::worker::machine_of;
+use crate::world::World;
+use crate::{ROOMY_SEEDS, Run, nemesis};
+
+/// Runs one seed of a sequence that takes every kind of run and of application in turn.
+pub fn standbys(seed: u64, trace: bool) -> Run {
+    crate::mixed_from(ROOMY_SEEDS, seed, trace)
+}
+
+pub(crate) async fn strike(world: &Rc<World>) {
+    let Some(view) = world.log.borrow().staffed_view().cloned() else { return };
+    let partition = world.below(view.placement.owners.len()) as u32;
+    let Some((owner, standby)) = view.owner_of(partition).zip(view.standby_of(partition)) else {
+        return;
+    };
+    let (owner, standby) = (machine_of(owner), machine_of(standby));
+    let kill = |worker| world.kill_worker(worker, !world.one_in(3));
+    match world.below(3) {
+        0 => {
+            world.count("owners lost with their standby");
+            [owner, standby].into_iter().for_each(kill);
+        }
+        1 => {
+            world.count("heirs lost before they have standbys");
+            kill(owner);
+            nemesis::await_recovery(world).await;
+            world.sleep_random(0..200).await;
+            kill(standby);
+        }
+        _ => {
+            world.count("owners lost while their standbys are behind");
+            let starve = nemesis::trouble(world, vec![NetworkFault::NoFeed(Node::Worker(owner))]);
+            let die = async {
+                world.sleep_random(0..600).await;
+                kill(owner);
+            };
+            join(starve, die).await;
+        }
+    }
+    nemesis::last(world).await;
+    for worker in [owner, standby].into_iter().filter(|worker| *worker < world.size.get()) {
+        world.start_worker(worker);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use epochwright_cluster::worker::Settings;
+    use futures::future::join_all;
+
+    use super::*;
+    use crate::scenario::{self, RunConfig};
+
+    const WORKERS: usize = 6;
+
+    /// Strikes a busy cluster of three zones once all its standbys are ready.
+    fn with_standbys(strike: impl AsyncFn(&Rc<World>) + Copy + 'static) {
+        for seed in 0..4 {
+            let configure = |world: &mut World| {
+                world.config = RunConfig {
+                    workers: WORKERS,
+                    hosts: WORKERS,
+                    zones: Some(3),
+                    partitions: 24,
+                    has_room: true,
+                    damages_redos: false,
+                    work_factor: 1,
+                    fault_period: Duration::ZERO,
+                    settings: Settings { inline_output_bytes: 0, ..Settings::default() },
+                    ..world.config.clone()
+                };
+                world.size.set(WORKERS);
+                world.bad_calls = crate::worker::BadCalls::default();
+            };
+            let play = async move |world: Rc<World>| {
+                let _watchdog = scenario::start_watchdog(&world, scenario::REJOIN_TIMEOUT);
+                nemesis::resize(&world, WORKERS);
+                world.start_coordinator(0);
+                scenario::settle(&world).await;
+                let end = world.scheduler.now() + Duration::from_secs(8);
+                let faults = async {
+                    world.sleep_random(1000..2000).await;
+                    for worker in world.workers.borrow().values() {
+                        assert_eq!(worker.standbys.get().ready, 4);
+                    }
+                    strike(&world).await;
+                    world.network.borrow_mut().troubles.clear();
+                    nemesis::resize(&world, WORKERS);
+                };
+                join(join_all((0..3).map(|client| world.act_as_client(client, end))), faults).await;
+                scenario::settle(&world).await;
+                scenario::audit(&world).await;
+                scenario::conclude(&world).await;
+            };
+            assert_eq!(crate::simulate(seed, false, configure, play).failure, None, "seed {seed}");
+        }
+    }
+
+    /// Waits for a cut by so many members, and checks that they loaded nothing. Returns whether they took
+    /// any writes from the log.
+    async fn await_swap(world: &World, members: usize) -> bool {
+        let running = || {
+            let control = &world.log.borrow().control;
+            let view = control.view().filter(|view| view.members.len() == members)?;
+            (control.last_cut()?.view == view.number).then(|| view.clone())
+        };
+        while running().is_none() {
+            world.sleep_random(1..5).await;
+        }
+        let members = running().unwrap().members.into_iter();
+        let times =
+            members.map(|it| world.live_worker(machine_of(&it)).unwrap().last_recovery.get());
+        let times = Vec::from_iter(times);
+        assert!(times.iter().all(|it| it.loaded_partitions == 0), "{times:#?}");
+        assert!(times.iter().any(|it| it.promoted_partitions > 0), "{times:#?}");
+        times[0].redone_epochs > 0
+    }
+
+    fn add_trouble(world: &World, trouble: fn(Node) -> NetworkFault) {
+        let troubles = (0..WORKERS).map(Node::Worker).map(trouble);
+        world.network.borrow_mut().troubles.extend(troubles);
+    }
+
+    #[test]
+    fn a_zone_fails_over_while_the_store_hangs() {
+        with_standbys(async |world| {
+            add_trouble(world, NetworkFault::StuckStore);
+            [0, 3].into_iter().for_each(|worker| world.kill_worker(worker, true));
+            await_swap(world, WORKERS - 2).await;
+        });
+    }
+
+    #[test]
+    fn standbys_that_are_behind_catch_up_from_the_log() {
+        with_standbys(async |world| {
+            add_trouble(world, NetworkFault::StuckStore);
+            add_trouble(world, NetworkFault::NoFeed);
+            world.sleep_random(1000..1100).await;
+            world.kill_worker(1, true);
+            assert!(await_swap(world, WORKERS - 1).await, "they were not behind");
+        });
+    }
+
+    #[test]
+    fn a_worker_that_was_evicted_by_mistake_gets_its_partitions_back_without_a_load() {
+        with_standbys(async |world| {
+            let worker = world.live_worker(2).unwrap();
+            worker.scope.pause();
+            await_swap(world, WORKERS - 1).await;
+            worker.scope.resume();
+            while world.log.borrow().control.view().unwrap().members.len() < WORKERS {
+                assert!(!worker.has_loaded.get());
+                world.sleep_random(1..5).await;
+            }
+            await_swap(world, WORKERS).await;
+        });
+    }
+}
