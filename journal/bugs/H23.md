@@ -12,6 +12,9 @@ A worker that has loaded a partition has seen none of its calls, and that is jus
 If the epoch has new calls, it then takes one more step, in which nothing runs and the owners of IDs announce the repeats. Roots drop those, and remember them. Nothing else is held back in such an epoch. This goes on for 10,000 of them.
 A replay needs no such step, since its plan names the repeats.
 
+A [standby](../standbys.md#repeats) learns its partition's calls from the owner's outputs, so a promotion asks for no such step. The exception is a standby that was loaded from the store less than 10,000 epochs ago, which asks for the rest of them.
+The filter has grown to 8 MiB for the standbys' calls.
+
 **Test.** `a_repeat_is_not_run` and `a_repeat_is_not_run_by_a_new_owner` in `crates/engine/tests/limits.rs`.
 
 **Cost.** 4 MiB for each worker, and one memory access for each call. One new call in 65,000 is mistaken for a repeat, and takes

@@ -80,6 +80,12 @@ env:
 {{- define "epochwright.spread" -}}
 topologySpreadConstraints:
   - maxSkew: 1
+    topologyKey: topology.kubernetes.io/zone
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector:
+      matchLabels:
+        {{- include "epochwright.selector" . | nindent 8 }}
+  - maxSkew: 1
     topologyKey: kubernetes.io/hostname
     whenUnsatisfiable: ScheduleAnyway
     labelSelector:

@@ -1,0 +1,68 @@
+# Hot standbys
+
+## The problem
+
+A failover loaded the lost partitions from the store, so its pause grew with the state and waited for the store's own failover. An independent check of cd38d0cb measured 0.6 to 0.7 s when one of twelve machines failed,
+4 s for one of three with 11 GB of rows, and 17 s for a zone, of which at least 4.7 s was loading. [Mirrors](mirrors.md) and [shared reads](shared-reads.md) had shortened the load, but could not remove it.
+A [planned move](moving-partitions.md) had a third mechanism, which followed checkpoints through the store. And every survivor [rolled back](rollback.md) to the checkpoint, and redid all epochs since.
+
+Two things had changed. Every epoch's writes are [in the log before its cut](recorded-outputs.md), and they are one stream that is already split by partition. So a second copy of a partition only has to apply bytes that exist anyway.
+
+## The design
+
+A partition outside the engine is a replica at some accepted epoch. A view turns the engine's partitions into replicas, brings the owned ones to the last cut, and promotes them.
+A failover, a move, a relief, a return and a restart differ only in what the new owner has already. [The manual](../docs/internals/recovery.md#standbys) has the rules. These were the choices.
+
+### How an owner gets back to the last accepted cut
+
+| option | cost of a view | |
+|---|---|---|
+| Roll back to the checkpoint, and redo from the log. | It reads every output since the checkpoint: about 180 MB at 250,000 purchases a second and a gap of 3 s. | This was the state before. |
+| Roll back, and redo from outputs kept in memory. | An estimated 3 µs for each purchase since the checkpoint, or 190 ms on 12 workers at that gap. | Not built. It ties the pause to the gap, which we want to lengthen. |
+| Take back only the unconfirmed epochs. | A few epochs' writes, and one copy of the stream if a checkpoint was in flight. | Chosen. |
+
+The before-images were there already, so a savepoint is a few lengths. It is skipped for a partition that an epoch has not changed.
+One shortcut failed on paper: events that an unconfirmed epoch removed from the outbox are in their topic, so it seemed that a rewind need not put them back. But a checkpoint stores the outbox as a difference,
+so replicas that disagree would leave a chunk in the store for ever. A rewind is therefore exact.
+
+### How outputs reach a standby
+
+- **From the log** needs no new connection. But each worker would read nearly every shard, which is all input and all outputs, 96 times over.
+- **In the next epoch's steps,** as the old redo logs went. The standby is then part of the barrier, and the last accepted epoch has usually not arrived when its owner fails.
+- **On a connection of its own, pulled by the standby,** was chosen. The engine's thread only appends to a queue. A worker that is no member can subscribe too, which gives us planned moves and the return of an evicted worker for nothing.
+
+Small outputs ride in the cut and are not fed, so a quiet cluster sends nothing more. In the background a standby fills gaps only from its owner's last five seconds, and is loaded again if that is not enough.
+It reads the log only when it is promoted. That keeps one reader of outputs instead of two.
+
+A standby is applied on the engine's thread, in slices of about 0.2 ms while that waits for a step. A thread of its own would need a handover at every promotion, and would compete for the same cores.
+
+### Where standbys go
+
+One standby worker for each owner would need one connection, but a failure would double that worker's load, and every step waits for the slowest. So each owner's standbys are spread over all the workers that are farthest from it.
+With 12 workers in two zones, the busiest survivor of one failure has 101 partitions where 94 would be even, because only the other zone takes any.
+
+### Repeats
+
+[H23](bugs/H23.md)'s extra step cost 30% for 10,000 epochs after every view. We had assumed that the standby's filter of IDs would end it. That was wrong: the filter is with the partition of the *ID*,
+and a repeat must be held back by the owner of its *entity*. So an output now lists five bytes of each new call's hash with the partition of its entity.
+A standby that was loaded recently does not know older calls, and still asks for the step. So growing a cluster still pays for it.
+
+### Upgrades
+
+A new version's workers now follow the old version's outputs. They check each checkpoint that their standbys take, in memory, in the form in which it would be stored. So the pause no longer reads the last checkpoint back.
+
+## Measured
+
+MEASURED
+
+## What went wrong
+
+- **Quick moves made the search for bad input slower.** Each worker that a poisonous call had killed was back within a second, which doubled the number of views. Every view makes gateways repeat their calls and screening begin again,
+  and in the simulator's seed 101,202 a bystander waited for over 30 s. While there are strikes, a planned view now waits 1.5 s, as it used to at most.
+- **The simulator found a partition that was held twice,** in a view whose standby was also its owner. No coordinator makes such a view, but no answer may depend on that.
+- **Every real feed panicked at first,** on a buffer of size zero, and the cluster still gave right answers, from the log and the store. A fallback hides a broken fast path, so a test now checks what a real failover loads.
+
+## Left out
+
+- A promoted standby has no large values in memory, so calls that read them wait for the store.
+- The coordinators know whether a worker keeps its standbys, but not which ones are ready. A view that moves a standby drops the old one before the new one is loaded.
