@@ -39,7 +39,8 @@ A standby is applied on the engine's thread, in slices of about 0.2 ms while tha
 ### Where standbys go
 
 One standby worker for each owner would need one connection, but a failure would double that worker's load, and every step waits for the slowest. So each owner's standbys are spread over all the workers that are farthest from it.
-With 12 workers in two zones, the busiest survivor of one failure has 101 partitions where 94 would be even, because only the other zone takes any.
+With 12 workers in two zones, the busiest survivor of one failure has 101 partitions where 94 would be even, because only the other zone takes any. We first left that to the usual rebalancing, 20 s later.
+An independent check then found shares of 156 to 258 after several failures and returns, which broke the promise of even shares. Now the same view also swaps some of the survivors' own partitions, along chains of ready standbys, until the counts are equal.
 
 ### Repeats
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use epochwright_engine::Placement;
 
 use super::heartbeats::ClusterHealth;
-use crate::control::placement::{Claims, Takers, next_view_by_count, next_view_by_load};
+use crate::control::placement::{Claims, Takers, even_out, next_view_by_count, next_view_by_load};
 use crate::tuning::TUNING;
 use crate::{Member, View, next_view};
 
@@ -45,7 +45,7 @@ impl Balance {
         self.former_owners.extend((0..).zip(before).filter(|(_, worker)| has_left(worker)));
     }
 
-    /// The view in which standbys take the place of the members that leave. Nothing else moves, so it needs
+    /// The view in which standbys take the place of the members that leave. Partitions move only to their standbys, so it needs
     /// the store only for partitions whose standby is gone too.
     pub(super) fn swap(
         &self,
@@ -60,9 +60,12 @@ impl Balance {
                 && health.keeps_standbys(standby))
             .then_some((id, standby.incarnation))
         };
-        let claims = Claims::from_iter((0..view.standbys.len() as u32).filter_map(claim));
+        let mut claims = Claims::from_iter((0..view.standbys.len() as u32).filter_map(claim));
         if claims.is_empty() {
-            return self.plan(view, members, health);
+            return self.deal(view, members, &claims, health);
+        }
+        if has_equal_counts(&view.placement) || !self.is_busy() {
+            even_out(view, &members, &mut claims, |member| health.has_standbys(member));
         }
         next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody)
     }
@@ -87,19 +90,34 @@ impl Balance {
         self.imbalance = self.diagnose(view);
     }
 
-    /// The view after `view`. Only new members take partitions from members that stay.
+    /// The view after `view`, for a planned move. A member that returns gets back what it had.
     pub(super) fn plan(
         &self,
         view: &View,
         members: Vec<Member>,
         health: &ClusterHealth<'_>,
     ) -> View {
+        let mut claims = self.former_owners.clone();
+        even_out(view, &members, &mut claims, |member| health.has_standbys(member));
+        // A swap may have left unequal counts, for which the load gives no reason.
+        if self.diagnose(view) == Some(Imbalance::Counts) {
+            return next_view_by_count(view, members, &claims, |it| health.keeps_standbys(it));
+        }
+        self.deal(view, members, &claims, health)
+    }
+
+    /// Only new members take partitions from members that stay, apart from `claims`.
+    fn deal(
+        &self,
+        view: &View,
+        members: Vec<Member>,
+        claims: &Claims,
+        health: &ClusterHealth<'_>,
+    ) -> View {
         let weights = self.weights(view);
-        let by_count = next_view_by_count(view, members.clone(), &self.former_owners, |it| {
-            health.keeps_standbys(it)
-        });
-        let by_load =
-            next_view_by_load(view, members, &self.former_owners, &weights, Takers::Newcomers);
+        let by_count =
+            next_view_by_count(view, members.clone(), claims, |it| health.keeps_standbys(it));
+        let by_load = next_view_by_load(view, members, &Claims::new(), &weights, Takers::Newcomers);
         let keeps_counts = has_equal_counts(&view.placement)
             && !(self.is_busy() && relieves(&by_load, &by_count, &weights));
         if keeps_counts { by_count } else { by_load }

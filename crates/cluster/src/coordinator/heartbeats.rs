@@ -224,6 +224,11 @@ impl<'a> ClusterHealth<'a> {
         lately.any(|it| it.heartbeat.condition.misses_checkpoint)
     }
 
+    pub(super) fn has_standbys(&self, member: &Member) -> bool {
+        let condition = self.last_heartbeat(member).map(|it| it.condition);
+        condition.is_some_and(|it| it.has_standbys && it.view == self.number)
+    }
+
     pub(super) fn keeps_standbys(&self, member: &Member) -> bool {
         self.last_heartbeat(member).is_some_and(|it| it.condition.keeps_standbys)
     }

@@ -37,6 +37,8 @@ pub struct Condition {
     pub prepared: Option<u64>,
     /// It holds all the standbys that the view gives it, or is loading them.
     pub keeps_standbys: bool,
+    /// It could promote any of them without the store.
+    pub has_standbys: bool,
     /// It has too little memory for what the current intent gives it.
     pub lacks_memory: bool,
     /// Its memory for state.

@@ -300,7 +300,11 @@ impl Rig {
         let part = |is_saved| CheckpointPart { epoch, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
         let condition = Condition { wait: worker.wait, memory_bytes: 2 * state_bytes, ..condition };
-        let condition = Condition { keeps_standbys: worker.keeps_standbys, ..condition };
+        let condition = Condition {
+            keeps_standbys: worker.keeps_standbys,
+            has_standbys: worker.keeps_standbys,
+            ..condition
+        };
         worker.liveness.set_has_gateway(!worker.drops_connections);
         worker.liveness.engine_seen(now, worker.engine);
         let tick = worker.liveness.tick(now, condition);

@@ -99,10 +99,16 @@ fn standbys_spread_out_as_the_cluster_grows() {
     assert_survivors_share_the_load(&last);
 }
 
+fn assert_equal_shares(rig: &Rig) {
+    let share = 1024 / rig.members().len();
+    let owned = Vec::from_iter(rig.members().into_iter().map(|it| rig.owned(rig.view(), it)));
+    assert!(owned.iter().all(|it| (share..=share + 1).contains(it)), "{owned:?}");
+}
+
 #[test]
-fn a_failover_and_a_relief_move_nothing_but_to_standbys_and_a_return_undoes_that() {
-    for is_dead in [true, false] {
-        let mut rig = Rig::running(6).quiet();
+fn a_failover_a_relief_and_a_return_leave_equal_shares_and_need_no_load() {
+    for (workers, each, is_dead) in [(6, 1, true), (24, 8, true), (3, 2, true), (12, 4, false)] {
+        let mut rig = Rig::running_on_machines(workers, each).quiet();
         rig.workers.iter_mut().for_each(|worker| worker.keeps_standbys = true);
         rig.run(500);
         let before = rig.view().clone();
@@ -112,14 +118,19 @@ fn a_failover_and_a_relief_move_nothing_but_to_standbys_and_a_return_undoes_that
             (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (0.6, 0.6);
         }
         assert_eq!(rig.run(3000), 1);
-        for ((owner, standby), (now, _)) in pairs(&before).zip(pairs(rig.view())) {
-            assert_eq!(now, if *owner == before.members[0] { standby } else { owner });
+        let during = rig.view().clone();
+        for ((owner, standby), (now, _)) in pairs(&before).zip(pairs(&during)) {
+            assert!(now == owner || now == standby);
         }
+        assert_equal_shares(&rig);
         if !is_dead {
             (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (1.0, 1.0);
-            rig.run(20_000);
-            let owners = pairs(&before).zip(pairs(rig.view()));
-            assert_eq!(owners.filter(|((owner, _), (now, _))| owner != now).count(), 0);
+            assert_eq!(rig.run(20_000), 1);
+            let history = pairs(&before).zip(pairs(&during)).zip(pairs(rig.view()));
+            for (((first, _), (owner, standby)), (now, _)) in history {
+                assert!([first, owner, standby].contains(&now));
+            }
+            assert_equal_shares(&rig);
         }
     }
 }

@@ -76,7 +76,7 @@ env:
   {{- end }}
 {{- end }}
 
-{{/* Prefers to put a role's pods on different machines. */}}
+{{/* Prefers to put a role's pods in different zones, and on different machines. */}}
 {{- define "epochwright.spread" -}}
 topologySpreadConstraints:
   - maxSkew: 1

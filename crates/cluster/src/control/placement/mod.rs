@@ -12,6 +12,7 @@
 
 mod by_load;
 mod standbys;
+mod swaps;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 use epochwright_engine::{PartitionId, Placement, Secret, WorkerIndex};
 
 pub(crate) use self::by_load::Takers;
+pub(crate) use self::swaps::even_out;
 use crate::{Member, View};
 
 /// Partitions that go to the worker with this incarnation if it is a member, because it holds a replica.

@@ -90,12 +90,14 @@ impl Replicas {
             self.all.values_mut().for_each(|replica| replica.roll_back(base));
             self.read_cuts_after(&cx.history, base);
         }
-        self.promoted = 0;
+        (self.promoted, self.sweep.is_complete) = (0, false);
         self.assign_roles(cx);
     }
 
     /// Call it for each accepted cut.
     pub(super) fn cut_accepted(&mut self, cx: &Context) {
+        // From its first cut on, this version reads what it has written itself.
+        self.checks.schema.take_if(|_| cx.is_clusters_version());
         if !self.all.is_empty() {
             self.read_cut(cx.history.last_cut().expect("one was just accepted"));
             self.sweep.wake_by(cx.now.elapsed + TUNING.standbys.sweep_gap);

@@ -26,6 +26,8 @@ pub(super) struct Sweep {
     /// The fingerprint of a planned view that needs nothing more from the store.
     prepared: Option<u64>,
     pub(super) bytes: usize,
+    /// All the standbys that the view gives this worker could be promoted without the store.
+    pub(super) is_complete: bool,
 }
 
 impl Sweep {
@@ -56,6 +58,10 @@ impl Replicas {
             || self.sweep.prepared == Some(planned.fingerprint)
             || !cx.history.can_be_followed();
         is_ready.then_some(planned.fingerprint)
+    }
+
+    pub(crate) fn are_standbys_ready(&self) -> bool {
+        self.sweep.is_complete
     }
 
     /// When [`follow`](Self::follow) next has something to do.
@@ -103,6 +109,8 @@ impl Replicas {
         self.subscribe(cx);
         self.load_in_background(cx);
         self.sweep.bytes = self.partitions().map(Partition::fixed_bytes).sum();
+        let standbys = self.count(cx);
+        self.sweep.is_complete = standbys.ready == standbys.assigned;
         let is_ready = |id| {
             self.all.get(id).is_some_and(|it| it.is_held() && it.at >= base.max(it.wanted_reach))
         };
