@@ -107,7 +107,7 @@ fn assert_equal_shares(rig: &Rig) {
 
 #[test]
 fn a_failover_a_relief_and_a_return_leave_equal_shares_and_need_no_load() {
-    for (workers, each, is_dead) in [(6, 1, true), (24, 8, true), (3, 2, true), (12, 4, false)] {
+    for (workers, each, is_dead) in [(6, 1, true), (24, 8, true), (4, 2, true), (12, 4, false)] {
         let mut rig = Rig::running_on_machines(workers, each).quiet();
         rig.workers.iter_mut().for_each(|worker| worker.keeps_standbys = true);
         rig.run(500);
