@@ -52,10 +52,6 @@ A standby that was loaded recently does not know older calls, and still asks for
 
 A new version's workers now follow the old version's outputs. They check each checkpoint that their standbys take, in memory, in the form in which it would be stored. So the pause no longer reads the last checkpoint back.
 
-## Measured
-
-MEASURED
-
 ## What went wrong
 
 - **Quick moves made the search for bad input slower.** Each worker that a poisonous call had killed was back within a second, which doubled the number of views. Every view makes gateways repeat their calls and screening begin again,

@@ -90,10 +90,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/health/liveness.rs", "condition.activity == Activity::Spare", "false")],
     },
     Mutant {
-        bug: "a spare waits for a recent checkpoint",
-        edits: &[("cluster/src/worker/recovery/planned_view.rs", "is_growth && ", "false && ")],
-    },
-    Mutant {
         bug: "a spare waits for any checkpoint",
         edits: &[("cluster/src/coordinator/moves.rs", "is_overdue && ", "false && ")],
     },

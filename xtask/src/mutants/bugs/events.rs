@@ -86,6 +86,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a rollback leaves the outbox as it is",
-        edits: &[("engine/src/state/partition/undo.rs", "self.event_outbox = undo.event_outbox;", "")],
+        edits: &[("engine/src/state/partition/undo.rs", "(self.deferred, self.event_outbox) = ", "(self.deferred, _) = ")],
     },
 ];

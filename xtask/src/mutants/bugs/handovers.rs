@@ -28,7 +28,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "worker 0 hands over as soon as the drain begins",
-        edits: &[("cluster/src/worker/recovery/planned_view.rs", "is_upgrade && quiesced", "is_upgrade && (quiesced || planned_view.is_draining)")],
+        edits: &[("cluster/src/worker/recovery/planned_view.rs", "    quiesced\n", "    quiesced || planned.is_draining\n")],
     },
     Mutant {
         bug: "the members go on taking calls in a handover",

@@ -13,7 +13,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a load that did not fit in memory is never tried again",
-        edits: &[("cluster/src/worker/memory_guard.rs", "owned_partitions.ask_for_lacking(cx);", "")],
+        edits: &[("cluster/src/worker/recovery/mod.rs", "while.\n        replicas.load_owned(cx);", "while.")],
     },
     Mutant {
         bug: "a value is dropped before its checkpoint is announced",
