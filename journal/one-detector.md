@@ -48,4 +48,27 @@ Noise and the shrinking timeouts of stalls stay. Each has tests that no simpler 
 
 An evicted worker drops its partitions, so an eviction can turn a slow cluster into one that cannot start. Members now report the size of what they hold, and all workers their memory.
 The size is an estimate, so the two kinds of mistake get different margins. A worker that still commits stays unless the state fits in half of each survivor's memory.
-One that stops commits stays only if the state exceeds all the memory that is left, spares included, since a pessimistic guess would stop the cluster for nothing. A dead worker always goes.
+One that stops commits or checkpoints stays only if the state exceeds all the memory that is left, spares included, since a pessimistic guess would stop the cluster for nothing. A dead worker always goes.
+
+## The independent check
+
+It compared the new rules with the old reasons, and looked for every excuse that has no end. Three left a faulty worker in the view for ever. Each has a test in the coordinators' rig, which failed before its fix.
+
+| the fault | why the worker stayed | now |
+|---|---|---|
+| One worker loses the store, and the state would fill over half of the others' memory. | It "still commits". But no checkpoint completes, so in the end all calls are refused, as in [H2](bugs/H2.md). | Once a checkpoint waits for it, it has the margin of a worker that stops commits. |
+| One worker's load hangs, and any other loses the store for 2 s in every 20. | Each such moment restarted its time. Among 96 workers, somebody always has one. | Over an eighth of the workers must have had trouble, and that adds at most 48 s, which is over four timeouts of a small request. |
+| All large writes hang for a while, and then only one worker's. | Each member made one large test for a checkpoint, and that checkpoint never ended. The deleted limit of two minutes had covered this. | A failed test is repeated after 100 s. The new test has the old limit. |
+
+The two tests that used to expect an eviction for a store that is slow for all were wrong, but their replacements had lost that last case.
+
+Witnesses were also compared only from the suspect's third missed probe of the store, so one that had missed the first two counted as spotless. They are now compared from its last answer.
+In 100 new runs of 40 rounds for each size, the runs with an eviction went from 7, 2, 0 and 1 to 4, 1, 0 and 1, with 2, 3, 4 and 8 workers.
+To reach none, a lost store would have to take longer than 3.3 s to evict a worker. That would cost little, since commits go on, but two fault tests demand that time, and we left them alone.
+
+After the fixes, 150 new seeds each of `--flaky` and `--stalls` passed, from 771000. Still open:
+
+- With fewer than eight workers, one other's trouble is over an eighth. So the second case, which is two faults, can stop commits for up to 70 s. In the third, checkpoints can wait for two minutes.
+- Reading found no way for a hot entity or a cluster of two to cause a relief. We did not try a machine that is only partly busy, where one of three workers may be relieved by chance.
+  A relieved worker whose probes stay over 1.25 times the usual stays out, unless a member leaves or lacks memory.
+- Three more runs of [H55](bugs/H55.md)'s store that answers 24 workers in turn, two of them after these fixes, had no eviction and no gap over 0.6 s. The earlier gaps of 6.6 and 12.1 s came in two runs at the same time, with no eviction. That suggests the machine, but their logs were gone.

@@ -115,7 +115,7 @@ impl Coordinator {
         let room = |faults: &Faults<'_>| Room::of(&self.survivors(health, faults), health);
         let mut kept = Faults::new();
         if !faults.is_empty() && room(faults) < Room::Enough {
-            kept.extend(faults.extract_if(.., |(_, symptom)| symptom.lets_epochs_run()));
+            kept.extend(faults.extract_if(.., |(_, symptom)| symptom.is_bearable()));
         }
         // Nothing commits either way, but a member that recovers still has its partitions.
         if !faults.is_empty() && room(faults) == Room::None {

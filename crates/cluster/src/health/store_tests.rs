@@ -27,6 +27,8 @@ pub(super) struct StoreTests {
     last: Option<(bool, Duration)>,
     /// The last large test, and the checkpoint during which it began.
     large: Option<(StoreTest, (ViewNumber, Epoch))>,
+    /// When a failure of that test is forgotten, so that a coordinator can ask for another.
+    large_failure_expires: Option<Duration>,
     /// The size of the large test that a coordinator has asked for since the last tick.
     pub(super) wanted_bytes: Option<u64>,
 }
@@ -34,6 +36,7 @@ pub(super) struct StoreTests {
 impl StoreTests {
     /// Returns whether to begin a test now.
     pub(super) fn begin(&mut self, now: Duration, condition: Condition) -> bool {
+        self.expire_large_failure(now);
         let is_late = |seen: &mut (Option<Epoch>, Duration), epoch: Option<Epoch>| {
             if seen.0 != epoch {
                 *seen = (epoch, now);
@@ -74,6 +77,15 @@ impl StoreTests {
     pub(super) fn finish_large(&mut self, has_passed: bool) {
         if let Some((test, _)) = &mut self.large {
             *test = if has_passed { StoreTest::Passed } else { StoreTest::Failed };
+        }
+    }
+
+    fn expire_large_failure(&mut self, now: Duration) {
+        let expires =
+            self.large_failure_expires.take().unwrap_or(now + TUNING.detection.large_test_pause);
+        if matches!(self.large, Some((StoreTest::Failed, _))) {
+            self.large_failure_expires = Some(expires).filter(|it| now < *it);
+            self.large.take_if(|_| now >= expires);
         }
     }
 

@@ -83,6 +83,8 @@ pub struct Detection {
     pub(crate) min_save_rate: u64,
     /// The most that such a test writes, since its worker may have little memory to spare.
     pub(crate) max_large_test_bytes: u64,
+    /// The time until a failed one may be repeated. Such tests make a slow store slower.
+    pub(crate) large_test_pause: Duration,
     /// After long stalls, the timeout of the next is only this share of its usual length.
     pub(crate) min_stall_share: f32,
 }
@@ -120,6 +122,7 @@ pub(super) const DETECTION: Detection = Detection {
     test_bytes: 10_000,
     min_save_rate: 10 << 20,
     max_large_test_bytes: 32 << 20,
+    large_test_pause: ms(100_000),
     min_stall_share: 0.08,
 };
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::rig::Node::{Log, Store, Worker};
 use crate::rig::Rig;
+use crate::stalls::hold_up_checkpoint;
 
 fn holding(mebibytes: u64) -> Rig {
     let mut rig = Rig::running(4);
@@ -40,4 +41,15 @@ fn workers_that_are_cut_off_keep_a_state_that_the_rest_cannot_hold() {
     assert_eq!(rig.run(60_000), 0);
     rig.start(4);
     assert_eq!((rig.run(2000), rig.members()), (1, vec![0, 4]));
+}
+
+/// Calls are refused once too much is unsaved.
+#[test]
+fn a_worker_that_stops_checkpoints_goes_if_the_others_may_manage() {
+    for (mebibytes, views) in [(3500, 1), (6500, 0)] {
+        let mut rig = holding(mebibytes);
+        rig.separate(&[Store], &[Worker(3)]);
+        hold_up_checkpoint(&mut rig, 3);
+        assert_eq!(rig.run(16_000), views);
+    }
 }

@@ -58,3 +58,12 @@ fn the_only_worker_that_keeps_a_service_takes_over_within_30_seconds() {
         assert_eq!((rig.run(20_000), rig.run(8000), rig.members()), (0, 1, vec![0]));
     }
 }
+
+#[test]
+fn a_worker_that_missed_the_same_first_probes_of_the_store_is_no_witness() {
+    let mut rig = Rig::running(2).quiet();
+    rig.separate(&[Store], &[Worker(0), Worker(1)]);
+    rig.run(1000);
+    rig.cuts.pop();
+    assert_eq!((rig.run(20_000), rig.run(6000), rig.members()), (0, 1, vec![1]));
+}

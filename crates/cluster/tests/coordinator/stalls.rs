@@ -146,7 +146,7 @@ fn a_worker_that_may_have_the_only_copy_of_its_partitions_keeps_them_while_it_ru
 }
 
 /// From now on only this worker's part of the checkpoint is missing. All pass their tests.
-fn hold_up_checkpoint(rig: &mut Rig, late: usize) {
+pub(crate) fn hold_up_checkpoint(rig: &mut Rig, late: usize) {
     for (index, worker) in rig.workers.iter_mut().enumerate() {
         worker.has_saved = Some(index != late);
     }
@@ -314,5 +314,29 @@ fn once_checkpoints_are_prompt_the_next_worker_that_cannot_save_goes_as_soon() {
             rig.run(1000);
             rig.announce_checkpoint();
         }
+    }
+}
+
+#[test]
+fn a_worker_whose_large_writes_hang_goes_once_those_of_the_others_work_again() {
+    let mut rig = with_one_large_part();
+    slow_down_store(&mut rig);
+    assert_eq!(rig.run(30_000), 0);
+    rig.workers[..5].iter_mut().for_each(|worker| worker.fails_large_tests = false);
+    assert!((30..129).any(|_| rig.run(1000) > 0), "it stays");
+    assert_eq!(rig.members(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_worker_whose_load_hangs_goes_although_another_loses_the_store_now_and_then() {
+    for (workers, seconds) in [(12, 22), (3, 70)] {
+        let mut rig = Rig::running(workers).quiet();
+        (rig.workers[0].stuck, rig.workers[0].wait) = (Some(Activity::Loading), Wait::Store);
+        let is_evicted = (0..seconds).any(|second| {
+            rig.cuts = Vec::from_iter((second % 20 < 2).then_some([Store, Worker(1)]));
+            rig.run(1000) > 0
+        });
+        assert!(is_evicted, "it stays among {workers}");
+        assert_eq!(rig.members(), Vec::from_iter(1..workers));
     }
 }

@@ -146,11 +146,15 @@ impl Detector {
         let (worker, symptom) = case;
         let mut since = self.since[&case];
         debug_assert!(since <= now, "{case:?} begins in the future");
-        // One request that hangs says nothing about its worker while those of others hang too.
+        // One request that hangs says nothing about its worker while those of others hang too. But chance
+        // does not hang one retry after another.
         if symptom.may_be_one_request()
-            && let Some(flaky) = self.witnesses.last_recovery(worker, Fault::STORE_WRITES)
+            && let Some(flaky) = self
+                .witnesses
+                .last_recoveries(worker, Fault::STORE_WRITES)
+                .nth(self.witnesses.few())
         {
-            since = since.max(flaky + TUNING.detection.calm);
+            since = (flaky + TUNING.detection.calm).clamp(since, since + 4 * TUNING.detection.calm);
         }
         let lasted = now.saturating_sub(since);
         let level =
@@ -165,6 +169,8 @@ impl Detector {
     /// Whether others have had such trouble too, so that a failed probe is poor evidence.
     fn is_shared(&self, now: Duration, case: Case, health: &ClusterHealth<'_>) -> bool {
         let ((worker, Symptom { fault, evidence }), mut from) = (case, self.since[&case]);
+        // The symptom shows only once several probes have failed.
+        let last_answer = from.saturating_sub(TUNING.detection.failed_probes);
         // A store that is back from an outage answers some workers late until it has caught up.
         if fault.is_about_store() && health.heard.iter().any(|it| it.condition.checkpoint.is_some())
         {
@@ -172,9 +178,9 @@ impl Detector {
         }
         matches!(evidence, Evidence::Probe | Evidence::LostTime)
             && (self.recoveries.are_common(case)
-                || self.witnesses.last_recovery(worker, fault) > Some(from)
+                || self.witnesses.last_recoveries(worker, fault).next() > Some(from)
                 // Every new view adds to the load of a store that answers only some workers.
-                || (fault.is_about_store() && self.witnesses.have_many_failed(now, case, self.since[&case])))
+                || (fault.is_about_store() && self.witnesses.have_many_failed(now, case, last_answer)))
     }
 
     fn shortest_timeout(&self, case @ (_, symptom): Case) -> Duration {

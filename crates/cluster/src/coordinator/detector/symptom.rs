@@ -114,6 +114,11 @@ impl Symptom {
         matches!(self.fault, Fault::Slow | Fault::STORE_WRITES) && !self.is_stall()
     }
 
+    /// Whether calls can commit for as long as it lasts. They are refused once checkpoints are far behind.
+    pub(crate) fn is_bearable(self) -> bool {
+        self.lets_epochs_run() && self.evidence < Evidence::Save
+    }
+
     /// Whether nothing commits meanwhile, and its timing begins anew in each view.
     pub(super) fn is_stall(self) -> bool {
         matches!(self.fault, Fault::Blocking(_))

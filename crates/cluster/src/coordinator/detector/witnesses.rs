@@ -109,13 +109,22 @@ impl Witnesses {
         levels.fold(0.0, f32::max)
     }
 
-    /// When another worker last got over a failure that was more than a moment's.
-    pub(super) fn last_recovery(&self, worker: u64, fault: Fault) -> Option<Duration> {
-        let failures = self.others(worker, fault).flat_map(|it| &it.failures);
-        failures
-            .filter(|it| it.end - it.start >= TUNING.detection.standstill)
-            .map(|it| it.end)
-            .max()
+    /// When each other worker last got over a failure that was more than a moment's, newest first.
+    pub(super) fn last_recoveries(
+        &self,
+        worker: u64,
+        fault: Fault,
+    ) -> impl Iterator<Item = Duration> {
+        let is_long = |it: &&Range<Duration>| it.end - it.start >= TUNING.detection.standstill;
+        let last = |it: &History| Some(it.failures.iter().rfind(is_long)?.end);
+        let mut ends = Vec::from_iter(self.others(worker, fault).filter_map(last));
+        ends.sort_unstable();
+        ends.into_iter().rev()
+    }
+
+    /// So many workers can have trouble that is not the service's own.
+    pub(super) fn few(&self) -> usize {
+        self.0.len() / 8
     }
 
     /// Whether more than a few of the others have failed too, however briefly.
@@ -128,7 +137,7 @@ impl Witnesses {
         let has_failed =
             |it: &&History| it.witnessed(now, now - since, Standard::Spotless) < now - since;
         let failed = self.others(worker, symptom.fault).filter(has_failed).count();
-        failed > self.0.len() / 8
+        failed > self.few()
     }
 
     fn others(&self, worker: u64, fault: Fault) -> impl Iterator<Item = &History> {
