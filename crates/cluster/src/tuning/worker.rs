@@ -130,7 +130,7 @@ pub(super) const WORKER: Worker = Worker {
     min_value_divisor: 8,
     checkpoint_divisor: 8,
     checkpoint_epochs: 1000,
-    view_age_divisor: 4,
+    view_age_divisor: 2,
     max_lease_gap: Duration::from_millis(500),
     save_again_bytes: 16 << 20,
 };
