@@ -129,7 +129,7 @@ pub(super) const WORKER: Worker = Worker {
     max_slow_fetch_bytes: limits::FIELD_BYTES,
     min_value_divisor: 8,
     checkpoint_divisor: 8,
-    checkpoint_epochs: 1000,
+    checkpoint_epochs: 500,
     view_age_divisor: 2,
     max_lease_gap: Duration::from_millis(500),
     save_again_bytes: 16 << 20,
