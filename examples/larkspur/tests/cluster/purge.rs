@@ -80,7 +80,9 @@ fn await_checkpoint(client: &Client, epoch: i64) {
 }
 
 fn purge_leaves_no_trace(options: &[&str]) {
-    let (dir, mut cluster) = start(options);
+    // The set-up waits for eight checkpoints, which would take a quiet cluster minutes.
+    let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "500ms")]);
+    let mut cluster = Cluster::start_with(LARKSPUR, dir.path(), options, &gap).unwrap();
     let client = Client::of(&cluster, 0);
     let call = |path: &str, arguments: Value| {
         let reply = client.call(&secret(), &format!("wallet/{path}"), &arguments.to_string());
@@ -250,7 +252,9 @@ fn dropped_events_stay_dropped_after_a_restart_of_all_brokers() {
 }
 
 fn drop_events_and_restart(options: &[&str]) {
-    let (dir, mut cluster) = start(options);
+    // The set-up waits for eight checkpoints, which would take a quiet cluster minutes.
+    let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "500ms")]);
+    let mut cluster = Cluster::start_with(LARKSPUR, dir.path(), options, &gap).unwrap();
     let (client, fans) = (Client::of(&cluster, 0), [(); 3].map(|()| secret()));
     for (n, fan) in fans.iter().enumerate() {
         client.commit(&secret(), &format!("wallet/{fan}/deposit"), r#"{"amount": 5}"#);

@@ -110,4 +110,8 @@ const MUTANTS: &[Mutant] = &[
         bug: "equal rows get new numbers in each pass",
         edits: &[("engine/src/commit/groups.rs", "self.found.insert(order, current);", "")],
     },
+    Mutant {
+        bug: "a rollback restores the last before-image of a large value",
+        edits: &[("engine/src/state/partition/entries.rs", "kept.or_insert_with(|| old.large(field).cloned());", "*kept.or_default() = old.large(field).cloned();")],
+    },
 ];

@@ -34,8 +34,4 @@ const MUTANTS: &[Mutant] = &[
         bug: "a snapshot has the first write of a key, and not the last",
         edits: &[("engine/src/state/changes.rs", "tied.iter().max()", "tied.iter().min()")],
     },
-    Mutant {
-        bug: "a rollback restores the last before-image of a large value",
-        edits: &[("engine/src/state/partition/entries.rs", "kept.or_insert_with(|| old.large(field).cloned());", "*kept.or_default() = old.large(field).cloned();")],
-    },
 ];
