@@ -45,7 +45,7 @@ def _outline(kind: kinds.Type, inside: tuple[type, ...]) -> _Outline:
         case kinds.BoolType():
             return "among", False, True
         case kinds.EnumType(cls=cls) if not issubclass(cls, enum.Flag):
-            return "among", *(it for it in cls if type(it._value_) in (int, str))
+            return "among", *filter(_reads_back, cls)
         case kinds.ListType(item_type=item, min_length=None, max_length=None):
             return of("list", item)
         case kinds.VarTupleType(item_type=item, min_length=None, max_length=None):
@@ -62,6 +62,15 @@ def _outline(kind: kinds.Type, inside: tuple[type, ...]) -> _Outline:
         case kinds.StructType(cls=record, fields=fields) if _is_plain(record, inside):
             return "struct", record, *(_outline(it.type, (*inside, record)) for it in fields)
     return _NOTHING
+
+
+def _reads_back(member: enum.Enum) -> bool:
+    """An enum's `__new__` or `__init__` can make a member be written as another, or as none."""
+    try:
+        forms: list[Any] = [msgspec.json, msgspec.msgpack]
+        return all(it.decode(it.encode(member), type=type(member)) is member for it in forms)
+    except Exception:
+        return False
 
 
 def _is_plain(record: Any, inside: tuple[type, ...]) -> bool:

@@ -22,6 +22,27 @@ class Level(enum.IntEnum):
     ONE = 1
 
 
+class Shifted(enum.Enum):
+    """A member is written with its new value, and looked up by its old one."""
+
+    FIRST = 0
+    SECOND = 1
+
+    def __init__(self, value: int) -> None:
+        self._value_ = value + 1
+
+
+class Blank(enum.StrEnum):
+    """A member is written as its text, which is not its value."""
+
+    RED = "red"
+
+    def __new__(cls, value: str) -> "Blank":
+        member = str.__new__(cls)
+        member._value_ = value
+        return member
+
+
 class Text(str):
     pass
 
@@ -78,7 +99,7 @@ PROVED: list[tuple[Any, Any]] = [
     (Renamed, Renamed((Seat(1),))),
 ]
 OTHER_HINTS: list[Any] = [
-    *(Any, Doubling, Open, Link, int | float, dict[bool, int], set[int]),
+    *(Any, Shifted, Blank, Doubling, Open, Link, int | float, dict[bool, int], set[int]),
     Annotated[int, Meta(ge=2)],
     Annotated[float, Meta(gt=0)],
     Annotated[str, Meta(max_length=1)],
@@ -91,6 +112,8 @@ OTHER_VALUES: list[Any] = [
     *(1, 2**64, float("nan"), "gold", "\ud800", Text("a"), datetime(2030, 1, 1, tzinfo=UTC)),
     *([True], [1.0], (1, "a", 2), {1}, {True: 1}, {"1": 1}, {"1": Seat(1)}, {"row": 1}),
     *(Box(1), Seat(True), Renamed((Box(1),)), Doubling(1), with_attribute(), Link(Link(None))),
+    *Shifted,
+    *Blank,
 ]
 
 
