@@ -153,7 +153,9 @@ impl Recovery {
                 self.times.redone_epochs = self.redo.epochs;
                 self.times.redo_refused = self.redo.is_refused;
                 cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-                let running = Running::new(cx, self.membership, self.deferred, self.times.replay);
+                let mut running =
+                    Running::new(cx, self.membership, self.deferred, self.times.replay);
+                running.differs_from_log = self.has_diverged;
                 return Ok((Phase::Running(Box::new(running)), Some(now)));
             }
         };
