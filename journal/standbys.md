@@ -52,6 +52,17 @@ A standby that was loaded recently does not know older calls, and still asks for
 
 A new version's workers now follow the old version's outputs. They check each checkpoint that their standbys take, in memory, in the form in which it would be stored. So the pause no longer reads the last checkpoint back.
 
+## Measured
+
+[The benchmarks](../docs/benchmarks/failures.md#standbys) compare one build with and without standbys, on a quiet machine at 250,000 calls a second.
+
+- **Standbys alone** took a survivor's recovery from 43 to 118 ms down to 3 to 9 ms, with small and with large state. The p99 of the second of a freeze fell from 197 to 352 ms to 166 to 186 ms.
+  So the goal of 150 ms is still missed, and what is left is detection. We did not record the gap between commits itself.
+- **The rewind alone** took 0.4 to 3 ms.
+- **The cost** is 14 to 16% of the workers' CPU time, or about 6 µs a call, and 1 to 4 ms of the median. We had expected 1.5 µs, which is only the applying. Each worker also sends and receives eleven messages an epoch.
+  We have not profiled it. Fewer standby workers for each owner would be the first thing to try, now that swaps even out the shares.
+- **The store was a folder in the page cache,** from which a survivor loaded its share in 10 to 41 ms. A remote store and a larger state would widen the difference, but were not measured.
+
 ## What went wrong
 
 - **Quick moves made the search for bad input slower.** Each worker that a poisonous call had killed was back within a second, which doubled the number of views. Every view makes gateways repeat their calls and screening begin again,
