@@ -117,7 +117,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | | bug | state |
 |---|---|---|
 | [H1](H1.md) | A worker that answers pings and makes no progress was never evicted | fixed |
-| [H2](H2.md) | A worker that cannot write to the store was never evicted | partly fixed |
+| [H2](H2.md) | A worker that cannot write to the store was never evicted | fixed |
 | [H3](H3.md) | A worker without the store and the coordinators was never evicted | fixed |
 | [H4](H4.md) | The wait for an unheard worker doubled with each view | fixed |
 | [H5](H5.md) | Workers without the store held up a recovery for 30 s | fixed |
