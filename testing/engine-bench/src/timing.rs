@@ -1,4 +1,4 @@
-//! Runs an application's workloads on a cluster of engines in one thread, and prints a row for each.
+//! Times each workload, and prints a row for it.
 //!
 //! The critical path is the sum, over an epoch's steps, of the slowest worker's time in that step:
 //! what the epoch would take with a core for each worker and a network that costs nothing. The last
@@ -6,32 +6,15 @@
 //! mean. Times are those of the median epoch.
 
 use std::cell::Cell;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_engine::testing::SeededRng;
-use epochwright_engine::{
-    Action, Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep,
-    Monitor, Placement, Request,
-};
+use epochwright_engine::{EpochReport, Input, Lockstep, Monitor};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use crate::Options;
+use crate::cluster::{Workload, save};
 
-const EPOCHS: u64 = 200;
 /// About what a step costs on one busy machine, beyond the engines' own work.
 const EXCHANGE: Duration = Duration::from_micros(500);
-/// Entity, key, function and arguments.
-pub(crate) type Line = (&'static str, String, &'static str, String);
-
-type MakeCall = dyn FnMut(u64, &mut SeededRng) -> Line;
-
-pub(crate) struct Workload {
-    pub(crate) name: &'static str,
-    pub(crate) setup: Box<dyn Iterator<Item = Line>>,
-    /// Makes the n-th call.
-    pub(crate) call: Box<MakeCall>,
-}
 
 thread_local! {
     /// When the current step would have begun if the workers ran in parallel, and when this
@@ -46,16 +29,6 @@ impl Monitor for Clock {
         let (step, part) = STEP.get();
         step + part.elapsed()
     }
-}
-
-fn input(lines: &[Line], ids: &mut impl Iterator<Item = u64>) -> Input {
-    let mut writers: Vec<_> = (0..8).map(|_| BatchWriter::new(GatewayId(0))).collect();
-    for (n, ((entity, key, function, arguments), ticket)) in lines.iter().zip(ids).enumerate() {
-        let action = Action::Run(Call { entity, key, function, arguments: arguments.as_bytes() });
-        writers[n % 8].push(&Request { ticket, id: &format!("request-{ticket}"), action });
-    }
-    let batch = |writer: BatchWriter| vec![Batch::verify(writer.finish().into()).unwrap()];
-    Input { shards: writers.into_iter().map(batch).collect(), ..Input::default() }
 }
 
 struct Timed {
@@ -84,30 +57,14 @@ fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
     Timed { reports, total, critical, by_worker: each }
 }
 
-fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: u16, size: u64) {
-    let placement = Placement::even(1024, workers);
-    let mut cluster = Lockstep::new(application, &placement, || Box::new(Clock));
-    let (ids, rng) = (&mut (0..), &mut SeededRng(1));
-    let mut setup = workload.setup.peekable();
-    while let Some(function) = setup.peek().map(|line| line.2) {
-        let alike = std::iter::from_fn(|| setup.next_if(|line| line.2 == function));
-        let lines = Vec::from_iter(alike.take(2_000));
-        let mut deferred = run(&mut cluster, &input(&lines, ids)).reports[0].deferred;
-        while deferred > 0 {
-            deferred = run(&mut cluster, &input(&[], ids)).reports[0].deferred;
-        }
-    }
-
+fn measure(workload: Workload, options: &Options) {
+    let (name, size, workers) = (workload.name, workload.suite.calls, options.workers);
+    let (mut cluster, inputs) =
+        workload.prepare(options, || Box::new(Clock), |cluster, input| run(cluster, input).reports);
     let mut epochs = Vec::new();
-    for epoch in 0..EPOCHS {
-        let lines: Vec<_> = (0..size).map(|n| (workload.call)(epoch * size + n, rng)).collect();
-        if epoch % 10 == 0 {
-            for engine in &mut cluster.engines {
-                engine.checkpoint(cluster.epoch);
-                engine.release(cluster.epoch);
-            }
-        }
-        epochs.push(run(&mut cluster, &input(&lines, ids)));
+    for input in inputs {
+        epochs.push(run(&mut cluster, &input));
+        save(&mut cluster);
     }
     let median = |time: &dyn Fn(&Timed) -> Duration| {
         let mut times = Vec::from_iter(epochs.iter().map(time));
@@ -121,11 +78,12 @@ fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: 
         std::array::from_fn(|at| all_stats().map(|stats| stats.epochs_to_finish[at]).sum());
     println!(
         "{:20} {:8.1}% {:6.2} {:7.1}% {:6.2} {:7.2} {:6.1}% {:7.2} {:8.2}% {:5} {:8.2} {:12.2} {:8.2} {:9.1}",
-        workload.name,
-        100.0 * finished / (EPOCHS * size) as f64,
-        reports.iter().map(|epoch| f64::from(epoch[0].stats.steps)).sum::<f64>() / EPOCHS as f64,
+        name,
+        100.0 * finished / (options.epochs() * size) as f64,
+        reports.iter().map(|epoch| f64::from(epoch[0].stats.steps)).sum::<f64>()
+            / options.epochs() as f64,
         100.0 * reports.iter().filter(|epoch| epoch[0].stats.steps <= 4).count() as f64
-            / EPOCHS as f64,
+            / options.epochs() as f64,
         all_stats().map(|stats| stats.runs).sum::<u64>() as f64 / finished,
         all_stats().map(|stats| stats.checks).sum::<u64>() as f64 / finished,
         100.0 * all_stats().map(|stats| stats.serial).sum::<u64>() as f64 / finished,
@@ -140,19 +98,9 @@ fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: 
     );
 }
 
-/// `workloads` is told how many calls will be made.
-pub(crate) fn main(application: impl Application + 'static, workloads: fn(u64) -> Vec<Workload>) {
-    let application: Arc<dyn Application> = Arc::new(application);
-    let arguments: Vec<_> =
-        std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
-    let workers = arguments.first().map_or(8, |n| n.parse().expect("a number of workers"));
-    let size = arguments.get(1).map_or(2_500, |n| n.parse().expect("a number of calls"));
+pub(crate) fn print(workloads: Vec<Workload>, options: &Options) {
     println!(
         "workload              finished  steps  up to 4   runs  checks  serial  epochs   up to 4  most   CPU µs  critical µs  busiest  epoch ms"
     );
-    for workload in workloads(EPOCHS * size) {
-        if arguments.get(2).is_none_or(|name| name.split(',').any(|name| workload.name == name)) {
-            measure(&application, workload, workers, size);
-        }
-    }
+    workloads.into_iter().for_each(|workload| measure(workload, options));
 }

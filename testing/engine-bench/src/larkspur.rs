@@ -1,14 +1,15 @@
-//! The commit rule alone: Larkspur's hot spots on a cluster of engines in one thread.
-//!
-//!     cargo bench --bench engine -- [WORKERS] [CALLS_PER_EPOCH] [WORKLOAD,...]
+//! Larkspur's hot spots.
 
-mod rig;
+#![expect(unreachable_pub, reason = "clients can call only the functions that are `pub`")]
+
+use std::num::NonZero;
 
 use epochwright::{Result, abort, entity, functions};
 use epochwright_engine::testing::SeededRng;
-use rig::{Line, Workload};
 
-const FANS: u64 = 1_000_000;
+use crate::cluster::{Line, Suite, Workload};
+use crate::{Mode, Options};
+
 const TRADERS: u64 = 10_000;
 
 /// What every call of `price-list` reads, and none writes.
@@ -51,13 +52,19 @@ impl Basket {
     }
 }
 
-fn workloads(calls: u64) -> Vec<Workload> {
+pub(crate) fn workloads(options: &Options) -> Vec<Workload> {
+    let suite = Suite {
+        application: || larkspur::application().with::<PriceList>().with::<Basket>(),
+        calls: options.calls.map_or(2_500, NonZero::get),
+    };
+    let calls = suite.calls * options.epochs();
+    let fan_count = if options.mode == Mode::Time { 1_000_000 } else { 50_000 };
     let fund = |n, amount: u64| {
         ("wallet", format!("fan-{n}"), "deposit", format!(r#"{{"amount":{amount}}}"#))
     };
     // One fan in fifty has no money.
-    let fans = move || (0..FANS).filter(|n| n % 50 > 0).map(move |n| fund(n, 1_000_000));
-    let fan = |rng: &mut SeededRng| format!(r#"{{"fan":"fan-{}"}}"#, rng.below(FANS));
+    let fans = move || (0..fan_count).filter(|n| n % 50 > 0).map(move |n| fund(n, 1_000_000));
+    let fan = move |rng: &mut SeededRng| format!(r#"{{"fan":"fan-{}"}}"#, rng.below(fan_count));
     let buy =
         move |seat, rng: &mut SeededRng| ("seat", format!("seat-{seat}"), "purchase", fan(rng));
     let seats = |count, promoters| {
@@ -75,6 +82,7 @@ fn workloads(calls: u64) -> Vec<Workload> {
         let rng = &mut SeededRng(0);
         let presold: Vec<_> = (0..calls / 5).map(|_| buy(rng.below(calls * 2), rng)).collect();
         Workload {
+            suite,
             name: if count == 1 { "best-available-1" } else { "best-available" },
             setup: Box::new(fans().chain(seats(calls * 2, 1)).chain(open).chain(presold)),
             call: Box::new(move |_, rng| {
@@ -96,29 +104,33 @@ fn workloads(calls: u64) -> Vec<Workload> {
             ("wallet", trader(rng), "transfer", arguments)
         };
         Workload {
+            suite,
             name,
             setup: Box::new((0..TRADERS).map(move |n| fund(n, funds))),
             call: Box::new(call),
         }
     };
     let all_buy = |name, promoters| Workload {
+        suite,
         name,
         setup: Box::new(fans().chain(seats(calls, promoters))),
         call: Box::new(buy),
     };
     let baskets = |name, function| Workload {
+        suite,
         name,
         setup: Box::new(
             [("price_list", "all".into(), "publish", r#"{"items":500}"#.into())].into_iter(),
         ),
         call: Box::new(move |_, rng| {
             let item = format!(r#"{{"item":{}}}"#, rng.below(500));
-            ("basket", rng.below(FANS).to_string(), function, item)
+            ("basket", rng.below(fan_count).to_string(), function, item)
         }),
     };
     let floor = r#"{"capacity":1000000000,"price":100,"promoter":"promoter-0"}"#;
     vec![
         Workload {
+            suite,
             name: "sale",
             setup: Box::new(fans().chain(seats(calls + 5_000, 1))),
             call: Box::new(move |n, rng| buy(n + rng.below(5_000), rng)),
@@ -128,6 +140,7 @@ fn workloads(calls: u64) -> Vec<Workload> {
         baskets("price-list", "add"),
         baskets("price-list-unheard", "count"),
         Workload {
+            suite,
             name: "floor",
             setup: Box::new(fans().chain([("floor", "pit".into(), "open", floor.into())])),
             call: Box::new(move |_, rng| ("floor", "pit".into(), "purchase", fan(rng))),
@@ -137,8 +150,14 @@ fn workloads(calls: u64) -> Vec<Workload> {
         transfers("transfer-uniform", 200, 0.0),
         transfers("transfer-zipf-ample", 1_000_000_000, 0.99),
         transfers("transfer-zipf-tight", 100, 0.99),
-        Workload { name: "mixed", setup: Box::new(mixed_setup(calls)), call: Box::new(mixed) },
         Workload {
+            suite,
+            name: "mixed",
+            setup: Box::new(mixed_setup(calls)),
+            call: Box::new(mixed),
+        },
+        Workload {
+            suite,
             name: "sale-beside-mixed",
             setup: Box::new(fans().chain(seats(calls + 5_000, 1)).chain(mixed_setup(calls / 20))),
             call: Box::new(move |n, rng| match n % 20 {
@@ -148,9 +167,10 @@ fn workloads(calls: u64) -> Vec<Workload> {
         },
         // A truly serial chain beside ordinary purchases: one cent, passed from hand to hand.
         Workload {
+            suite,
             name: "relay",
-            setup: Box::new(fans().chain(seats(calls, 1)).chain([fund(FANS, 1)])),
-            call: Box::new(move |n, rng| match (n % 8, FANS + n / 8) {
+            setup: Box::new(fans().chain(seats(calls, 1)).chain([fund(fan_count, 1)])),
+            call: Box::new(move |n, rng| match (n % 8, fan_count + n / 8) {
                 (0, from) => {
                     let arguments = format!(r#"{{"amount":1,"to":"fan-{}"}}"#, from + 1);
                     ("wallet", format!("fan-{from}"), "transfer", arguments)
@@ -210,8 +230,4 @@ fn mixed(n: u64, rng: &mut SeededRng) -> Line {
         82..84 => ("promoter", "m".into(), "get", "{}".into()),
         _ => ("seat", key(seat), "get", "{}".into()),
     }
-}
-
-fn main() {
-    rig::main(larkspur::application().with::<PriceList>().with::<Basket>(), workloads);
 }

@@ -1,0 +1,72 @@
+//! The engine alone: the examples' workloads on a cluster of engines in one thread.
+//!
+//!     cargo run --release -p engine-bench -- time sale,floor --workers 96
+//!     cargo run --release -p engine-bench -- count sale,tpcc-standard-10
+
+mod cluster;
+mod counting;
+mod larkspur;
+mod timing;
+mod tpcc;
+
+use std::num::NonZero;
+
+use anyhow::ensure;
+use clap::{Parser, ValueEnum};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Mode {
+    /// Print steps, runs, CPU time and the critical path.
+    Time,
+    /// Print the instructions of a call, which are the same on a busy machine. It needs Valgrind.
+    Count,
+    /// What `count` runs under Valgrind.
+    #[value(hide = true)]
+    Counted,
+}
+
+#[derive(Parser)]
+struct Options {
+    mode: Mode,
+    /// All of them, if none is named.
+    #[arg(value_delimiter = ',')]
+    workloads: Vec<String>,
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    workers: u16,
+    /// Shards of the input log. Each has one reader.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    shards: u16,
+    /// Calls in an epoch [default: 2,500, and 150 for TPC-C].
+    #[arg(long)]
+    calls: Option<NonZero<u64>>,
+    /// [default: 200 to time, and 10 to count]
+    #[arg(long)]
+    epochs: Option<NonZero<u64>>,
+}
+
+impl Options {
+    fn epochs(&self) -> u64 {
+        self.epochs.map_or(if self.mode == Mode::Time { 200 } else { 10 }, NonZero::get)
+    }
+}
+
+fn main() -> anyhow::Result<()> {
+    let options = &Options::parse();
+    let mut workloads = larkspur::workloads(options);
+    workloads.extend(tpcc::workloads(options));
+    let names = Vec::from_iter(workloads.iter().map(|workload| workload.name));
+    for name in &options.workloads {
+        ensure!(names.contains(&&**name), "`{name}` is none of {}", names.join(", "));
+    }
+    workloads
+        .retain(|it| options.workloads.is_empty() || options.workloads.contains(&it.name.into()));
+    match options.mode {
+        Mode::Time => timing::print(workloads, options),
+        Mode::Count => counting::print(&workloads, options)?,
+        Mode::Counted => counting::run(workloads.remove(0), options),
+    }
+    Ok(())
+}
