@@ -33,6 +33,8 @@ pub struct Lockstep {
     pub epoch: Epoch,
     /// The bytes of all message batches so far.
     pub sent_bytes: usize,
+    /// Called just before each engine's step, so that a benchmark can leave out the exchange.
+    pub before_step: fn(),
 }
 
 impl Lockstep {
@@ -49,7 +51,7 @@ impl Lockstep {
                 .for_each(|id| engine.install(Partition::empty(id, Secret::PUBLIC)));
             engine
         });
-        Self { engines: engines.collect(), epoch: 0, sent_bytes: 0 }
+        Self { engines: engines.collect(), epoch: 0, sent_bytes: 0, before_step: || {} }
     }
 
     /// Lets repeats run before their IDs are checked, as they do once later calls have taken their slots.
@@ -73,10 +75,12 @@ impl Lockstep {
         let workers = self.engines.len();
         let mut outboxes: Vec<Outbox> = Vec::new();
         for (me, engine) in self.engines.iter_mut().enumerate() {
+            let shards = (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect();
+            (self.before_step)();
             outboxes.push(engine.begin(EpochInput {
                 epoch: self.epoch,
                 stamp: (me == 0).then_some(input.stamp),
-                shards: (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect(),
+                shards,
                 replay: input.replay.clone(),
                 decisions: input.decisions.clone(),
                 cool_down: input.cool_down.clone(),
@@ -98,6 +102,7 @@ impl Lockstep {
             for (me, engine) in self.engines.iter_mut().enumerate() {
                 let message_batches =
                     sent.iter().map(|outbox| outbox.message_batches[me].clone()).collect();
+                (self.before_step)();
                 match engine.step(Inbox { message_batches, summary: summary.clone() }) {
                     Progress::Continue(outbox) => outboxes.push(outbox),
                     Progress::Finished(report) => reports.push(report),

@@ -10,6 +10,9 @@ use epochwright_engine::{
 
 use crate::Options;
 
+/// Epochs that run before any is measured, in which the engines learn what is hot.
+pub(crate) const WARM_UP: u64 = 20;
+
 /// Entity, key, function and arguments.
 pub(crate) type Line = (&'static str, String, &'static str, String);
 
@@ -53,9 +56,13 @@ impl Workload {
             save(&mut cluster);
         }
         let (size, mut rng) = (self.suite.calls, SeededRng(1));
-        let inputs = (0..options.epochs()).map(move |epoch| {
+        let mut inputs = (0..WARM_UP + options.epochs()).map(move |epoch| {
             input(&Vec::from_iter((0..size).map(|n| (self.call)(epoch * size + n, &mut rng))))
         });
+        for input in inputs.by_ref().take(WARM_UP as usize) {
+            run(&mut cluster, &input);
+            save(&mut cluster);
+        }
         (cluster, inputs)
     }
 }

@@ -7,7 +7,7 @@ use std::num::NonZero;
 use epochwright::{Result, abort, entity, functions};
 use epochwright_engine::testing::SeededRng;
 
-use crate::cluster::{Line, Suite, Workload};
+use crate::cluster::{Line, Suite, WARM_UP, Workload};
 use crate::{Mode, Options};
 
 const TRADERS: u64 = 10_000;
@@ -57,7 +57,7 @@ pub(crate) fn workloads(options: &Options) -> Vec<Workload> {
         application: || larkspur::application().with::<PriceList>().with::<Basket>(),
         calls: options.calls.map_or(2_500, NonZero::get),
     };
-    let calls = suite.calls * options.epochs();
+    let calls = suite.calls * (WARM_UP + options.epochs());
     let fan_count = if options.mode == Mode::Time { 1_000_000 } else { 50_000 };
     let fund = |n, amount: u64| {
         ("wallet", format!("fan-{n}"), "deposit", format!(r#"{{"amount":{amount}}}"#))

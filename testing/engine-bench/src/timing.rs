@@ -42,7 +42,7 @@ fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
     let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
     let mut each = vec![Duration::ZERO; cluster.engines.len()];
     let last = cluster.engines.len() - 1;
-    STEP.set((STEP.get().0, Instant::now()));
+    cluster.before_step = || STEP.set((STEP.get().0, Instant::now()));
     let reports = cluster.run_watched(input, |worker, _| {
         let (mut step, part) = STEP.get();
         let took = part.elapsed();
@@ -52,7 +52,7 @@ fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
             step += slowest + EXCHANGE;
             critical += std::mem::take(&mut slowest);
         }
-        STEP.set((step, Instant::now()));
+        STEP.set((step, part));
     });
     Timed { reports, total, critical, by_worker: each }
 }
