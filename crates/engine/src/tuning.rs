@@ -35,6 +35,9 @@ pub(crate) const TUNING: Tuning = Tuning {
         calm_epochs: 64,
         max_strict_epochs: 512,
         hot_visits: 64,
+        escrow_visits_per_worker: 4,
+        epochs_before_escrow: 16,
+        escrow_growth_bytes: 64,
         popular_readers: 2,
         max_stalls: 2,
         large_removal_bytes: 256 << 10,
@@ -163,6 +166,9 @@ pub struct Retention {
     /// One ID in this many is treated as possibly old without cause, so that a small simulation
     /// exercises what takes a real cluster millions of calls. Zero for none.
     pub mistake_one_in: u64,
+    /// Any entity that an epoch has only added to goes in escrow, however few its visits and however
+    /// little its room. That defers many calls, so it is only for small tests: see journal/escrow.md.
+    pub is_eager_to_grant: bool,
 }
 
 impl Default for Retention {
@@ -172,6 +178,7 @@ impl Default for Retention {
             repeat_bytes: 32 << 20,
             decoded_bytes: 128 << 20,
             mistake_one_in: 0,
+            is_eager_to_grant: false,
         }
     }
 }
@@ -190,6 +197,14 @@ pub(crate) struct Commit {
     /// An entity with this many visits is hot. Every worker waits while it is checked, so it is
     /// checked only once if possible.
     pub(crate) hot_visits: u32,
+    /// An entity goes in escrow only with this many visits for each worker, counting at least
+    /// `hot_visits` workers. A worker so has fewer grants to read than calls to run.
+    pub(crate) escrow_visits_per_worker: u64,
+    /// It must only have been added to for this many epochs. Any other visit is deferred and ends the
+    /// escrow, which so happens in at most one epoch of this many.
+    pub(crate) epochs_before_escrow: u32,
+    /// What the serial lane may add to the small fields of an entity in escrow, without breaking its grant.
+    pub(crate) escrow_growth_bytes: usize,
     /// A copy that this many transactions read in one epoch is requested again for the next, since
     /// new calls will probably read it too.
     pub(crate) popular_readers: u32,

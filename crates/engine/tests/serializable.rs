@@ -10,7 +10,7 @@ use epochwright_engine::testing::{Oracle, OwnedCall, RandomApplication, SeededRn
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
     Lockstep, Monitor, Partition, Placement, Position, QuarantineDecision, Reply, Request,
-    RequestHash, Secret, Stamp, Unmonitored, Writes,
+    RequestHash, Retention, Secret, Stamp, Unmonitored, Writes,
 };
 
 const PARTITIONS: u32 = 32;
@@ -28,6 +28,8 @@ const MAPS: u64 = 40_000;
 const DELETING: u64 = 90_000;
 /// From this one on, the limit on a transaction's size is so small that many calls pass it.
 const TINY: u64 = 100_000;
+/// From this one on, any entity that an epoch has only added to is in escrow in the next.
+const ESCROW: u64 = 200_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -37,6 +39,8 @@ struct History {
     /// Each epoch's input, with its plan, and what came of it.
     epochs: Vec<(Input, Outcome)>,
     fingerprint: u64,
+    /// The visits that reached their entities only as a sum.
+    summed: u64,
     /// See [`both_ways`].
     forgets: bool,
 }
@@ -72,10 +76,14 @@ impl Monitor for ErraticMonitor {
 }
 
 fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Lockstep {
-    Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
-        0 | 1 => Box::new(ErraticMonitor(RefCell::new((SeededRng(seed), Duration::ZERO)))),
-        _ => Box::new(Unmonitored),
-    })
+    let mut cluster =
+        Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
+            0 | 1 => Box::new(ErraticMonitor(RefCell::new((SeededRng(seed), Duration::ZERO)))),
+            _ => Box::new(Unmonitored),
+        });
+    let retention = Retention { is_eager_to_grant: seed >= ESCROW, ..Retention::default() };
+    cluster.engines.iter_mut().for_each(|engine| engine.retain(retention));
+    cluster
 }
 
 /// Each seed, and about half of them again with engines that forget their calls before each epoch.
@@ -87,6 +95,14 @@ fn both_ways(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, boo
 
 fn record(seed: u64, workers: u16, forgets: bool) -> History {
     let (random, max_calls) = match seed {
+        ESCROW.. => {
+            let random = match seed % 7 {
+                0 => RandomApplication::with_counters(seed),
+                1 | 2 => RandomApplication::with_sums(seed).with_tiny_limit(seed),
+                _ => RandomApplication::with_sums(seed),
+            };
+            (Arc::new(random), [6, 20, 60][seed as usize / 7 % 3])
+        }
         TINY.. => {
             let random = match seed % 7 {
                 0 | 1 => RandomApplication::new(seed).emitting(seed),
@@ -104,12 +120,18 @@ fn record(seed: u64, workers: u16, forgets: bool) -> History {
     };
     let application: Arc<dyn Application> = random.clone();
     let (mut cluster, rng) = (cluster(&application, workers, seed), &mut SeededRng(seed));
-    let mut history =
-        History { application, requests: vec![], epochs: vec![], fingerprint: 0, forgets };
+    let mut history = History {
+        application,
+        requests: vec![],
+        epochs: vec![],
+        fingerprint: 0,
+        summed: 0,
+        forgets,
+    };
     let (mut deferred, mut audited) = (0, false);
     while deferred > 0 || !audited {
         let first = history.requests.len();
-        if cluster.epoch < 5 {
+        if cluster.epoch < if seed < ESCROW { 5 } else { 12 } {
             for _ in 0..rng.below(max_calls) {
                 let (id, call) = (format!("r{}", history.requests.len()), random.random_call(rng));
                 let earlier = history.requests.get(rng.below(300) as usize).cloned();
@@ -148,6 +170,7 @@ fn record(seed: u64, workers: u16, forgets: bool) -> History {
         }
         let reports = cluster.run(&input);
         (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
+        history.summed += reports.iter().map(|report| report.stats.summed).sum::<u64>();
         history.epochs.push((input, Outcome::of(&reports)));
         assert!(cluster.epoch < 500, "seed {seed}: some transaction never finishes");
     }
@@ -163,30 +186,54 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
     for (seed, forgets) in both_ways(
         seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600),
     ) {
-        let history = record(seed, 1 + seed as u16 % 8, forgets);
-        let replies: BTreeMap<_, _> = (history.epochs.iter())
-            .flat_map(|(_, outcome)| outcome.replies.values())
-            .map(|bytes| Reply::read_all(bytes).next().unwrap().unwrap())
-            .map(|reply| (reply.ticket as usize, reply.answer))
-            .collect();
-        assert_eq!(replies.len(), history.requests.len(), "seed {seed}: unanswered requests");
+        check_against_oracle(&record(seed, 1 + seed as u16 % 8, forgets), seed);
+    }
+}
 
-        let (mut serial, mut by_id) = (BTreeMap::new(), BTreeMap::new());
-        for (&ticket, answer) in &replies {
-            let (id, call) = &history.requests[ticket];
-            if let Answer::Committed { position, .. } | Answer::Aborted { position, .. } = answer {
-                assert_eq!(*by_id.entry(id).or_insert(answer), answer, "seed {seed}: two replies");
-                if let Some(call) = call {
-                    assert_eq!(*serial.entry(position).or_insert((id, call)), (id, call));
-                }
+/// A replay has nothing in escrow, so it also shows that the digest does not depend on that.
+#[test]
+fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
+    let mut summed = 0;
+    for (seed, forgets) in both_ways(ESCROW..ESCROW + 1000) {
+        let history = record(seed, 2 + seed as u16 % 4, forgets);
+        check_against_oracle(&history, seed);
+        check_replay(&history, seed, 3);
+        summed += history.summed;
+    }
+    assert!(summed > 10_000, "only {summed} visits were summed");
+}
+
+fn check_replay(history: &History, seed: u64, workers: u16) {
+    let mut cluster = cluster(&history.application, workers, seed + 1);
+    for (input, outcome) in &history.epochs {
+        assert_eq!(Outcome::of(&cluster.run(input)), *outcome, "seed {seed} on {workers}");
+    }
+    assert_eq!(cluster.fingerprint(), history.fingerprint, "seed {seed} on {workers}");
+}
+
+fn check_against_oracle(history: &History, seed: u64) {
+    let replies: BTreeMap<_, _> = (history.epochs.iter())
+        .flat_map(|(_, outcome)| outcome.replies.values())
+        .map(|bytes| Reply::read_all(bytes).next().unwrap().unwrap())
+        .map(|reply| (reply.ticket as usize, reply.answer))
+        .collect();
+    assert_eq!(replies.len(), history.requests.len(), "seed {seed}: unanswered requests");
+
+    let (mut serial, mut by_id) = (BTreeMap::new(), BTreeMap::new());
+    for (&ticket, answer) in &replies {
+        let (id, call) = &history.requests[ticket];
+        if let Answer::Committed { position, .. } | Answer::Aborted { position, .. } = answer {
+            assert_eq!(*by_id.entry(id).or_insert(answer), answer, "seed {seed}: two replies");
+            if let Some(call) = call {
+                assert_eq!(*serial.entry(position).or_insert((id, call)), (id, call));
             }
         }
-        let mut oracle = Oracle::new(history.application.clone(), Secret::PUBLIC);
-        for (position, (id, call)) in serial {
-            let stamp = history.epochs[position.epoch as usize - 1].0.stamp;
-            if let Err(wrong) = oracle.check(id, call.borrow(), stamp, by_id[id]) {
-                panic!("seed {seed}: {wrong}");
-            }
+    }
+    let mut oracle = Oracle::new(history.application.clone(), Secret::PUBLIC);
+    for (position, (id, call)) in serial {
+        let stamp = history.epochs[position.epoch as usize - 1].0.stamp;
+        if let Err(wrong) = oracle.check(id, call.borrow(), stamp, by_id[id]) {
+            panic!("seed {seed}: {wrong}");
         }
     }
 }
@@ -325,11 +372,7 @@ fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
     ) {
         let history = record(seed, [1, 3, 8][seed as usize % 3], forgets);
         for workers in [1, 3, 8] {
-            let mut cluster = cluster(&history.application, workers, seed + 1);
-            for (input, outcome) in &history.epochs {
-                assert_eq!(Outcome::of(&cluster.run(input)), *outcome, "seed {seed} on {workers}");
-            }
-            assert_eq!(cluster.fingerprint(), history.fingerprint, "seed {seed} on {workers}");
+            check_replay(&history, seed, workers);
         }
     }
 }

@@ -83,6 +83,8 @@ use crate::world::World;
 pub const ROOMY_SEEDS: u64 = 1 << 31;
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
 pub const COUNTING_SEEDS: u64 = 1 << 32;
+/// From this seed on, hot entities are mostly added to, and go in escrow at once.
+pub const ESCROW_SEEDS: u64 = 1 << 33;
 /// From this seed on, applications use sorted maps. Those that have timers or are purged then have
 /// every feature at once.
 pub const MAP_SEEDS: u64 = 1 << 34;

@@ -86,6 +86,10 @@ impl World {
                 _ => RandomApplication::with_maps(rng.roll()).with_tiny_limit(rng.roll()),
             },
             _ if seed >= crate::MAP_SEEDS => RandomApplication::with_maps(rng.roll()),
+            _ if seed >= crate::ESCROW_SEEDS => {
+                config.settings.retention.is_eager_to_grant = true;
+                RandomApplication::with_sums(rng.roll())
+            }
             _ if seed >= crate::COUNTING_SEEDS => RandomApplication::with_counters(rng.roll()),
             0 => RandomApplication::new(rng.roll()),
             _ => RandomApplication::with_hot_entities(rng.roll()),

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use epochwright_sim::{
-    COUNTING_SEEDS, Counts, MAP_SEEDS, TINY_SEEDS, additions, census, events, poison, run, survey,
-    survey_of, timers,
+    COUNTING_SEEDS, Counts, ESCROW_SEEDS, MAP_SEEDS, TINY_SEEDS, additions, census, events, poison,
+    run, survey, survey_of, timers,
 };
 
 #[global_allocator]
@@ -24,6 +24,12 @@ fn a_few_seeds_keep_every_promise() {
 #[test]
 fn applications_of_counters_keep_every_promise() {
     keep_every_promise(COUNTING_SEEDS..COUNTING_SEEDS + 32);
+}
+
+#[test]
+fn entities_in_escrow_keep_every_promise() {
+    let counts = keep_every_promise(ESCROW_SEEDS..ESCROW_SEEDS + 32);
+    assert!(counts["epochs with sums from escrow"] >= 100, "{counts:#?}");
 }
 
 #[test]

@@ -17,12 +17,16 @@ pub(super) struct Entity {
     /// As the epoch found it.
     base: RowId,
     /// As the serial lane left it.
-    start: RowId,
+    pub(super) start: RowId,
     /// As the visits so far leave it, in the current pass.
     pub(super) current: RowId,
     pub(super) writers: Writers,
     pub(super) visits: u32,
     pub(super) is_root: bool,
+    /// Its rows lack what other workers add: see [`escrow`](super::escrow).
+    pub(super) is_in_escrow: bool,
+    /// It has had a visit that an entity in escrow cannot have.
+    pub(super) was_needed: bool,
     /// Its place in [`Groups`](super::groups::Groups), if it has any.
     pub(super) groups: Option<u32>,
 }
@@ -77,8 +81,21 @@ impl Entities {
             let key = key.to_key();
             let base = self.add(state.read(&key));
             let (start, current, writers) = (base, base, Writers::None);
-            let (visits, is_root, groups) = Default::default();
-            self.table.push(key, Entity { base, start, current, writers, visits, is_root, groups })
+            let (visits, is_root, is_in_escrow, was_needed, groups) = Default::default();
+            self.table.push(
+                key,
+                Entity {
+                    base,
+                    start,
+                    current,
+                    writers,
+                    visits,
+                    is_root,
+                    is_in_escrow,
+                    was_needed,
+                    groups,
+                },
+            )
         });
         at as EntityId
     }
@@ -132,6 +149,14 @@ impl Entities {
     /// Makes the last pass final.
     pub(super) fn settle(&mut self) {
         self.table.values_mut().for_each(|entity| entity.start = entity.current);
+    }
+
+    /// A hash of all changes, but for those of the entities in escrow.
+    pub(super) fn digest(&self) -> u64 {
+        let whole = self.table.iter().filter(|(_, it)| it.is_written() && !it.is_in_escrow);
+        let digests =
+            whole.map(|(key, it)| self.row(it.current).digest(self.row(it.base), key.hash()));
+        digests.fold(0, u64::wrapping_add)
     }
 
     /// The entities that may have changed, each with its old and its new row.

@@ -12,7 +12,7 @@
 //! interleave, as in escrow locking (O'Neil, 1986). The conditions are tested when a pass begins,
 //! and after each ordinary visit that changes the row. Once one fails, the group's later visits are
 //! *unpacked*, and are checked by running them like any others. So an overflow always happens in
-//! the function's own code.
+//! the function's own code. A group that comes to an entity [in escrow](super::escrow) is unpacked at once.
 //!
 //! Amounts are added to the row lazily. Before an ordinary visit, the row gets the amounts of all
 //! earlier transactions, and it gets the rest when the pass ends. So every function sees exactly
@@ -34,6 +34,7 @@ use crate::model::key::KeyRef;
 use crate::model::row::Row;
 use crate::model::transaction::Order;
 use crate::run::Access;
+use crate::step::escrow::Bounds;
 use crate::step::failure::Chain;
 use crate::{FieldId, IntegerField, WorkerIndex};
 
@@ -259,6 +260,22 @@ impl Groups {
         self.visited.iter().map(|visited| (visited.entity, visited.count))
     }
 
+    /// The entities whose groups have at least so many visits and only add, each with the amounts.
+    pub(super) fn only_adding(
+        &self,
+        min_visits: u64,
+    ) -> impl Iterator<Item = (EntityId, Vec<Bounds>)> {
+        let adds = move |it: &&Visited| {
+            it.count as u64 >= min_visits
+                && it.groups.iter().all(|group| group.reads.is_empty() && !group.sums.is_empty())
+        };
+        let bounds = |&Sum { field, up, down, .. }: &Sum| Bounds { field, up, down };
+        self.visited
+            .iter()
+            .filter(adds)
+            .map(move |it| (it.entity, it.sums.iter().map(bounds).collect()))
+    }
+
     pub(super) fn begin_pass(&mut self, entities: &Entities, unpack: &mut impl FnMut(Unpacked)) {
         for visited in &mut self.visited {
             visited.groups.iter_mut().for_each(|group| group.next = group.amounts.start);
@@ -322,7 +339,9 @@ impl Visited {
         };
         let fits = |sum: &Sum| self.fits(sum, row);
         let size = row.small.len() + self.sums.len() * IntegerField::MAX_BYTES;
-        if self.reads.iter().all(is_steady)
+        let is_whole = !entities[self.entity].is_in_escrow;
+        if is_whole
+            && self.reads.iter().all(is_steady)
             && self.sums.iter().all(fits)
             && size <= self.room as usize
         {
@@ -331,7 +350,8 @@ impl Visited {
         let steady = SmallVec::<[_; 16]>::from_iter(self.reads.iter().map(is_steady));
         let fitting = SmallVec::<[_; 16]>::from_iter(self.sums.iter().map(fits));
         for group in self.groups.iter_mut().filter(|group| group.end > Order(after.0 + 1)) {
-            let holds = group.reads.iter().all(|at| steady[*at as usize])
+            let holds = is_whole
+                && group.reads.iter().all(|at| steady[*at as usize])
                 && group.sums.iter().all(|at| fitting[*at as usize])
                 && size <= group.room as usize;
             if holds {

@@ -12,7 +12,8 @@
 //! and in parallel. As in transaction repair (Veldhuizen, 2014), a changed state is not necessarily
 //! a conflict: a visit is *valid* if the entity would have given the same answers. So a thousand
 //! debits of one rich account are all valid. Visits that only add to fields, or read fields that
-//! nobody writes, are validated in [groups] without a run.
+//! nobody writes, are validated in [groups] without a run. Additions to the hottest entities are not
+//! even sent: see [escrow].
 //!
 //! An invalid visit is announced to all workers, and in the next pass every owner leaves that
 //! transaction out. When a pass announces nothing, the outcome is the serial one, by induction over
@@ -48,7 +49,9 @@ mod context;
 mod copies;
 mod diagnostics;
 mod entities;
+mod escrow;
 mod failures;
+mod grantor;
 mod groups;
 mod loans;
 mod optimistic;
@@ -69,6 +72,7 @@ use copies::Copies;
 pub(crate) use copies::Copy;
 pub(crate) use diagnostics::Diagnostics;
 use entities::Entities;
+use escrow::Escrow;
 use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
 use loans::{LoanBudget, ReplayRoom, Right};
@@ -88,6 +92,7 @@ use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{Lane, Order, PackedTransaction};
 use crate::run::{CopyRequest, Footprint};
 use crate::state::State;
+use crate::step::escrow::{Grant, Totals};
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::sublanes::Sublane;
 use crate::tuning::TUNING;
@@ -184,6 +189,7 @@ impl Commit {
     pub(crate) fn start(
         transactions: &[PackedTransaction],
         copies: &[Copy],
+        grants: Vec<Grant>,
         cx: &mut Context,
     ) -> (Self, StepActivity) {
         assert!(
@@ -199,6 +205,7 @@ impl Commit {
             serial: Serial::default(),
             second_dry_run: None,
         };
+        commit.optimistic.escrow = Escrow::new(grants, &mut commit.entities, cx.state);
         copies.iter().for_each(|copy| commit.copies(copy.lane).receive(copy));
         serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
         commit.serial.step(cx);
@@ -206,7 +213,9 @@ impl Commit {
         if !commit.serial.is_busy() {
             commit.prepare_second_dry_run(cx);
         }
-        let activity = commit.activity(cx);
+        // Only a pass finds the transactions that have seen an entity in escrow.
+        let has_granted = commit.optimistic.escrow.own().next().is_some();
+        let activity = if has_granted { StepActivity::Active } else { commit.activity(cx) };
         (commit, activity)
     }
 
@@ -269,6 +278,17 @@ impl Commit {
         self.entities.rows()
     }
 
+    /// Sums up this worker's writes, for the case that this step is the last.
+    pub(crate) fn offer_writes(&self, summary: &mut StepSummary) {
+        summary.digest = self.entities.digest();
+        summary.totals = self.optimistic.totals(&self.entities);
+    }
+
+    /// Completes the rows of the entities in escrow, after the last step.
+    pub(crate) fn settle(&mut self, totals: &Totals, cx: &mut Context) {
+        self.optimistic.settle(totals, &mut self.entities, cx);
+    }
+
     /// The copies that new calls will probably need in the next epoch.
     pub(crate) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, CopyExtent)> {
         self.optimistic.copies.popular()
@@ -289,8 +309,8 @@ impl Commit {
         all.current(|order, chain| self.optimistic.leaves_out(order, chain))
     }
 
-    pub(crate) fn sample(&self, seed: u64) -> Vec<Sample> {
-        self.optimistic.sample(seed, &self.entities)
+    pub(crate) fn sample(&self, seed: u64, totals: &Totals) -> Vec<Sample> {
+        self.optimistic.sample(seed, totals, &self.entities)
     }
 
     fn copies(&mut self, lane: Lane) -> &mut Copies {
@@ -336,6 +356,10 @@ impl Commit {
 
     fn pass(&mut self, number: u32, summary: &StepSummary, cx: &mut Context) {
         self.phase = Phase::Checking(number);
+        if number == 1 && self.optimistic.escrow.revoke_broken(&mut self.entities) {
+            self.optimistic.end_at(Order::AFTER_SERIAL);
+            cx.outbox.summary.end = Some(Order::AFTER_SERIAL);
+        }
         if number == 2 && !summary.failures.is_empty() {
             cx.policy.note_failures();
         }

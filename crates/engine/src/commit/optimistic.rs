@@ -7,6 +7,7 @@ use super::attempt::{MissingInput, Scratch, View, dry_run_again};
 use super::budget::Budget;
 use super::copies::Copies;
 use super::entities::{Entities, Entity};
+use super::escrow::Escrow;
 use super::failures::Failures;
 use super::groups::{Groups, Outgoing, PackedGroup};
 use super::pass::{Pass, PassInput, Rules};
@@ -21,6 +22,7 @@ use crate::model::key::EntityKey;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction};
 use crate::run::{Access, Run, RunMode, TouchedEntity};
 use crate::state::{State, Work};
+use crate::step::escrow::Totals;
 use crate::step::failure::{Cause, Chain};
 use crate::tuning::TUNING;
 use crate::{Abort, Sample, StepSummary, WorkerIndex};
@@ -53,6 +55,7 @@ fn view(entities: &mut Entities, copies: &Copies) -> impl View {
 #[derive(Default)]
 pub(super) struct Optimistic {
     pub(super) copies: Copies,
+    pub(super) escrow: Escrow,
     /// This list and `remote_visits` are both sorted by order.
     local: Vec<LocalTransaction>,
     remote_visits: Vec<RemoteVisit>,
@@ -165,7 +168,7 @@ impl Optimistic {
         entities: &mut Entities,
         cx: &mut Context,
     ) {
-        let Self { arena, copies, outgoing, .. } = self;
+        let Self { arena, copies, outgoing, escrow, .. } = self;
         (local.header.aborted, local.header.allowance) = (run.aborted(), allowance(&run));
         local.visits = arena.file(&mut run, entities, cx.state);
         local.keep_diagnostics(&mut run, cx);
@@ -188,7 +191,9 @@ impl Optimistic {
             let mut is_read = touch.is_read;
             if let Some((accesses, room)) = for_group(key, touch, local.header.allowance, copies) {
                 is_read |= accesses.iter().any(|access| matches!(access, Access::Read(_)));
-                outgoing.push(key.as_ref(), local.header, accesses, room, trace);
+                if !escrow.keep(key, &local.header, accesses, room) {
+                    outgoing.push(key.as_ref(), local.header, accesses, room, trace);
+                }
             } else {
                 let visit = PackedVisit { key: key.as_ref(), header: local.header, trace };
                 cx.outbox.send(cx.state.owner(key.hash()), &Message::Visit(visit));
@@ -277,8 +282,9 @@ impl Optimistic {
     }
 
     pub(super) fn pass(&mut self, rules: Rules, entities: &mut Entities, cx: &mut Context) {
-        let Self { local, remote_visits, groups, arena, failures, copies, .. } = self;
-        let input = PassInput { local, remote_visits, entities, groups, arena, failures, copies };
+        let Self { local, remote_visits, groups, arena, failures, copies, escrow, .. } = self;
+        let input =
+            PassInput { local, remote_visits, entities, groups, arena, failures, copies, escrow };
         self.has_postponed = Pass::make(rules, input, cx);
         self.report_end(cx);
     }
@@ -321,10 +327,35 @@ impl Optimistic {
         remote_visits.map(|remote| (remote.from, entities.key(remote.visit.entity)))
     }
 
-    pub(super) fn sample(&self, seed: u64, entities: &Entities) -> Vec<Sample> {
+    /// What this worker has added to the entities in escrow, if no other transaction fails.
+    pub(super) fn totals(&self, entities: &Entities) -> Totals {
+        self.escrow.totals(entities, &self.failures)
+    }
+
+    /// Ends this epoch's escrow, and notes which entities are fit for the next one's.
+    pub(super) fn settle(&self, totals: &Totals, entities: &mut Entities, cx: &mut Context) {
+        self.escrow.settle(totals, entities);
+        let own = || self.escrow.own().map(|(entity, grant)| (entity, &totals.0[&grant.entity]));
+        cx.stats.summed = own().map(|(_, total)| total.visits).sum();
+        let min_visits = cx.policy.grantor.min_visits(cx.state.placement.workers);
+        let hot = own()
+            .filter(|(_, total)| total.visits >= min_visits)
+            .map(|(entity, total)| (entity, total.amounts.clone()));
+        let fit = hot
+            .chain(self.groups.only_adding(min_visits))
+            .filter(|(entity, _)| !entities[*entity].was_needed);
+        cx.policy.grantor.end_epoch(fit.map(|(entity, amounts)| (entities.key(entity), amounts)));
+    }
+
+    pub(super) fn sample(&self, seed: u64, totals: &Totals, entities: &Entities) -> Vec<Sample> {
         let visits =
             self.arena.visits.iter().chain(self.remote_visits.iter().map(|remote| &remote.visit));
-        let grouped = self.groups.counts().flat_map(|(entity, count)| repeat_n(entity, count));
+        let summed = self
+            .escrow
+            .own()
+            .map(|(entity, grant)| (entity, totals.0[&grant.entity].visits as usize));
+        let grouped =
+            self.groups.counts().chain(summed).flat_map(|(entity, count)| repeat_n(entity, count));
         let sample = Sample::among(visits.map(|visit| visit.entity).chain(grouped), seed);
         sample.map(|entity| Sample(entities.key(entity).clone())).collect()
     }

@@ -4,12 +4,12 @@
 //! valid on the row that the earlier visits leave.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use super::attempt::MissingInput;
 use super::budget::{Budget, BudgetKey};
 use super::copies::Copies;
 use super::entities::{Entities, EntityId, Writers};
+use super::escrow::Escrow;
 use super::failures::Failures;
 use super::groups::{Groups, Unpacked};
 use super::policy::DeferReason;
@@ -54,6 +54,7 @@ pub(super) struct PassInput<'a> {
     pub(super) arena: &'a mut Arena,
     pub(super) failures: &'a mut Failures,
     pub(super) copies: &'a Copies,
+    pub(super) escrow: &'a Escrow,
 }
 
 pub(super) struct Pass<'a, 'b> {
@@ -64,6 +65,7 @@ pub(super) struct Pass<'a, 'b> {
     unpacked: BTreeMap<(Order, EntityId), RemoteVisit>,
     failures: &'a mut Failures,
     copies: &'a Copies,
+    escrow: &'a Escrow,
     budget: Budget,
     has_postponed: bool,
     cx: &'a mut Context<'b>,
@@ -72,13 +74,24 @@ pub(super) struct Pass<'a, 'b> {
 impl<'a, 'b> Pass<'a, 'b> {
     /// Makes one pass, and returns whether it has postponed any visit.
     pub(super) fn make(rules: Rules, input: PassInput<'a>, cx: &'a mut Context<'b>) -> bool {
-        let PassInput { local, remote_visits, entities, groups, arena, failures, copies } = input;
+        let PassInput { local, remote_visits, entities, groups, arena, failures, copies, escrow } =
+            input;
         entities.begin_pass();
         let budget = cx.new_budget();
         let (mut unpacked, has_postponed) = (BTreeMap::new(), false);
         groups.begin_pass(entities, &mut unpack_into(&mut unpacked, arena));
-        let mut pass =
-            Self { rules, entities, groups, unpacked, failures, copies, budget, has_postponed, cx };
+        let mut pass = Self {
+            rules,
+            entities,
+            groups,
+            unpacked,
+            failures,
+            copies,
+            escrow,
+            budget,
+            has_postponed,
+            cx,
+        };
         let (mut local, mut rest) =
             (local.iter_mut().peekable(), remote_visits.iter_mut().peekable());
         let mut checked = Vec::new();
@@ -199,6 +212,10 @@ impl<'a, 'b> Pass<'a, 'b> {
         arena: &Arena,
         is_shared: bool,
     ) -> VisitResult {
+        let additions = arena.additions(visit);
+        if !self.escrow.admits(visit.entity, additions, header.allowance, self.entities) {
+            return VisitResult::Fails(Cause::Conflict);
+        }
         self.groups.catch_up(visit.entity, header.order, self.entities, self.failures);
         let entity = &self.entities[visit.entity];
         let before = entity.current;
@@ -221,10 +238,9 @@ impl<'a, 'b> Pass<'a, 'b> {
             return VisitResult::Fails(Cause::Conflict);
         }
         let (key, row) = (self.entities.key(visit.entity), self.entities.row(before));
-        let Range { start, end } = visit.additions;
-        if start < end
+        if !additions.is_empty()
             && row.small.len() >> header.allowance == 0
-            && let Some(after) = add_all(row, &arena.additions[start as usize..end as usize])
+            && let Some(after) = add_all(row, additions)
         {
             return self.mark_valid(visit, after);
         }
@@ -307,13 +323,21 @@ impl<'a, 'b> Pass<'a, 'b> {
             local.attempt.learn(run, None, &mut MissingInput::default(), self.cx);
             return Err(Cause::Conflict);
         }
+        let allowance = if is_local { allowance(&run) } else { local.header.allowance };
+        local.visits = arena.file(&mut run, self.entities, self.cx.state);
+        let is_admitted = |visit: &Visit| {
+            self.escrow.admits(visit.entity, arena.additions(visit), allowance, self.entities)
+        };
+        if !arena.visits[local.visits.clone()].iter().all(is_admitted) {
+            self.cx.runner.discard(run);
+            return Err(Cause::Conflict);
+        }
         if is_local {
             if !local.sent.is_empty() {
                 self.announce(&local.header, Cause::Conflict, function);
             }
-            (local.sent, local.header.allowance) = (0..0, allowance(&run));
+            (local.sent, local.header.allowance) = (0..0, allowance);
         }
-        local.visits = arena.file(&mut run, self.entities, self.cx.state);
         local.keep_diagnostics(&mut run, self.cx);
         let outcome = self.cx.runner.discard(run).expect("it ran to its end");
         if is_local || !aborts_elsewhere {

@@ -125,7 +125,7 @@ pub(super) struct Sent<'a> {
 pub(super) struct Arena {
     pub(super) visits: Vec<Visit>,
     pub(super) traces: Vec<u8>,
-    pub(super) additions: Vec<Access>,
+    additions: Vec<Access>,
     spans: Vec<u8>,
     pub(super) sent: Vec<u8>,
 }
@@ -136,6 +136,10 @@ impl Arena {
         local: &LocalTransaction,
     ) -> impl Iterator<Item = Sent<'_>> + use<'_> {
         read_all(&self.sent[local.sent.clone()])
+    }
+
+    pub(super) fn additions(&self, visit: &Visit) -> &[Access] {
+        &self.additions[visit.additions.start as usize..visit.additions.end as usize]
     }
 
     /// Adds the entities of its latest run to a transaction's footprint.

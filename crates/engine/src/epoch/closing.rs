@@ -63,8 +63,7 @@ pub(crate) struct Closing<'a> {
 /// Offers this worker's part of the outcome.
 pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mut Context) {
     let (mut outbox, mut encoded) = (OutboxBuilder::new(cx.state.placement.workers), Vec::new());
-    let rows = commit.rows().map(|(key, old, new)| new.digest(old, key.hash()));
-    outbox.summary.digest = rows.fold(0, u64::wrapping_add);
+    commit.offer_writes(&mut outbox.summary);
     let (is_free, mut has_room) = (!cx.directives.is_replay(), Policy::room());
     let mut serial_footprints = SerialFootprints::default();
     for attempt in commit.attempts() {

@@ -28,6 +28,8 @@ impl Order {
     pub(crate) const END: Self = Self(i64::MAX);
     /// Small enough that a position is exact as a JSON number in any language.
     const LANE: i64 = 1 << 52;
+    /// No transaction outside the serial lane comes before this.
+    pub(crate) const AFTER_SERIAL: Self = Self(-Self::LANE);
     /// A transaction of this age cannot be deferred again.
     pub(crate) const MAX_AGE: u32 = (Self::LANE >> Slot::BITS) as u32 - 1;
 

@@ -1,6 +1,7 @@
 //! What goes into an epoch, what passes between its steps, and what comes out.
 
 pub(crate) mod directives;
+pub(crate) mod escrow;
 pub(crate) mod failure;
 pub(crate) mod outbox;
 pub(crate) mod pins;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::stamp::{Epoch, Stamp};
 use crate::model::transaction::Order;
+use crate::step::escrow::{Grant, Totals};
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
 use crate::{
@@ -67,13 +69,15 @@ pub struct StepSummary {
     pub(crate) has_new_calls: bool,
     /// Some worker would not know a repeat, so new calls must wait a step for the check of their IDs.
     pub(crate) wants_id_check: bool,
+    /// The entities that this epoch has in escrow.
+    pub(crate) grants: Vec<Grant>,
     /// The calls that were not admitted.
     pub(crate) cancelled: Vec<Order>,
     /// The transactions with invalid visits.
     pub(crate) failures: Vec<Failure>,
     /// The functions that failed late.
     pub(crate) late_failures: Vec<FunctionId>,
-    /// In a replay, the first transaction that the optimistic lanes cannot finish.
+    /// The first transaction that the optimistic lanes cannot finish, in a replay or after a broken grant.
     pub(crate) end: Option<Order>,
     /// The serial lane is waiting for copies.
     pub(crate) serial_busy: bool,
@@ -85,7 +89,9 @@ pub struct StepSummary {
     pub(crate) pins: Pins,
     /// How many workers were idle. The remaining fields summarize their offers.
     pub(crate) quiet: u16,
+    /// It lacks the entities in escrow, whose final rows follow from `totals`.
     pub(crate) digest: u64,
+    pub(crate) totals: Totals,
     pub(crate) finished: u64,
     pub(crate) deferred: u64,
     pub(crate) max_epochs: u32,
@@ -111,6 +117,7 @@ impl StepSummary {
         self.stamp = self.stamp.or(other.stamp);
         self.has_new_calls |= other.has_new_calls;
         self.wants_id_check |= other.wants_id_check;
+        self.grants.extend_from_slice(&other.grants);
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);
         self.late_failures.extend(&other.late_failures);
@@ -122,6 +129,7 @@ impl StepSummary {
         self.quiet += other.quiet;
         self.serial_footprints.extend_from_slice(&other.serial_footprints);
         self.digest = self.digest.wrapping_add(other.digest);
+        self.totals.merge(&other.totals);
         self.finished += other.finished;
         self.deferred += other.deferred;
         self.max_epochs = self.max_epochs.max(other.max_epochs);
@@ -191,6 +199,8 @@ pub struct EpochStats {
     pub runs: u64,
     /// Runs of one entity's part of a transaction, by its owner.
     pub checks: u64,
+    /// Visits to this worker's entities that reached it only as a sum.
+    pub summed: u64,
     /// Transactions that finished in the serial lane.
     pub serial: u64,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.

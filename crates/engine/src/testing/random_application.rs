@@ -45,6 +45,8 @@ enum Statement {
     Delete(u64),
     /// Aborts, or sometimes panics, for one value in this many.
     Refuse(u64),
+    /// Returns, but for one value in this many.
+    OnlyIf(u64),
     Draw,
     /// Calls on the caller's own key, or on one that the value chooses.
     Call {
@@ -95,6 +97,8 @@ pub struct RandomApplication {
     /// Its timers are up to five times this many microseconds ahead. Zero if it sets none.
     delay_unit: u64,
     transaction_bytes: usize,
+    /// A function that gets half of the random calls.
+    favourite: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,6 +124,43 @@ impl RandomApplication {
     /// An application with hot entities, which mostly adds to integers or reads them.
     pub fn with_counters(seed: u64) -> Self {
         Self { has_hot_entities: true, ..Self::of_statements(seed, counting_statement) }
+    }
+
+    /// One whose hot entities are only added to for epochs on end, and then suddenly read or written.
+    pub fn with_sums(seed: u64) -> Self {
+        let rng = &mut SeededRng(!seed);
+        let bits = [11, 12, 13, 14, 16, 64][rng.below(6) as usize];
+        let mut application = Self { bits, favourite: Some(5), ..Self::with_counters(seed) };
+        let call = |function, result_used| Statement::Call {
+            function: FunctionId(function),
+            own_key: false,
+            result_used,
+            swallows_errors: false,
+        };
+        let count = |rng: &mut SeededRng| Statement::Count {
+            field: integer_field(rng),
+            is_checked: rng.below(4) > 0,
+        };
+        let rarely = Statement::OnlyIf([3, 20, 100][rng.below(3) as usize]);
+        let other = match rng.below(5) {
+            0 => Statement::Fill(FieldId(0)),
+            1 => Statement::Delete(1),
+            2 => Statement::Read(integer_field(rng)),
+            _ => Statement::Reset(integer_field(rng)),
+        };
+        // Functions 2 and 4 visit the hot entity of the first type, and 3 may refuse at the other.
+        application.bodies.splice(
+            TYPES as usize..,
+            [
+                (0..=rng.below(3)).map(|_| count(rng)).collect(),
+                vec![Statement::Read(FieldId(1)), Statement::Refuse(2 + rng.below(30))],
+                vec![other],
+                vec![call(2, false), call(3, false), Statement::Refuse(10)],
+                vec![Statement::Mix(FieldId(2)), rarely, call(4, rng.below(2) == 0)],
+                vec![counting_statement(rng), call(2, false)],
+            ],
+        );
+        application
     }
 
     /// One whose entities are often deleted. Every other seed gives one that also has counters.
@@ -192,6 +233,7 @@ impl RandomApplication {
             bits: [10, 14, 17, 64][rng.below(4) as usize],
             delay_unit: 0,
             transaction_bytes: crate::limits::TRANSACTION_BYTES,
+            favourite: None,
         }
     }
 
@@ -247,7 +289,8 @@ impl RandomApplication {
 
     pub fn random_call(&self, rng: &mut SeededRng) -> OwnedCall {
         let argument = rng.below(1000) * DEPTHS + rng.below(4);
-        self.call(rng.below(FUNCTIONS), rng.below(self.keys), argument)
+        let function = self.favourite.filter(|_| rng.below(2) == 0);
+        self.call(function.unwrap_or_else(|| rng.below(FUNCTIONS)), rng.below(self.keys), argument)
     }
 
     /// Calls that write nothing, and whose results between them depend on the whole state.
@@ -300,8 +343,12 @@ fn statement(rng: &mut SeededRng) -> Statement {
     }
 }
 
+fn integer_field(rng: &mut SeededRng) -> FieldId {
+    FieldId(FIRST_INTEGER + rng.below((FIELDS - FIRST_INTEGER).into()) as u32)
+}
+
 fn counting_statement(rng: &mut SeededRng) -> Statement {
-    let field = FieldId(FIRST_INTEGER + rng.below((FIELDS - FIRST_INTEGER).into()) as u32);
+    let field = integer_field(rng);
     let function = FunctionId((TYPES + rng.below(FUNCTIONS - TYPES)) as u16);
     match rng.below(20) {
         0..8 => Statement::Count { field, is_checked: rng.below(4) > 0 },
@@ -420,7 +467,8 @@ impl Application for RandomApplication {
                     scope.write(field, &vec![value as u8; value as usize / 2])
                 }
                 Statement::Delete(one_in) if value % one_in == 0 => scope.delete(),
-                Statement::Delete(_) => {}
+                Statement::OnlyIf(one_in) if value % one_in != 2 => break,
+                Statement::Delete(_) | Statement::OnlyIf(_) => {}
                 Statement::Refuse(_) if value % 97 == 1 => {
                     std::panic::resume_unwind(Box::new(format!("at {value}")));
                 }

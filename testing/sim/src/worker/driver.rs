@@ -293,6 +293,9 @@ impl Driver {
                 if stats.serial > 0 {
                     world.count("epochs with a serial lane");
                 }
+                if stats.summed > 0 {
+                    world.count("epochs with sums from escrow");
+                }
                 if stats.checks >= 100 {
                     world.count("epochs with 100 checks on one worker");
                 }

@@ -5,6 +5,7 @@ mod checkpoints;
 mod commit;
 mod deletions;
 mod detection;
+mod escrow;
 mod events;
 mod handovers;
 mod large_values;
@@ -40,6 +41,7 @@ pub(super) const AREAS: &[Area] = &[
     restores::AREA,
     handovers::AREA,
     commit::AREA,
+    escrow::AREA,
     log_lines::AREA,
     timer_queues::AREA,
     detection::AREA,
