@@ -17,10 +17,9 @@ use super::visits::{
 };
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
-use crate::model::encoding::append;
 use crate::model::key::EntityKey;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction};
-use crate::run::{Access, Run, RunMode, TouchedEntity};
+use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity};
 use crate::state::{State, Work};
 use crate::step::escrow::Totals;
 use crate::step::failure::{Cause, Chain};
@@ -179,15 +178,12 @@ impl Optimistic {
         if entities[visits[0].entity].is_written() {
             local.header.chain = (local.attempt.transaction.root.hash() as u32).to_le_bytes();
         }
-        let first = arena.sent.len();
         for (key, touch) in run.touches.iter().filter(|(key, _)| !cx.state.owns(key)) {
             let (extent, may_write, trace) = (touch.extent, touch.may_write(), &touch.trace[..]);
             let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
             let spans = touch.map_reads.spans();
-            append(
-                &mut arena.sent,
-                &Sent { key: key.as_ref(), extent, spans, may_write, copy, trace },
-            );
+            let need = CopyRequest { key: key.as_ref(), extent, spans, may_write };
+            arena.note_sent(local, Sent { need, copy, trace });
             let mut is_read = touch.is_read;
             if let Some((accesses, room)) = for_group(key, touch, local.header.allowance, copies) {
                 is_read |= accesses.iter().any(|access| matches!(access, Access::Read(_)));
@@ -205,7 +201,6 @@ impl Optimistic {
                 copies.write(key, row.clone());
             }
         }
-        local.sent = first..arena.sent.len();
         local.attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
     }
 

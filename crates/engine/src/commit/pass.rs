@@ -302,7 +302,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         self.budget.admit(local.attempt.budget_key())?;
         let mut held = KeyMap::default();
         for sent in arena.sent(local) {
-            sent.copy.into_iter().for_each(|copy| _ = held.push(sent.key.to_key(), copy));
+            sent.copy.into_iter().for_each(|copy| _ = held.push(sent.need.key.to_key(), copy));
         }
         let order = local.header.order;
         let view = &mut |key: &EntityKey, state: &State| match state.owns(key) {
@@ -406,5 +406,5 @@ fn sends_the_same(local: &LocalTransaction, run: &Run, arena: &Arena, state: &St
     let visits = remote.map(|(key, touch)| (key.as_ref(), &touch.trace[..]));
     run.aborted() == local.header.aborted
         && allowance(run) >= local.header.allowance
-        && visits.eq(arena.sent(local).map(|sent| (sent.key, sent.trace)))
+        && visits.eq(arena.sent(local).map(|sent| (sent.need.key, sent.trace)))
 }

@@ -4,12 +4,11 @@ use super::Attempt;
 use super::copies::Version;
 use super::entities::{Entities, EntityId, RowId};
 use crate::commit::Context;
-use crate::model::encoding::read_all;
 use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
 use crate::model::map::Spans;
 use crate::model::transaction::Order;
-use crate::run::{Access, CopyRequest, Run, first_function};
+use crate::run::{Access, CopyRequest, Footprint, Run, first_function};
 use crate::state::State;
 use crate::step::failure::Chain;
 use crate::{Abort, FunctionId, RequestHash, WorkerIndex};
@@ -107,16 +106,11 @@ impl LocalTransaction {
 }
 
 /// What is kept of a visit to another worker.
-#[derive(Serialize, Deserialize)]
 pub(super) struct Sent<'a> {
-    #[serde(borrow)]
-    pub(super) key: KeyRef<'a>,
-    pub(super) extent: CopyExtent,
-    pub(super) spans: Spans<'a>,
-    pub(super) may_write: bool,
+    /// What its transaction needs of the entity, if it is deferred.
+    pub(super) need: CopyRequest<'a>,
     /// The copy on which it ran.
     pub(super) copy: Option<Version>,
-    #[serde(with = "serde_bytes")]
     pub(super) trace: &'a [u8],
 }
 
@@ -127,7 +121,9 @@ pub(super) struct Arena {
     pub(super) traces: Vec<u8>,
     additions: Vec<Access>,
     spans: Vec<u8>,
-    pub(super) sent: Vec<u8>,
+    /// These two have an entry for each [`Sent`].
+    needs: Footprint,
+    sent: Vec<(Option<Version>, Range<usize>)>,
 }
 
 impl Arena {
@@ -135,7 +131,23 @@ impl Arena {
         &self,
         local: &LocalTransaction,
     ) -> impl Iterator<Item = Sent<'_>> + use<'_> {
-        read_all(&self.sent[local.sent.clone()])
+        local.sent.clone().map(|at| {
+            let (copy, trace) = self.sent[at].clone();
+            Sent { need: self.needs.get(at), copy, trace: &self.traces[trace] }
+        })
+    }
+
+    /// Adds a visit to those of the transaction that ran last.
+    #[inline]
+    pub(super) fn note_sent(
+        &mut self,
+        local: &mut LocalTransaction,
+        Sent { need, copy, trace }: Sent,
+    ) {
+        let trace = self.keep(trace);
+        self.needs.push(need);
+        self.sent.push((copy, trace));
+        local.sent = self.sent.len() - 1 - local.sent.len()..self.sent.len();
     }
 
     pub(super) fn additions(&self, visit: &Visit) -> &[Access] {
@@ -151,9 +163,7 @@ impl Arena {
             let spans = Spans(&self.spans[spans.start as usize..spans.end as usize]);
             local.attempt.footprint.push(CopyRequest { key, extent, spans, may_write });
         }
-        for Sent { key, extent, spans, may_write, .. } in self.sent(local) {
-            local.attempt.footprint.push(CopyRequest { key, extent, spans, may_write });
-        }
+        self.sent(local).for_each(|sent| local.attempt.footprint.push(sent.need));
     }
 
     /// Records a run's visits to this worker's entities, each as valid on the current row.

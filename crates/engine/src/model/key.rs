@@ -28,7 +28,16 @@ pub(crate) struct KeyRef<'a> {
     bytes: &'a [u8],
 }
 
-impl KeyRef<'_> {
+impl<'a> KeyRef<'a> {
+    /// For a key that was taken apart with [`hash`](Self::hash) and [`bytes`](Self::bytes).
+    pub(crate) fn from_parts(hash: u64, bytes: &'a [u8]) -> Self {
+        Self { hash: hash.to_le_bytes(), bytes }
+    }
+
+    pub(crate) fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
     pub(crate) fn hash(self) -> u64 {
         u64::from_le_bytes(self.hash)
     }

@@ -1,6 +1,9 @@
 //! The entities that a run came to, which the transaction's next run will probably need.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Run;
@@ -32,24 +35,71 @@ impl<'a> CopyRequest<'a> {
     }
 }
 
+/// In a message or a plan it lacks `may_write`, since a replay may write whatever it has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "ByteBuf", into = "ByteBuf")]
 pub(crate) struct Footprint {
-    #[serde(with = "serde_bytes")]
-    entries: Vec<u8>,
-    /// One for each entry. A plan leaves them out, and a replay may write whatever it has.
-    #[serde(skip)]
-    may_write: Vec<bool>,
+    entries: Vec<Entry>,
+    bytes: Vec<u8>,
+    encoded_bytes: usize,
+}
+
+/// A [`CopyRequest`] whose key and spans lie among its footprint's bytes.
+#[derive(Clone, Debug)]
+struct Entry {
+    hash: u64,
+    key: Range<usize>,
+    spans_end: usize,
+    extent: CopyExtent,
+    may_write: bool,
+}
+
+impl From<Footprint> for ByteBuf {
+    fn from(footprint: Footprint) -> Self {
+        let mut bytes = Vec::with_capacity(footprint.bytes());
+        footprint.iter().for_each(|it| append(&mut bytes, &(it.key, it.extent, it.spans)));
+        bytes.into()
+    }
+}
+
+impl From<ByteBuf> for Footprint {
+    fn from(bytes: ByteBuf) -> Self {
+        let mut footprint = Self::default();
+        for (key, extent, spans) in read_all(&bytes) {
+            footprint.push(CopyRequest { key, extent, spans, may_write: true });
+        }
+        footprint
+    }
 }
 
 impl Footprint {
+    /// Makes room for so many more entries with short keys.
+    pub(crate) fn reserve(&mut self, entries: usize) {
+        self.entries.reserve(entries);
+        self.bytes.reserve(entries * 24);
+    }
+
+    #[inline]
     pub(crate) fn push(&mut self, CopyRequest { key, extent, spans, may_write }: CopyRequest) {
-        append(&mut self.entries, &(key, extent, spans));
-        self.may_write.push(may_write);
+        let (hash, start) = (key.hash(), self.bytes.len());
+        self.bytes.extend_from_slice(key.bytes());
+        let key = start..self.bytes.len();
+        self.bytes.extend_from_slice(spans.0);
+        self.entries.push(Entry { hash, key, spans_end: self.bytes.len(), extent, may_write });
+        // The hash, the extent and two lengths, which take more bytes as they grow.
+        let length = self.bytes.len() - start;
+        let fixed = match extent {
+            CopyExtent::Row => 12,
+            CopyExtent::LargeFields(_) => 13,
+            CopyExtent::Named(..) => 23,
+        };
+        self.encoded_bytes += fixed + length + length / 128;
     }
 
     pub(crate) fn add(&mut self, run: &Run) {
         let mut known = Vec::from_iter(self.iter().map(CopyRequest::identity));
         known.sort_unstable();
+        self.reserve(run.touches.len().saturating_sub(known.len()));
         for (key, touch) in run.touches.iter() {
             let (extent, may_write) = (touch.extent, touch.may_write());
             let copy_request = CopyRequest {
@@ -64,19 +114,24 @@ impl Footprint {
         }
     }
 
+    /// The most that its encoding takes.
     pub(crate) fn bytes(&self) -> usize {
-        self.entries.len()
+        self.encoded_bytes
+    }
+
+    pub(crate) fn get(&self, at: usize) -> CopyRequest<'_> {
+        let Entry { hash, ref key, spans_end, extent, may_write } = self.entries[at];
+        let spans = Spans(&self.bytes[key.end..spans_end]);
+        CopyRequest {
+            key: KeyRef::from_parts(hash, &self.bytes[key.clone()]),
+            extent,
+            spans,
+            may_write,
+        }
     }
 
     /// An entity may come more than once.
     pub(crate) fn iter(&self) -> impl Iterator<Item = CopyRequest<'_>> {
-        let may_write = self.may_write.iter().copied().chain(std::iter::repeat(true));
-        let entries = read_all(&self.entries).zip(may_write);
-        entries.map(|((key, extent, spans), may_write)| CopyRequest {
-            key,
-            extent,
-            spans,
-            may_write,
-        })
+        (0..self.entries.len()).map(|at| self.get(at))
     }
 }
