@@ -4,6 +4,7 @@ use super::Attempt;
 use super::copies::Version;
 use super::entities::{Entities, EntityId, RowId};
 use crate::commit::Context;
+use crate::model::encoding::{join, take};
 use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
 use crate::model::map::Spans;
@@ -13,10 +14,12 @@ use crate::state::State;
 use crate::step::failure::Chain;
 use crate::{Abort, FunctionId, RequestHash, WorkerIndex};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 use std::ops::Range;
 
 /// What every owner must know of a transaction.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "ByteArray<31>", into = "ByteArray<31>")]
 pub(crate) struct VisitHeader {
     pub(crate) order: Order,
     pub(super) request: RequestHash,
@@ -28,6 +31,27 @@ pub(crate) struct VisitHeader {
     pub(super) allowance: u8,
     /// Its gateway wants a span for each function.
     pub(super) is_traced: bool,
+}
+
+impl From<VisitHeader> for ByteArray<31> {
+    #[inline]
+    fn from(
+        VisitHeader { order, request, chain, aborted, allowance, is_traced }: VisitHeader,
+    ) -> Self {
+        let rest = [aborted.into(), allowance, is_traced.into()];
+        join([&order.0.to_le_bytes(), &request.0.to_le_bytes(), &chain, &rest])
+    }
+}
+
+impl From<ByteArray<31>> for VisitHeader {
+    #[inline]
+    fn from(bytes: ByteArray<31>) -> Self {
+        let rest = &mut &bytes[..];
+        let order = Order(i64::from_le_bytes(take(rest)));
+        let (request, chain) = (RequestHash(u128::from_le_bytes(take(rest))), take(rest));
+        let [aborted, allowance, is_traced] = take(rest);
+        Self { order, request, chain, aborted: aborted != 0, allowance, is_traced: is_traced != 0 }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Encoding items one after another, and reading them back.
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 
 /// Encodes an item with postcard, more quickly than through `io::Write`.
 #[inline]
@@ -55,4 +56,26 @@ pub(crate) fn read_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iter
             item
         })
     })
+}
+
+/// Lays fields end to end. A header that every call has is so encoded in one piece.
+#[inline(always)]
+pub(crate) fn join<const FIELDS: usize, const BYTES: usize>(
+    fields: [&[u8]; FIELDS],
+) -> ByteArray<BYTES> {
+    let (mut bytes, mut end) = ([0; BYTES], 0);
+    for field in fields {
+        bytes[end..end + field.len()].copy_from_slice(field);
+        end += field.len();
+    }
+    assert_eq!(end, BYTES, "the fields do not fill their header");
+    ByteArray::new(bytes)
+}
+
+/// Takes the next field of what [`join`] has made.
+#[inline(always)]
+pub(crate) fn take<const BYTES: usize>(rest: &mut &[u8]) -> [u8; BYTES] {
+    let field;
+    (field, *rest) = rest.split_first_chunk().expect("a header has all its fields");
+    *field
 }

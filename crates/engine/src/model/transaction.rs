@@ -120,12 +120,33 @@ impl Transaction {
 pub(crate) struct PackedTransaction<'a> {
     pub(crate) order: Order,
     pub(crate) request: RequestHash,
+    #[serde(with = "unless_default")]
     pub(crate) history: DeferralHistory,
     #[serde(borrow)]
     pub(crate) root: KeyRef<'a>,
     pub(crate) function: FunctionId,
     #[serde(with = "serde_bytes")]
     pub(crate) arguments: &'a [u8],
+}
+
+/// Most calls have no history, which then takes one byte.
+mod unless_default {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::DeferralHistory;
+
+    pub(super) fn serialize<S: Serializer>(
+        history: &DeferralHistory,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        (*history != DeferralHistory::default()).then_some(history).serialize(to)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<DeferralHistory, D::Error> {
+        Option::deserialize(from).map(Option::unwrap_or_default)
+    }
 }
 
 impl PackedTransaction<'_> {
