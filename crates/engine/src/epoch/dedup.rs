@@ -192,7 +192,7 @@ impl Requests {
         runner: &Runner,
         state: &mut State,
     ) -> Vec<(GatewayId, Bytes)> {
-        dispositions.sort_by_key(|(order, _)| *order);
+        dispositions.sort_by_cached_key(|(order, _)| *order);
         let expected = self.admitted.iter().map(|admitted| admitted.claim.order);
         assert!(
             dispositions.iter().map(|(order, _)| *order).eq(expected),

@@ -116,8 +116,9 @@ pub(crate) fn receive(message_batches: &[Bytes]) -> Dispatched<'_> {
             Message::Copy(copy) => copies.push(copy),
         }
     }
-    arrivals.sort_by_key(|arrival: &Arrival| arrival.slot);
-    transactions.sort_by_key(|packed: &PackedTransaction| packed.order);
+    // This sorts the keys alone, and then moves each message once.
+    arrivals.sort_by_cached_key(|arrival: &Arrival| arrival.slot);
+    transactions.sort_by_cached_key(|packed: &PackedTransaction| packed.order);
     let erasures = arrivals.extract_if(.., |it| it.gateway == ERASER.0.to_le_bytes());
     let erasures = erasures.filter_map(|it| Erasure::parse(it.request)).collect();
     Dispatched { arrivals, transactions, copies, erasures }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::model::encoding::{append, read_all};
+use crate::model::encoding::append;
 use crate::tuning::TUNING;
 use crate::{Outbox, StepSummary, WorkerIndex};
 
@@ -40,13 +40,21 @@ impl OutboxBuilder {
     }
 }
 
-/// Every message of a step, with its sender.
+/// Every message of a step, with its sender. They borrow their bytes from the batches.
 pub(crate) fn messages<'a, M: Deserialize<'a>>(
     message_batches: &'a [Bytes],
 ) -> impl Iterator<Item = (WorkerIndex, M)> {
-    (0..)
-        .zip(message_batches)
-        .flat_map(|(from, message_batch)| read_all(message_batch).map(move |item| (from, item)))
+    // `flat_map` would move each message through several `Option`s, which costs more than decoding it.
+    let (mut batches, mut from, mut rest) = ((0..).zip(message_batches), 0, &[][..]);
+    std::iter::from_fn(move || {
+        while rest.is_empty() {
+            (from, rest) = batches.next().map(|(from, batch)| (from, &batch[..]))?;
+        }
+        let mut decoder = postcard::Deserializer::from_bytes(rest);
+        let message = M::deserialize(&mut decoder).expect("bytes from another engine");
+        rest = decoder.finalize().expect("a slice has a rest");
+        Some((from, message))
+    })
 }
 
 /// An estimate of the number of messages, for reserving capacity.
