@@ -74,6 +74,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_copied_value_bytes: 64 << 20,
         lend_whole_bytes: 4 << 10,
         usual_visits: 5,
+        usual_trace_bytes: 48,
         usual_step_bytes: 128 << 10,
     },
     budget: Budget {
@@ -304,6 +305,8 @@ pub(crate) struct Commit {
     pub(crate) lend_whole_bytes: usize,
     /// How many entities a typical transaction touches. It only sizes allocations.
     pub(crate) usual_visits: usize,
+    /// The same for the trace of one visit.
+    pub(crate) usual_trace_bytes: usize,
     /// What a worker typically sends in one step. Each message batch starts with its share as
     /// capacity, so that it is seldom reallocated.
     pub(crate) usual_step_bytes: usize,

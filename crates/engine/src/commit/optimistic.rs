@@ -73,8 +73,8 @@ impl Optimistic {
         entities: &mut Entities,
         cx: &mut Context,
     ) {
-        self.local.reserve(transactions.len());
-        self.arena.visits.reserve(transactions.len() * 2);
+        let mut all = Vec::with_capacity(transactions.len());
+        self.arena.reserve(transactions.len());
         let deferred = transactions.iter().take_while(|it| it.order.lane() != Lane::New);
         let mut waiting =
             Vec::from_iter(deferred.filter(|it| it.history.waits > 0).map(|it| it.request));
@@ -99,17 +99,17 @@ impl Optimistic {
             let chain = (request.short() as u32).to_le_bytes();
             let header =
                 VisitHeader { order, request, chain, aborted: false, allowance: 0, is_traced };
-            let mut local = LocalTransaction {
+            let local = all.push_mut(LocalTransaction {
                 attempt: Attempt::new(packed, cx),
                 header,
                 visits: 0..0,
                 sent: 0..0,
-            };
+            });
             if let Some(run) = self.first_run(&mut local.attempt, scratch, budget, entities, cx) {
-                self.adopt(&mut local, run, entities, cx);
+                self.adopt(local, run, entities, cx);
             }
-            self.local.push(local);
         }
+        self.local = all;
         std::mem::take(&mut self.outgoing).send(cx);
         self.report_end(cx);
     }

@@ -12,6 +12,7 @@ use crate::model::transaction::Order;
 use crate::run::{Access, CopyRequest, Footprint, Run, first_function};
 use crate::state::State;
 use crate::step::failure::Chain;
+use crate::tuning::TUNING;
 use crate::{Abort, FunctionId, RequestHash, WorkerIndex};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
@@ -151,6 +152,15 @@ pub(super) struct Arena {
 }
 
 impl Arena {
+    /// Makes room for so many transactions, so that nothing is copied as it grows.
+    pub(super) fn reserve(&mut self, transactions: usize) {
+        let visits = transactions * TUNING.commit.usual_visits;
+        self.visits.reserve(transactions * 2);
+        self.traces.reserve(visits * TUNING.commit.usual_trace_bytes);
+        self.needs.reserve(visits);
+        self.sent.reserve(visits);
+    }
+
     pub(super) fn sent(
         &self,
         local: &LocalTransaction,
