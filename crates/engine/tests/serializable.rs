@@ -154,13 +154,15 @@ fn record(seed: u64, workers: u16, forgets: bool) -> History {
         }
         let batches = writers.into_iter().map(|w| vec![Batch::verify(w.finish().into()).unwrap()]);
         let stamp = Stamp { time: cluster.epoch, seed: rng.roll() };
+        let suspects = match seed {
+            ..DIVIDED => 3,
+            MAPS..DELETING if seed.is_multiple_of(2) => 3,
+            // They go straight to the serial lane, and so write entities that are in escrow.
+            ESCROW.. if seed.is_multiple_of(3) => 40,
+            _ => 0,
+        };
         let suspects =
-            (0..if seed < DIVIDED || (MAPS..DELETING).contains(&seed) && seed.is_multiple_of(2) {
-                3
-            } else {
-                0
-            })
-                .map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", rng.below(200))));
+            (0..suspects).map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", rng.below(200))));
         let decisions = suspects
             .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
             .collect();

@@ -88,6 +88,7 @@ impl World {
             _ if seed >= crate::MAP_SEEDS => RandomApplication::with_maps(rng.roll()),
             _ if seed >= crate::ESCROW_SEEDS => {
                 config.settings.retention.is_eager_to_grant = true;
+                (config.batch_calls, config.has_cheap_calls) = (12, true);
                 RandomApplication::with_sums(rng.roll())
             }
             _ if seed >= crate::COUNTING_SEEDS => RandomApplication::with_counters(rng.roll()),

@@ -66,7 +66,8 @@ impl Grantor {
         let (row, parts) = (state.read(key), 2 * i128::from(state.placement.workers));
         let share = demand.iter().map(|&Bounds { field, up, down }| {
             let (value, range) = (field.read(&row)?, field.range());
-            let towards = |end, demand| if demand == 0 { 0 } else { (end - value) / parts };
+            let towards =
+                |end, demand| if demand == 0 && !self.is_eager { 0 } else { (end - value) / parts };
             let share = Bounds {
                 field,
                 up: towards(*range.end(), up),

@@ -129,7 +129,7 @@ impl RandomApplication {
     /// One whose hot entities are only added to for epochs on end, and then suddenly read or written.
     pub fn with_sums(seed: u64) -> Self {
         let rng = &mut SeededRng(!seed);
-        let bits = [11, 12, 13, 14, 16, 64][rng.below(6) as usize];
+        let bits = [12, 14, 16, 64, 64][rng.below(5) as usize];
         let mut application = Self { bits, favourite: Some(5), ..Self::with_counters(seed) };
         let call = |function, result_used| Statement::Call {
             function: FunctionId(function),
@@ -142,8 +142,8 @@ impl RandomApplication {
             is_checked: rng.below(4) > 0,
         };
         let rarely = Statement::OnlyIf([3, 20, 100][rng.below(3) as usize]);
-        let other = match rng.below(5) {
-            0 => Statement::Fill(FieldId(0)),
+        let other = match rng.below(7) {
+            0 | 3 => Statement::Fill(FieldId(0)),
             1 => Statement::Delete(1),
             2 => Statement::Read(integer_field(rng)),
             _ => Statement::Reset(integer_field(rng)),

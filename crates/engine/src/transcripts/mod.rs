@@ -30,6 +30,7 @@ use crate::model::key::KeyRef;
 use crate::model::transaction::{Lane, Order};
 use crate::run::Catalog;
 use crate::state::State;
+use crate::step::escrow::{Grant, key_of};
 use crate::*;
 
 const PARTITIONS: u16 = 4096;
@@ -85,7 +86,12 @@ impl Script {
                     _ if step == steps => self.offered(message_batches),
                     _ => self.activity(message_batches, summary),
                 };
-                lines.extend(activity.into_iter().map(|activity| format!("w{from} {activity}")));
+                lines.extend(
+                    activity
+                        .into_iter()
+                        .chain(escrow_lines(summary, step == steps))
+                        .map(|activity| format!("w{from} {activity}")),
+                );
             }
             lines.extend(lines.is_empty().then(|| "-".into()));
             writeln!(text, "step {step}: {}", lines.join("\n        ")).unwrap();
@@ -175,6 +181,20 @@ impl Script {
     }
 }
 
+fn escrow_lines(summary: &StepSummary, is_last_step: bool) -> impl Iterator<Item = String> {
+    let grants = summary.grants.iter().map(|Grant { entity, share, .. }| {
+        format!("lets each worker add {} to {}", share[0].up, name(key_of(entity)))
+    });
+    let totals =
+        summary.totals.0.iter().filter(move |_| is_last_step).flat_map(|(entity, total)| {
+            total
+                .amounts
+                .iter()
+                .map(|it| format!("has added {} to {}", it.up, name(key_of(entity))))
+        });
+    grants.chain(totals)
+}
+
 fn addressed<'a, M: serde::Deserialize<'a>>(
     message_batches: &'a [Bytes],
 ) -> impl Iterator<Item = (usize, M)> {
@@ -211,6 +231,11 @@ impl goldenscript::Runner for Runner {
             ("epoch", [] | ["checks"]) => {
                 script.counts_checks = !words.is_empty();
                 script.epoch()
+            }
+            ("eager", []) => {
+                let retention = crate::Retention { is_eager_to_grant: true, ..Default::default() };
+                script.cluster.engines.iter_mut().for_each(|engine| engine.retain(retention));
+                String::new()
             }
             ("forget", []) => {
                 script.cluster.forget_calls();
@@ -256,5 +281,6 @@ transcripts! {
     last_pass
     moving_keys
     additions
+    escrow
     shared_read
 }
