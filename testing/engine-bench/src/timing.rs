@@ -3,12 +3,14 @@
 //! The critical path is the sum, over an epoch's steps, of the slowest worker's time in that step:
 //! what the epoch would take with a core for each worker and a network that costs nothing. The last
 //! column adds [`EXCHANGE`] for each step. The busiest worker's time is given as a multiple of the
-//! mean. Times are those of the median epoch.
+//! mean. Times are those of the median epoch. They are CPU times, since on a busy machine the slowest of
+//! many workers would always be one that was preempted.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use epochwright_engine::{EpochReport, Input, Lockstep, Monitor};
+use nix::time::ClockId;
 
 use crate::Options;
 use crate::cluster::{Workload, save};
@@ -20,6 +22,12 @@ thread_local! {
     /// When the current step would have begun if the workers ran in parallel, and when this
     /// worker's part began.
     static STEP: Cell<(Duration, Instant)> = Cell::new((Duration::ZERO, Instant::now()));
+    /// The thread's CPU time when this worker's part began.
+    static CPU_BEFORE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+fn cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Linux has this clock").into()
 }
 
 struct Clock;
@@ -42,10 +50,13 @@ fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
     let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
     let mut each = vec![Duration::ZERO; cluster.engines.len()];
     let last = cluster.engines.len() - 1;
-    cluster.before_step = || STEP.set((STEP.get().0, Instant::now()));
+    cluster.before_step = || {
+        STEP.set((STEP.get().0, Instant::now()));
+        CPU_BEFORE.set(cpu_time());
+    };
     let reports = cluster.run_watched(input, |worker, _| {
         let (mut step, part) = STEP.get();
-        let took = part.elapsed();
+        let took = cpu_time() - CPU_BEFORE.get();
         (total, slowest) = (total + took, slowest.max(took));
         each[worker] += took;
         if worker == last {
