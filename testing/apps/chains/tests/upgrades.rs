@@ -22,7 +22,7 @@ struct Cluster {
 impl Cluster {
     /// Starts with one value stored.
     fn new(first: Application, value: &str) -> Self {
-        let engines = Lockstep { engines: Vec::new(), epoch: 0, sent_bytes: 0 };
+        let engines = Lockstep { engines: Vec::new(), epoch: 0, sent_bytes: 0, before_step: || {} };
         let mut cluster = Self {
             engines,
             history: SchemaHistory::default(),
