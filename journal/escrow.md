@@ -37,12 +37,15 @@ and in brackets the busiest worker's time as a multiple of the mean.
 | 250, 250 | 0.32 (4.5) | 0.12 (1.5) |
 | 1,000, 8 | 0.27 (9.6) | 0.25 (6.8) |
 | 1,000, 256 | 0.32 (10.0) | 0.63 (2.5) |
-@AGAIN@
+| 1,000, 256, again at a load average of 40 | 0.22 (9.0) | 0.20 (2.7) |
 
-The brackets are the steadier figure. The critical path takes the slowest worker of each step, so one disturbed worker in a thousand sets it. By the wall clock it was useless on this machine: 0.6 to 0.9 in
+The brackets are the steadier figure. The critical path takes the slowest worker of each step, so one disturbed worker in a thousand sets it. By the wall clock it was useless on this machine: 0.4 to 0.9 in
 both modes on 96 and 250 engines. With eight shards the readers of the input are the limit on 1,000 workers, so such a cluster needs more.
 
-On 8 workers a purchase takes 30,773 instructions where it took 31,059, and 294 bytes of messages where it took 331. TPC-C has nothing in escrow, and pays 0.7% for the tests: 923,852 against 917,383.
+**The path falls up to 250 workers, and not up to 1,000.** There the promoter's owner no longer stands out, but the path is 0.20 at best, 16 times the mean worker's time. Since no worker is
+that busy in most epochs, it must be another one that is slow in each. We have not found why. Tables that grow, page faults and the busy machine are all candidates.
+
+On 8 workers a purchase takes 30,773 instructions where it took 31,059, and 294 bytes of messages where it took 331. TPC-C has nothing in escrow, and pays 0.7% for looking: 923,852 against 917,383.
 
 ## Testing
 

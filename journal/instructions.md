@@ -2,7 +2,7 @@
 
 ## The problem
 
-On a shared machine the same build took 5 to 9 µs for a purchase, so a change of 2% could not be seen. Our VMs have no hardware counters.
+On a shared machine a purchase took anything from 5 to 9 µs, so a change of 2% could not be seen. Our VMs have no hardware counters.
 
     cargo run --release -p engine-bench -- count sale,tpcc-standard-10
 
