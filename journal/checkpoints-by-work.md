@@ -17,7 +17,9 @@ Now that [the log has every epoch's writes](recorded-outputs.md), a recovery rep
 Without much work, the gap is half of the view's age, up to 30 s. Scrubs of a small state and minor compactions slow down in the same way. We first took a quarter, which cost $22 a month over a cluster's first two minutes, against an aim of $20.
 With half it is **$16**. About $8 of that is the failure detector's probes, which grow with the number of workers. A minor compaction is no longer forced by time, unless its segments may hide garbage.
 
-The price is that the console's entities, and an audit that finds a lost object, can be 30 s late in a quiet cluster.
+The price is that an audit that finds a lost object can be 30 s late in a quiet cluster.
+At first the console's entities were as late. Now each search takes a lease, waits up to a second for its checkpoint, and releases the lease. Twelve searches, each just after a write, all showed it and took 0.10 to 0.47 s.
+A lease that merely expired would be simpler, but would cost 60 checkpoints for each search, and the first page would still be old.
 
 ## What is stored
 

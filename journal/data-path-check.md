@@ -51,5 +51,5 @@ These were only read, and no hole was found:
 
 ## What got worse
 
-Five places in the manual still counted on a checkpoint within seconds, and were corrected. Two are real costs. The console's browser shows a write up to 30 s late, where it took half a second; it could ask for a checkpoint
+Five places in the manual still counted on a checkpoint within seconds, and were corrected. Two were real costs. The console's browser showed a write up to 30 s late, where it had taken half a second; it now asks for a checkpoint
 as an export does. And accepting a replay can now change up to 30 s of replies.

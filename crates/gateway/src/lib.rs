@@ -151,6 +151,7 @@ async fn serve_on(
     tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
     events.log.get_or_init(|| log.clone());
+    browser.log.get_or_init(|| log.clone());
 
     let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
     let now = std::time::Instant::now();

@@ -125,6 +125,8 @@ pub(crate) struct BrowserTuning {
     pub(crate) entries: usize,
     /// A search for a rare prefix returns what it has after this long, before clean-up can overtake it.
     pub(crate) search_time: Duration,
+    /// How long a person is kept waiting for a fresh checkpoint, before an older one is shown.
+    pub(crate) checkpoint_wait: Duration,
 }
 
 /// Bounds on what is held for clients.
@@ -303,6 +305,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         value_bytes: 1 << 20,
         entries: 100,
         search_time: Duration::from_secs(1),
+        checkpoint_wait: Duration::from_secs(1),
     },
     backlog: BacklogTuning {
         calls: 500_000,

@@ -1,19 +1,23 @@
 //! Pages of entities with their timers, read from the newest checkpoint in the store.
 //!
-//! No worker is asked, and nothing is pinned: a page takes less time than a checkpoint stays. Entities
+//! A quiet cluster takes checkpoints seldom, so the first page of a search asks for one with a [`Lease`].
+//!
+//! Nothing is pinned, because a page takes less time than a checkpoint stays in the store. Entities
 //! come partition by partition, so a page needs few reads however many there are. Large values are read
 //! in a second round, and only for the entities on the page.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use epochwright_cluster::{Checkpoint, ControlLog};
+use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Lease, Purpose};
 use epochwright_engine::{Application, Exporter, PartitionId, Position, SchemaCheck, version_hash};
+use epochwright_log::{Log, Stream};
 use epochwright_snapshot::{CheckpointReader, Error, Snapshots, StoreAddress, TokioSpawner};
 use hyper::StatusCode;
 use serde_json::json;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
@@ -23,6 +27,10 @@ pub(crate) struct Browser {
     store: Option<StoreAddress>,
     /// Opened on first use. The lock allows one page at a time, which bounds the memory.
     snapshots: Mutex<Option<Snapshots>>,
+    /// Empty until the gateway has connected.
+    pub(crate) log: OnceLock<Arc<dyn Log>>,
+    /// When a checkpoint was last asked for. The lock allows one lease at a time.
+    last_asked: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -37,7 +45,13 @@ type Place = (PartitionId, String);
 
 impl Browser {
     pub(crate) fn new(application: Arc<dyn Application>, store: Option<StoreAddress>) -> Self {
-        Self { application, store, snapshots: Mutex::default() }
+        Self {
+            application,
+            store,
+            snapshots: Mutex::default(),
+            log: OnceLock::new(),
+            last_asked: Mutex::default(),
+        }
     }
 
     pub(crate) fn types(&self) -> String {
@@ -57,6 +71,10 @@ impl Browser {
         let no_store =
             || not_found("this gateway cannot read entities; start it with --store".into());
         let store = self.store.as_ref().ok_or_else(no_store)?;
+        if query.after == Place::default() {
+            // A cluster that takes no checkpoint can still be browsed. The page says how old it is.
+            let _ = timeout(TUNING.browser.checkpoint_wait, self.refresh(control.clone())).await;
+        }
         let mut snapshots = self.snapshots.lock().await;
         let snapshots = match &mut *snapshots {
             Some(snapshots) => snapshots,
@@ -77,6 +95,29 @@ impl Browser {
             check.map(|_| SchemaCheck::for_export(Arc::clone(&self.application), &history, entity));
         let check = check.transpose().map_err(unavailable)?;
         read_page(snapshots, &checkpoint, exporter, check, query).await.map_err(unavailable)
+    }
+
+    /// Has the workers take a checkpoint with every transaction that has been answered so far. If this
+    /// fails or is dropped, the lease stands until it expires, so a later page gets that checkpoint.
+    async fn refresh(&self, mut control: watch::Receiver<ControlLog>) -> Option<()> {
+        let (log, arrived) = (self.log.get()?, Instant::now());
+        let mut last_asked = self.last_asked.lock().await;
+        if *last_asked > Some(arrived)
+            || control.borrow().is_legacy()
+            || control.borrow().checkpoint().is_none()
+        {
+            return None;
+        }
+        let (id, asked) = (rand::random(), Instant::now());
+        let append = |purpose| {
+            log.append(Stream::Control, ControlRecord::Lease(Lease { id, purpose }).encode().into())
+        };
+        // The lease follows the cuts of all that has been answered.
+        let ours = append(Purpose::Checkpoints).await.ok()?;
+        let epoch = control.wait_for(|it| it.next_offset() > ours).await.ok()?.last_cut()?.epoch;
+        control.wait_for(|it| it.checkpoint().is_some_and(|it| it.epoch >= epoch)).await.ok()?;
+        *last_asked = Some(asked);
+        append(Purpose::Released).await.ok().map(drop)
     }
 }
 

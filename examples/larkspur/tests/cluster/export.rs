@@ -1,6 +1,6 @@
 //! `export`, as section 4 of the contract has it, and the console's pages of entities.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -225,4 +225,25 @@ fn it_does_not_wait_out_a_long_gap_between_checkpoints() {
     let cluster = epochwright_infra::Cluster::start_with(LARKSPUR, dir.path(), &[], &gap).unwrap();
     Client::of(&cluster, 0).commit("a", "wallet/ada/deposit", r#"{"amount": 5}"#);
     assert_eq!(export(&mut command(dir.path(), "--entity wallet"))["ada"]["fields"]["balance"], 5);
+}
+
+#[test]
+fn the_console_gets_a_checkpoint_for_each_search_and_none_in_between() {
+    let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "1h")]);
+    let cluster = epochwright_infra::Cluster::start_with(LARKSPUR, dir.path(), &[], &gap).unwrap();
+    let client = Client::of(&cluster, 0);
+    let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64().unwrap();
+    let mut deposits = 0;
+    // On a busy machine a page may not wait for its checkpoint, and a new view takes one by itself.
+    eventually("a fresh page, and then no checkpoints", || {
+        deposits += 1;
+        client.commit(&format!("d{deposits}"), "wallet/ada/deposit", r#"{"amount": 1}"#);
+        let page = client.get("/v1/entities/wallet").body;
+        // One more may be in flight. A lease that stood would cause two a second.
+        let seen = BTreeSet::from_iter((0..6).map(|_| {
+            thread::sleep(Duration::from_millis(500));
+            checkpoint()
+        }));
+        (page["entities"][0]["fields"]["balance"] == deposits && seen.len() <= 2).then_some(())
+    });
 }
