@@ -63,6 +63,15 @@ The gateway believes a broker's end only if it is not before those. On an idle c
 The reported ends are forgotten after an hour. Otherwise a topic that an operator has deleted would answer 503 until it had grown to its old length.
 That let a stale broker through for a quiet topic. So the gateway now also has the brokers [agree on the leaders](bugs/U3.md) whose ends it takes.
 
+## A log that stalls
+
+A test with 150 open streams failed twice on an overloaded machine: one stream broke off, and a worker logged that the log did not answer.
+We suspected the rewritten server of the embedded log, or the new checks of cursors. But the weakness was older than both. A quiet stream asks the log for the topic's bounds every second,
+a connection to the embedded log must be answered within one second, and one failed question ended the stream, with nothing in the gateway's log. Freezing the log for a few seconds does the same.
+
+Now a stream repeats its questions for 5 s, which is as long as a call waits, and logs why it gives up. Waiting for ever would keep clients at a gateway that has lost the log.
+A longer timeout for connections would delay every node's reaction to a real failure.
+
 ## Topics
 
 **One Kafka message is one event**, so that any consumer can read it. The embedded log does the same, which makes a cursor a list of offsets and a backlog a subtraction.

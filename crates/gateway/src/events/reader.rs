@@ -1,7 +1,7 @@
 //! One client's way through one topic.
 //!
 //! It reads from the log only as fast as the client takes its lines, so a slow client costs a few
-//! buffers. A log reader that fails or falls silent is replaced. If the log cannot be reached, or has
+//! buffers. A log reader that fails or falls silent is replaced. If the log stays out of reach, or has
 //! dropped the next event, the response breaks off, and the client learns why when it asks again.
 
 use std::io;
@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::cursor::{Cursor, Mark};
 use super::kept::{Kept, Shown};
@@ -111,7 +111,7 @@ impl Reader {
                 return Ok(Some(lines));
             }
         }
-        let incarnation = self.topics.incarnation(&self.topic).await.map_err(io::Error::other)?;
+        let incarnation = self.ask(|| self.topics.incarnation(&self.topic)).await?;
         self.bind(incarnation).map(|()| None)
     }
 
@@ -158,12 +158,36 @@ impl Reader {
         let _ = timeout(TUNING.events.check_interval, has_events).await;
     }
 
+    /// Repeats a question to the log for as long as a call would wait, so that a short stall ends no
+    /// stream. After that the client is better off at another gateway.
+    async fn ask<T, F>(&self, question: impl Fn() -> F) -> io::Result<T>
+    where
+        F: Future<Output = Result<T, LogError>>,
+    {
+        let deadline = Instant::now() + TUNING.replies.deadline;
+        loop {
+            let again = Instant::now() + TUNING.events.check_interval;
+            match question().await {
+                Ok(answer) => return Ok(answer),
+                Err(LogError::Unavailable(_)) if Instant::now() < deadline => {
+                    sleep_until(again).await
+                }
+                Err(cause) => {
+                    tracing::warn!(topic = self.topic, %cause, "a stream of events breaks off");
+                    return Err(io::Error::other(cause));
+                }
+            }
+        }
+    }
+
     /// Fails if the topic has been made again, since the cursor's offsets mean nothing in the new one.
     async fn kept(&mut self) -> io::Result<Kept> {
-        let shown = Shown::ask(&*self.topics, &self.topic, self.topics.bounds(&self.topic)).await;
-        let shown = shown.map_err(io::Error::other)?;
-        let kept = shown.without_dropped(&*self.topics, &self.control, &self.topic).await;
-        let kept = kept.map_err(io::Error::other)?;
+        let (topics, topic, control) = (&*self.topics, &*self.topic, &self.control);
+        let question = || async move {
+            let shown = Shown::ask(topics, topic, topics.bounds(topic)).await?;
+            shown.without_dropped(topics, control, topic).await
+        };
+        let kept = self.ask(question).await?;
         self.bind(kept.incarnation).map(|()| kept)
     }
 
@@ -182,7 +206,7 @@ impl Reader {
         let mut is_behind =
             Vec::from_iter(next.iter().zip(&source.checked).map(|(now, then)| now == then));
         if is_behind.contains(&true) || reported.len() > next.len() {
-            let bounds = self.topics.bounds(&self.topic).await.map_err(io::Error::other)?;
+            let bounds = self.ask(|| self.topics.bounds(&self.topic)).await?;
             if bounds.len() != next.len() {
                 return Ok(true);
             }

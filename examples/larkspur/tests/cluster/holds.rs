@@ -84,6 +84,32 @@ fn readers_of_events_cannot_use_up_the_open_files_of_a_log_that_was_started_by_h
 }
 
 #[test]
+fn a_stream_of_events_outlasts_a_short_stall_of_the_log_but_not_an_outage() {
+    let (_dir, cluster) = start(&["--workers", "1", "--partitions", "8"]);
+    let (manifest, client) = (cluster.manifest(), Client::of(&cluster, 0));
+    emit(&client, "first");
+    client.get("/v1/events/tickets?follow=false");
+    let url = format!("{}/v1/events/tickets", manifest.gateways[0]);
+    let http = http_client(Duration::from_secs(120));
+    let response = eventually("a stream", || http.get(&url).send().ok()?.error_for_status().ok());
+    let mut lines = BufReader::new(response).lines();
+    assert!(lines.any(|line| line.unwrap().contains("first")));
+
+    // The stream's reader of the log gives up after 3 s, and the first attempt to replace it after 4 s.
+    cluster.freeze("log-0").unwrap();
+    std::thread::sleep(Duration::from_millis(4500));
+    cluster.thaw("log-0").unwrap();
+    emit(&client, "second");
+    assert!(lines.any(|line| line.unwrap().contains("second")));
+
+    cluster.freeze("log-0").unwrap();
+    assert!(lines.any(|line| line.is_err()));
+    cluster.thaw("log-0").unwrap();
+    let log = || fs::read_to_string(&manifest.process("gateway-0").unwrap().log_file).unwrap();
+    eventually("the reason", || log().contains("a stream of events breaks off").then_some(()));
+}
+
+#[test]
 fn a_gateway_logs_why_a_stream_of_events_breaks_off() {
     let (dir, cluster) = start(&["--workers", "1", "--partitions", "8"]);
     let client = Client::of(&cluster, 0);
