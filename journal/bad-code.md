@@ -97,6 +97,24 @@ The simulator found two mistakes in the first version, once it drew up to six ba
 Workers killed in one view count as one case here. Otherwise a power cut just after a recovery would
 leave a note on each worker, and the restart would refuse purchases.
 
+## Storms on a starved machine
+
+The test with 300 endless loops later failed at a load average of 180: a call waited 43.7 s, against the 3.6 s above. We suspected the rarer checkpoints, the recorded outputs and the new detector.
+But the first call was reported only after 32.6 s, and every recovery that the logs still showed took under 20 ms. That is close to the 30 s between idle checkpoints, so we sampled the workers' CPU time in eight more runs, at load averages of 500 to 600:
+
+| runs | the loop was seen running after (s) | first report (s) | longest wait (s) |
+|---|---|---|---|
+| six that passed | 0.3 to 0.4 | 3.9 to 7.3 | 9.9 to 15.9 |
+| one that failed | 0.3 | 9.1 | 30.6 |
+| another that failed | 0.6 | 23.7 | 49.7 |
+
+So nothing waits for a checkpoint. A call counts as hung after 2 s of CPU time, and a starved worker needs that long to get it, as in [U9](bugs/U9.md). A limit on wall-clock time would blame innocent calls on such a machine.
+The system and the test are unchanged. We did not repeat the measurement on a quiet machine.
+
+One thing does lengthen the wait there, and the earlier detector had the same rule. A worker that is inside a call cannot take up a new view, and after 1.5 s it is evicted as `BlockingOnLog`.
+Starved workers report seconds apart, so a restarted one can get a view before the third report has opened the breaker, and then runs one more loop. That added 7 s in one run.
+Excusing a worker that is inside a call would avoid it, but then every recovery would wait for the longest step of functions. We have not tried that.
+
 ## Replays that differ
 
 Stopping is right, but without a way out a clock read in one function would end a cluster for good.
