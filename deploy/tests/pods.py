@@ -39,6 +39,8 @@ class Pod:
             "metadata.name": self.name,
             "status.podIP": network.address(host),
             "spec.nodeName": machine,
+            # Kubernetes gives an empty text for a label that the pod lacks.
+            "metadata.labels['topology.kubernetes.io/zone']": "",
         }
 
         environment = {}
