@@ -6,16 +6,17 @@ set -eu
 
 if [ $# -ne 7 ]; then
     cat >&2 <<USAGE
-usage: $0 ROLE INDEX FOLDER KAFKA_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
+usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
 
-  ROLE     kafka, ceph, gateway (with a coordinator) or worker
+  ROLE     log, ceph, gateway (with a coordinator) or worker
   INDEX    this machine's place in its role's list, from 0
   FOLDER   for this machine's data
-  *_HOSTS  names, separated by commas: 3 for Kafka, and 3 or more for Ceph
+  *_HOSTS  names, separated by commas: 3 for the log, and 3 or more for Ceph
 
   LARKSPUR      the program [target/release/larkspur]
-  LOGS          the folder for logs [FOLDER/logs]
-  PREFIX        a new one gives an empty cluster on the same Kafka and Ceph [sales]
+  LOG_KIND      kafka, or embedded for three replicas of our own log; the same on every machine [kafka]
+  LOGS          the folder for the processes' output [FOLDER/logs]
+  PREFIX        a new one gives an empty cluster in the same folders [sales]
   WORKERS_EACH  workers on each worker machine [8]
   MEMORY_MIB    each worker's memory limit [its share of the machine]
   KAFKA_FLAGS   such as --no-watchdog
@@ -23,12 +24,12 @@ USAGE
     exit 2
 fi
 role=$1 index=$2 folder=$3
-IFS=, read -ra kafka <<<"$4"
+IFS=, read -ra log_hosts <<<"$4"
 IFS=, read -ra ceph <<<"$5"
 IFS=, read -ra gateways <<<"$6"
 IFS=, read -ra workers <<<"$7"
 larkspur=${LARKSPUR:-target/release/larkspur} logs=${LOGS:-$folder/logs}
-prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8}
+prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8} kind=${LOG_KIND:-kafka}
 
 # The test store's fixed keys.
 export EPOCHWRIGHT_INSECURE=1 AWS_ACCESS_KEY_ID=epochwright AWS_SECRET_ACCESS_KEY=not-a-secret
@@ -49,12 +50,27 @@ ip() {
     for host; do getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }'; done
 }
 
-brokers=$(list %s:9092 "${kafka[@]}")
-log=kafka://$brokers/$prefix
+# The ports differ, so that both kinds can take turns on the same machines.
+case $kind in
+kafka)
+    replicas=$(list %s:9092 "${log_hosts[@]}")
+    log=kafka://$replicas/$prefix
+    log_server=(kafka --dir "$folder/kafka" --node-id "$index" --peers "$replicas" ${KAFKA_FLAGS:-})
+    ;;
+embedded)
+    replicas=$(list %s:9192 "${log_hosts[@]}")
+    log=embedded://$replicas
+    log_server=(log --dir "$folder/log-$prefix" --listen 0.0.0.0:9192 --replica "$index" --replicas "$replicas")
+    ;;
+*)
+    echo "unknown LOG_KIND: $kind" >&2
+    exit 2
+    ;;
+esac
 
 case $role in
-kafka)
-    start kafka kafka --dir "$folder/kafka" --node-id "$index" --peers "$brokers" ${KAFKA_FLAGS:-}
+log)
+    start "$kind" "${log_server[@]}"
     ;;
 ceph)
     me=$(ip "${ceph[index]}")
