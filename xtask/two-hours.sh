@@ -7,7 +7,7 @@ if [ $# -ne 5 ]; then
     cat >&2 <<USAGE
 usage: $0 ROLE INDEX FOLDER START HOSTS
 
-  ROLE    kafka, ceph, gateway, worker or load
+  ROLE    log, ceph, gateway, worker or load
   INDEX   this machine's place in its role's list, from 0
   FOLDER  as given to many-machines.sh
   START   the Unix time at which the load begins, at least 20 s from now
@@ -37,7 +37,7 @@ every() {
     done
 }
 log_size() {
-    echo "kafka$index log_bytes=$(du -s --block-size=1 "$folder/kafka" 2>/dev/null | cut -f1)"
+    echo "log$index log_bytes=$(du -sc --block-size=1 "$folder"/{kafka,log-*} 2>/dev/null | tail -1 | cut -f1)"
 }
 store_size() {
     local after= page bytes=0 objects=0
@@ -87,7 +87,7 @@ load() {
 }
 
 case $role in
-kafka) every 10 log_size ;;
+log) every 10 log_size ;;
 ceph) ((index > 0)) || every 30 store_size ;;
 gateway) ;;
 worker) kills & every 1 worker_gauges ;;
