@@ -390,3 +390,69 @@ oversized epochs of a backlog, which cost as much in a run without profiles. We 
 two causes, and did not repeat the run once the second was fixed.
 
 ![Latency with 301 GB of state](../docs/benchmarks/charts/many-machines/large-state.svg)
+
+## Many machines, before standbys and the replicated log
+
+The commit is 2560c7d, with 96 workers on 12 VMs, Kafka, and eight VMs of Ceph. A round trip took at least 2 ms, and the hosts took between 0.03 and 1.6 cores away from single VMs of workers.
+
+### Without faults
+
+| 250,000 calls a second, for five minutes | measured | target |
+|---|--:|--:|
+| p50 | 47 ms | |
+| p99 | **120 ms** | 100 ms |
+| p99 of the worst second | 184 ms | 250 ms |
+| epochs with at most four steps | 100% | 95% |
+| refused calls | 0 | 0 |
+
+A step took 5 ms on average, and 20 ms at p99. On other hosts, two such runs of an earlier commit had a p99 of 148 and 275 ms. On quieter hosts, two runs of 25 s at
+commit 5e8d8a1 had 45 and 58 ms.
+
+The target for wrong evictions is at most one in 20 minutes. There were none, but we observed only nine minutes of this load. The later runs with
+large state [did have some](../docs/benchmarks/large-state.md#96-workers).
+
+`all-buy` with one promoter held 1,000,000 calls a second for 10 s, and nothing was refused. But its p99 was **523 ms**, where the target is 250 ms.
+Each of its three steps took about 20 ms.
+
+### A minute in which a machine fails
+
+Each row is one run of 60 s at 250,000 calls a second, and the machine came back after 3 s, except in the first. A frozen machine's workers were stopped with a signal. The machine that lost power had the first worker.
+*Before* is commit fe60618, and *with mirrors* adds [the change](mirrors.md) that keeps recent snapshots in other workers' memory. The last column is the most that a host took from one VM of workers.
+
+| a machine | build | p50, ms | p99 (target 100) | worst second (target 250) | longest gap | cores taken |
+|---|---|--:|--:|--:|--:|--:|
+| is frozen | before | 51 | 93 | **322** | 265 | 1.0 |
+| | before | 45 | 80 | **457** | 392 | 1.4 |
+| | with mirrors | 39 | 74 | **389** | 322 | 0.5 |
+| loses power | before | 54 | **266** | **741** | 490 | 0.2 |
+| | with mirrors† | 49 | **163** | **627** | 419 | 0.8 |
+| loses power, beside starved VMs | before | 89 | **300** | **676** | 572 | 4.9 |
+| | with mirrors | 277 | **2,286** | **3,834** | 2,199 | 4.4 |
+
+The first row had the new build with mirrors switched off. † This run lacked the shorter timeout for lost packets, and one step of its recovery took 226 ms.
+
+Only the last run refused calls, 226,000 of them. Its starved VM stayed in the cluster, while the run above it evicted one of its two. In the fourth row, the longest gap was a stall with no fault. So these runs say more about the hosts than about the builds.
+
+With mirrors and a failure every 16 s, the longest time without a commit in six failures was 0.28 s. With one every 10 s the store fell behind after the third, and pauses grew to **1.6 s**.
+
+### A machine of workers fails
+
+These runs were made before mirrors. We made three runs of 96 s at 250,000 calls a second. Each grew from 64 workers to 96, and then had the four faults below, 20 s apart. A fault was undone after 3 s, or
+after 8 s for the delay. Each cell has one figure for each run. A star means that the machine held the first worker, which writes the cuts.
+
+The *pause* is the time from the last epoch before the eviction to the first cut after it. The p99 counts as *normal* once it stays under 200 ms, or under 243 ms in the first run, whose hosts were the busiest.
+
+| a machine | pause, s (target 0.4) | p99 of the worst 50 ms, s | normal after, s (target 3) | refused calls |
+|---|---|---|---|---|
+| is frozen | **0.67**\*, **0.50**, 0.32 | 0.84, 0.65, 0.40 | 0.9, 0.6, 0.3 | 0, **1,011**, 0 |
+| is cut off | **0.69**, **0.58**\*, **0.53** | 0.85, 0.68, 0.67 | 0.8, 0.6, 0.6 | 0 |
+| loses power | **0.80**\*, **0.55**, **0.45**\* | 1.00, 0.65, 0.56 | 0.9, 0.5, 0.5 | 0 |
+| gets 50 ms of delay | evicted after 1.2, 1.2\*, 1.1 (target 2) | 1.10, 0.70, 0.75 | 2.0, 1.6, 1.6 | 0 |
+
+The pause missed its target in eight trials of nine. Detecting the fault and logging the new view took 0.12 to 0.29 s. [Loading the lost partitions](shared-reads.md) took 0.13 to 0.55 s,
+and the first epoch with its cut took 0.06 to 0.19 s. The first run also refused four calls at other times.
+
+Growing from 64 workers to 96 refused nothing. The slowest calls meanwhile took 179, 219 and **317 ms**. The target is a p99 of 250 ms in every second, which the third run probably missed.
+
+Returning workers became members 1.6 to 1.8 s after the last of them had loaded its partitions. But they wait for each other, and loading took from 1 s to over 16 s on this small store.
+So in the first run one worker waited for **23 s** after it had loaded, where the target is 5 s.

@@ -29,11 +29,11 @@ Our rule is three runs of 60 s with the worst reported, and each table says wher
 | a pause of 250 ms when a worker freezes | 238, 240 and **251 ms** | [finding it, and loading its partitions](#a-worker-that-freezes-or-is-slow) |
 | compaction adds at most 10% to p99 | [**30%**](earlier-figures-at-scale.md#what-snapshots-do-to-latency), at an older commit | the one disk |
 | a worker takes 1.5 times its live state | [**1.57 times, and 300 MB**](earlier-figures-at-scale.md#memory), at an older commit | buffers and the allocator |
-| the sale on 96 workers for five minutes, and in 0.6 of cb628a7's time | [**120 ms**, and at an older commit **0.7 to 0.9**](../docs/benchmarks/many-machines.md#without-faults) | four steps that each wait for the slowest machine, and the log |
+| the sale on 96 workers for five minutes, and in 0.6 of cb628a7's time | [**120 ms**, and at an older commit **0.7 to 0.9**](earlier-figures-at-scale.md#without-faults) | four steps that each wait for the slowest machine, and the log |
 | with 301 GB, a lost machine costs 3 s, and p99 is normal in 10 s | [**3.2 s and 20 s**](earlier-figures-at-scale.md#large-state), at an older commit | fetching 19 GB beside the steps, or oversized epochs, since fixed |
-| a pause of 400 ms when a machine of the 96 workers fails | [**320 to 800 ms**](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails) | finding it, and the store's answers to a few hundred requests |
-| no second over 250 ms while growing to 96 workers | [179, 219 and **317 ms**](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails), in the worst 50 ms | the redo, and new processes' first epoch |
-| a worker that has loaded is a member within 5 s | [under 2 s after the last of its group, but once **23 s**](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails) | the others' loads, on a store short of requests |
+| a pause of 400 ms when a machine of the 96 workers fails | [**320 to 800 ms**](earlier-figures-at-scale.md#a-machine-of-workers-fails) | finding it, and the store's answers to a few hundred requests |
+| no second over 250 ms while growing to 96 workers | [179, 219 and **317 ms**](earlier-figures-at-scale.md#a-machine-of-workers-fails), in the worst 50 ms | the redo, and new processes' first epoch |
+| a worker that has loaded is a member within 5 s | [under 2 s after the last of its group, but once **23 s**](earlier-figures-at-scale.md#a-machine-of-workers-fails) | the others' loads, on a store short of requests |
 | p99 normal within 3 s when a Kafka machine's disk is slow | [**4 to 13 s**, with refusals](../docs/benchmarks/many-machines.md#a-kafka-node-fails) | moving its partitions, and its controller, to the others |
 | no pause when a store replica freezes | [**200 ms**](../docs/benchmarks/failures.md) in one trial of three, at an older commit | not profiled |
 

@@ -57,7 +57,7 @@ A VM that stalls now causes needless retransmissions. The worst run that we made
 
 ## What is left
 
-[The minute's p99](../docs/benchmarks/many-machines.md#a-minute-in-which-a-machine-fails) follows the hosts' noise more than the pause. Noise also lengthens detection, which is now the largest part of the pause. The worst second misses 250 ms in every run.
+[The minute's p99](earlier-figures-at-scale.md#a-minute-in-which-a-machine-fails) follows the hosts' noise more than the pause. Noise also lengthens detection, which is now the largest part of the pause. The worst second misses 250 ms in every run.
 
 - **Failures in quick succession still overload this small store.** With one every 16 s, six failures and five returns had at most 0.28 s without a commit, and a p99 of 171 ms over 90 s. With one every 10 s, the first three were as quick.
   Then checkpoints were late, mirrors fell behind, returns waited for up to 48 s, and loads took 0.2 to 1.4 s. The p99 of that run was 839 ms. We suspect compaction, which rewrites every moved partition after each view. Mirrors must read those segments too.

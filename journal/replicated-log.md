@@ -79,4 +79,4 @@ We kept four threads because the leader already takes 1.4 cores. Gathering input
 So we left the copies. Not tried: overwriting old segments, which would spare the file system's own journal on each sync, and confirming a segment's header less often.
 
 With the slower syncs, a cut takes 17 ms, since it waits for the append of the outputs, and each append first waits for the sync under way.
-Nothing here was measured on separate machines.
+[A later entry](separate-machines.md) has the runs on separate machines.

@@ -73,7 +73,7 @@ before, and the redo covers the rest. From the view until all workers ran took 9
 - Under an overload of 400,000 calls a second, the watchdog once fenced a Kafka node that had no fault.
 - A new worker that read a shard had not learned an epoch's size, and refused 624 calls while the cluster grew (fixed in 2560c7d).
 
-[The final figures](../docs/benchmarks/many-machines.md#a-machine-of-workers-fails) miss the 400 ms in eight trials of nine. Without any load, the
+[The final figures](earlier-figures-at-scale.md#a-machine-of-workers-fails) miss the 400 ms in eight trials of nine. Without any load, the
 worst would be about 0.45 s. So standbys are the next thing to build, and on noisy hosts they would only just do. We later built [mirrors](mirrors.md) instead, which preloads use too.
 
 ## In the simulator
