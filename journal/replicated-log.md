@@ -80,3 +80,9 @@ So we left the copies. Not tried: overwriting old segments, which would spare th
 
 With the slower syncs, a cut takes 17 ms, since it waits for the append of the outputs, and each append first waits for the sync under way.
 [A later entry](separate-machines.md) has the runs on separate machines.
+
+## A review of the staged write cache
+
+A test lost records while `bad_machine.c` also held back writes to the witness, and it was changed to let those through. An independent check read that change, and found that the test had been wrong.
+The witness is never synced, so a kill left its first note in place, which then vouched for an old disk. Real memory cannot do that: a killed process leaves its last note, and a power cut leaves none.
+The tests' power cut removes the note, and writes to the replica's folder are held back as before.

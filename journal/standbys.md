@@ -74,3 +74,21 @@ A new version's workers now follow the old version's outputs. They check each ch
 
 - A promoted standby has no large values in memory, so calls that read them wait for the store.
 - The coordinators know whether a worker keeps its standbys, but not which ones are ready. A view that moves a standby drops the old one before the new one is loaded.
+
+## An independent check
+
+It read the replicas, the feed, the recovery and the rewind, and ran 915 new seeds of `--standbys` at ef722899, in four ranges that begin at 7,700,000 and every 30,000 after that. It found no lost data and no wrong answer.
+The seeds had 4,003 swaps, 831 owners lost with their standby, 889 lost while their standbys were behind, and 821 heirs lost before they had standbys.
+
+| suspicion | why the code holds, by reading |
+|---|---|
+| A patch is applied twice, since it comes from the feed, the cut and the log. | A replica keeps one part for each epoch and view, and takes none at or below its reach. |
+| A patch is skipped, since a feed drops what has expired. | The reach stops at a cut whose logged output is missing. A promotion then reads the log. |
+| An epoch is applied that was never accepted. | Only the part with the accepted cut's view is applied, and only that view's owner can feed it. |
+| The first checkpoint after a swap lacks the changes of one that was never announced. | Both a rewind and a promotion join those changes to the next checkpoint. |
+| A trim takes outputs that a standby needs. | A standby that cannot reach the checkpoint is loaded again instead of promoted. |
+
+It started no real cluster. So it did not try memory near the limit or without one, feeds that break while steps work, or a purge, a backup, an upgrade or damage to the store during a swap, beyond what those seeds do.
+
+It also read the changed fault tests. `--full-stops`, `lost_output` and Larkspur's tests of scaling are as strict as before.
+`damaged_writes` still shows both workers refusing the damage, with the same answers. It did not compare the other transcripts, or run the planted bugs.
