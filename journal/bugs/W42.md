@@ -20,6 +20,8 @@ A library's own `sum` and `pow` wrapped. With `opt-level` 1 or `"s"`, so did `su
 With the checks on for the whole profile, none of twelve expressions wrapped. So that is now the only rule, and the macro no longer reads Cargo.toml.
 
 **Limits.** `as` still drops bits. Someone who turns the checks off for one helper crate by name is not noticed, nor is someone who turns them on for `epochwright` by name or with `"*"`.
-This repository turns the checks on package by package, so its benchmarks do not show what they cost in the runtime's own code. That has not been measured.
+The checks cost the engine [about 3%](../instructions.md).
+
+**The price.** Every project from the earlier template is refused until it has the new line. We weighed accepting the old line again. No probe can show that it is safe, since the compiler chooses which copies to reuse.
 
 **Test.** `the_application_and_its_libraries_must_be_checked`.
