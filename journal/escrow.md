@@ -55,6 +55,18 @@ replay on three workers. The simulator does it from seed 2^33 on.
 Of 15 planted bugs the first random applications found ten. Three more needed calls that go straight to the serial lane, and rows with more bytes. The two about an owner's own additions are found only by
 the transcript. We gave four of the bugs to 32 seeds of the simulator, which found three, and missed the epoch that ends without a pass.
 
+## An independent check
+
+A short independent check read the escrow and the four changes to messages, and found no wrong answer. It looked at the shares at a type's bounds, at aborted and failed transactions in a sum,
+at readers on the owner and elsewhere, at the digest, and at replays, which make no grants. It added no test.
+
+It then ran `all-buy` at 6,000 calls and 200 reads a second beside `mixed` at 300, for 20 s on three worker processes with `--step-delay 20ms`, and killed one worker halfway. Both checks passed,
+with all 120,000 purchases committed. An epoch had about 700 purchases, which is enough for a grant, but no metric shows grants, so the run does not prove that there were any. The two workloads have
+separate promoters, so no refund or payout met the hot one. `max_epochs_to_finish` was 4, with no run without the escrow to compare.
+
+By reading, a broken grant also defers transactions that were deferred before and never touch the entity. That can add an epoch to `max_epochs_to_finish`. Not tried under a grant: an upgrade,
+timers, events, and the replay of a crashed cluster of cd38d0cb.
+
 ## What is left
 
 - Any visit that is not an addition ends the escrow for 16 epochs: a refund, a payout, a call that reads, and a traced call. A promoter with one of those in most epochs stays with groups.
