@@ -452,3 +452,27 @@ These ran side by side on one machine with 32 cores, at load averages of 30 to 2
 One of the broken scripts showed that the fix for [B20](bugs/B20.md) had brought back B6, so that fix was undone.
 In the other, all brokers had crashed and one had lost its last records. No deposit was missing and no reply had changed, but 539 of 2,060 repeated IDs had no answer when the script's 40 s were over. The load average was about 130.
 The nodes' logs were not kept, and **we do not know the cause**. At 2b09c587 all three scripts held in one more run, as did those of B3 to B5.
+
+## After recorded outputs, the replicated log and standbys
+
+These ran on one machine with 32 cores, beside the full tests.
+
+| check | commit | result |
+|---|---|---|
+| 14 scenarios on the lone embedded log, seed 4302 | f63a734c | All held. The longest pause was 8.4 s. |
+| `replicas` and `store-outage` on Kafka and Ceph, seed 4301 | e5e4e88b | No wrong answer, but **pauses of 32, 50 and 57 s**, at load averages of 250 to 530. In the longest, the workers waited 41 s for Kafka to start. We did not trace the others. |
+| The same, at a load average near 50 | f63a734c | Both held, with pauses of up to 14.2 s. |
+| The other six, on the replicated embedded log and Ceph, seed 4302 | f63a734c | Five held. In `store-replay`, **two workers used 517 and 557 MiB under a limit of 512**, while they read a long outage's outputs from the log. |
+| 138 scripts of known bugs | e5e4e88b | None broke. One could not stage its fault on the overloaded machine, and one needed the launcher named. W40's needs [overflow checks for the whole profile](bugs/W42.md). All three then held. |
+
+### What it all costs on one machine
+
+The sale ran at 250,000 calls a second for 10 s, with 12 workers on the lone embedded log, on a quiet machine. The builds took turns. Every check passed, and nothing was refused.
+
+| | cd38d0cb | 32ab2f73 |
+|---|---|---|
+| p50, ms | 8.4, 8.1, 8.1 | 13.7, 14.1, 13.9 |
+| p99, ms | 22.6, 17.5, 18.3 | 23.9, 23.2, 23.0 |
+| the workers' CPU time for a call, µs | 42.7, 42.8, 42.3 | 46.5, 46.7, 46.9 |
+
+So a healthy cluster is slower than it was. The [append of outputs](recorded-outputs.md) adds about 5 ms. [Standbys](standbys.md) and overflow checks take more CPU time than [cheaper calls](call-boundary.md) save.
