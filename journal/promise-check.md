@@ -465,6 +465,9 @@ These ran on one machine with 32 cores, beside the full tests.
 | The other six, on the replicated embedded log and Ceph, seed 4302 | f63a734c | Five held. In `store-replay`, **two workers used 517 and 557 MiB under a limit of 512**, while they read a long outage's outputs from the log. |
 | 138 scripts of known bugs | e5e4e88b | None broke. One could not stage its fault on the overloaded machine, and one needed the launcher named. W40's needs [overflow checks for the whole profile](bugs/W42.md). All three then held. |
 
+A round of that recovery took 16 of the log's largest records, however few workers shared them, and each is copied several times on its way. A round now takes one for each worker, up to 16.
+The same seed then held in one run. No worker reported being short of memory, and the outputs were applied in 1.1 s instead of 1.5.
+
 ### What it all costs on one machine
 
 The sale ran at 250,000 calls a second for 10 s, with 12 workers on the lone embedded log, on a quiet machine. The builds took turns. Every check passed, and nothing was refused.

@@ -15,7 +15,8 @@ pub(crate) struct Outputs {
     /// For how many epochs a worker repeats its reports. They may contain outputs, so repeating all would
     /// flood worker 0 whenever the log is slow.
     pub(crate) repeated_reports: u64,
-    /// A recovery holds about this many of the log's largest records of outputs at a time.
+    /// A recovery holds about one of the log's largest records of outputs for each member at a time, since
+    /// each is copied several times on its way. It holds at most this many, since few members read them.
     pub(crate) records_in_a_round: usize,
 }
 

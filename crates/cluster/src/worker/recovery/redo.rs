@@ -113,7 +113,8 @@ impl Redo {
             if !replicas.has_applied(self.filled) {
                 return Ok(false);
             }
-            let (epochs, outputs) = next_round(cx, gaps, self.filled + 1..=target);
+            let members = membership.view.members.len();
+            let (epochs, outputs) = next_round(cx, members, gaps, self.filled + 1..=target);
             if outputs.is_empty() {
                 self.finish_round(replicas, epochs);
             } else {
@@ -197,10 +198,12 @@ fn sum_of_hashes(batches: &[Bytes]) -> u64 {
 /// The first round of `epochs`, and the outputs that it needs. They are the same on every member.
 fn next_round(
     cx: &Context,
+    members: usize,
     gaps: &Gaps,
     epochs: RangeInclusive<Epoch>,
 ) -> (RangeInclusive<Epoch>, Vec<LoggedOutput>) {
-    let room = cx.settings.shard_record_bytes.saturating_mul(TUNING.outputs.records_in_a_round);
+    let records = members.min(TUNING.outputs.records_in_a_round);
+    let room = cx.settings.shard_record_bytes.saturating_mul(records);
     let (mut outputs, mut bytes) = (Vec::new(), 0);
     for cut in cx.history.cuts(epochs.clone()) {
         for (places, seal) in cut.logged_outputs() {
