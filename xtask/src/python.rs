@@ -7,6 +7,8 @@ use anyhow::Context;
 
 use crate::run;
 
+const SHOP: &str = "examples/shop";
+
 /// Returns the virtual environment.
 pub(crate) fn install() -> anyhow::Result<PathBuf> {
     let venv = std::path::absolute(".venv")?;
@@ -16,22 +18,32 @@ pub(crate) fn install() -> anyhow::Result<PathBuf> {
     }
     // Use the same profile as the Rust tests, so that most of their build is reused.
     let profile = "build-args=--profile=dev --locked";
-    run_from(&venv, &["pip", "install", "--quiet", ".[dev]", "--config-settings", profile])?;
+    run_from(
+        &venv,
+        "python",
+        &["pip", "install", "--quiet", ".[dev]", "--config-settings", profile],
+    )?;
     Ok(venv)
 }
 
-fn run_from(venv: &Path, line: &[&str]) -> anyhow::Result<()> {
-    run(Command::new(venv.join("bin").join(line[0])).args(&line[1..]).current_dir("python"))
+fn run_from(venv: &Path, folder: &str, line: &[&str]) -> anyhow::Result<()> {
+    run(Command::new(venv.join("bin").join(line[0])).args(&line[1..]).current_dir(folder))
 }
 
 pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
     let venv = install()?;
-    let tool = |line: &[&str]| run_from(&venv, line);
-    tool(&["ruff", "format", "--check"])?;
-    tool(&["ruff", "check"])?;
-    tool(&["mypy"])?;
-    // Builds `larkspur` and `epochwright-infra` exactly as the Rust tests do, so only once.
-    crate::cargo("test --workspace --locked --no-run --test cluster --test ceph")?;
+    let tool = |line: &[&str]| run_from(&venv, "python", line);
+    for folder in ["python", SHOP] {
+        run_from(&venv, folder, &["ruff", "format", "--check"])?;
+        run_from(&venv, folder, &["ruff", "check"])?;
+        run_from(&venv, folder, &["mypy"])?;
+    }
+    // Builds `larkspur`, `epochwright-infra` and `epochwright-load` exactly as the Rust tests do,
+    // so only once.
+    crate::cargo(
+        "test --workspace --locked --no-run --test cluster --test ceph --test load_command",
+    )?;
+    run_from(&venv, SHOP, &["pytest"])?;
     if quick {
         return tool(&["pytest", "-m", "not slow"]);
     }

@@ -96,7 +96,12 @@ mod tests {
             due: Duration::ZERO,
             sent: Duration::from_secs(sent),
             answered: Duration::from_secs(answered),
-            answer: Answer::Final { position: [1, position].into(), hash: 0, abort: None },
+            answer: Answer::Final {
+                position: [1, position].into(),
+                hash: 0,
+                abort: None,
+                result: None,
+            },
             duplicate_differs: false,
         });
         let mut found = Violations::default();

@@ -7,6 +7,7 @@
 pub mod chart;
 mod check;
 mod faults;
+mod history;
 mod report;
 mod send;
 mod template;
@@ -20,6 +21,7 @@ use anyhow::{Context, ensure};
 use epochwright_local::{GatewayArgs, Interrupt};
 
 use crate::faults::{Faults, Target};
+use crate::history::HistoryFile;
 pub use crate::report::Report;
 use crate::send::Sender;
 use crate::template::Calls;
@@ -60,6 +62,9 @@ pub struct Load {
     /// Draw the latency of each second, and the faults, into this SVG file
     #[arg(long, value_name = "FILE")]
     chart: Option<PathBuf>,
+    /// Write each call with its position and its result or abort code into this file, as NDJSON
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
     /// Print the report as one line of JSON
     #[arg(long)]
     pub json: bool,
@@ -82,14 +87,17 @@ impl Load {
         let faults = self.cluster.dir.as_deref().map(|dir| Faults::new(dir, &self.faults, seed));
         let faults = faults.transpose()?;
 
+        let mut history_file = self.history.as_deref().map(HistoryFile::create).transpose()?;
+
         let runtime = tokio::runtime::Runtime::new()?;
         let sender = Sender::new(
             runtime.block_on(async { self.cluster.client(self.timeout) })?,
             calls,
             &run,
+            history_file.is_some(),
         );
         if let Some(setup) = &setup {
-            runtime.block_on(sender.set_up(setup))?;
+            runtime.block_on(sender.set_up(setup, history_file.as_mut()))?;
         }
 
         // Until the faults have ended, Ctrl-C must not leave a node frozen.
@@ -105,6 +113,9 @@ impl Load {
             anyhow::Ok((history?, faults.transpose()?.unwrap_or_default()))
         })?;
 
+        if let Some(file) = history_file {
+            sender.write(&history, file).context("cannot write the history")?;
+        }
         let mut violations = runtime.block_on(sender.repeat(&history, &interrupt))?;
         check::history(&history, |index| sender.id(index), &mut violations);
         let report = Report::new(seed, &sender.names(), &history, faults, violations);

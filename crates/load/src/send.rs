@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use tokio::task::JoinSet;
 
 use crate::check::{Violation, Violations};
+use crate::history::HistoryFile;
 use crate::template::{Calls, Line};
 use crate::tuning::TUNING;
 
@@ -39,13 +40,15 @@ pub(crate) enum Answer {
         position: SmallVec<[i64; 2]>,
         hash: u64,
         abort: Option<Box<str>>,
+        /// Kept only for a history file.
+        result: Option<Box<str>>,
     },
     Rejected(Box<str>),
     Unanswered(Box<str>),
 }
 
-impl From<Result<Reply, Error>> for Answer {
-    fn from(reply: Result<Reply, Error>) -> Self {
+impl Answer {
+    fn new(reply: Result<Reply, Error>, keeps_result: bool) -> Self {
         let Reply { outcome, result, error, position, .. } = match reply {
             Ok(reply) => reply,
             Err(error) => return Self::Unanswered(error.to_string().into()),
@@ -54,11 +57,13 @@ impl From<Result<Reply, Error>> for Answer {
         if !matches!(outcome, Outcome::Committed | Outcome::Aborted) {
             return Self::Rejected(problem.to_string().into());
         }
-        let body = result.map_or_else(|| problem.to_string(), |result| result.get().into());
+        let is_kept = keeps_result && result.is_some();
+        let body: Box<str> = result.map_or_else(|| problem.to_string().into(), Into::into);
         Self::Final {
             position: position.unwrap_or_default().into_iter().collect(),
             hash: xxhash_rust::xxh3::xxh3_64(body.as_bytes()),
             abort: (outcome == Outcome::Aborted).then(|| problem.code.into()),
+            result: is_kept.then_some(body),
         }
     }
 }
@@ -67,11 +72,12 @@ pub(crate) struct Sender {
     client: Client,
     calls: Calls,
     run: String,
+    keeps_results: bool,
 }
 
 impl Sender {
-    pub(crate) fn new(client: Client, calls: Calls, run: &str) -> Self {
-        Self { client, calls, run: run.into() }
+    pub(crate) fn new(client: Client, calls: Calls, run: &str, keeps_results: bool) -> Self {
+        Self { client, calls, run: run.into(), keeps_results }
     }
 
     pub(crate) fn names(&self) -> Vec<String> {
@@ -83,17 +89,33 @@ impl Sender {
     }
 
     /// Sends one line's calls concurrently, and the next line's when those have all committed.
-    pub(crate) async fn set_up(&self, setup: &Calls) -> anyhow::Result<()> {
-        let send = async |line: Line| {
-            let sent =
-                self.client.send(call(&self.client, &line)?).await.and_then(Reply::into_result);
+    pub(crate) async fn set_up(
+        &self,
+        setup: &Calls,
+        mut file: Option<&mut HistoryFile>,
+    ) -> anyhow::Result<()> {
+        let send = async |line: anyhow::Result<Line>| {
+            let line = line?;
+            let reply = self.client.send(call(&self.client, &line)?).await;
             let failed = || format!("the setup failed at {}/{}", line.entity, line.key);
-            sent.map(|_: Box<RawValue>| ()).with_context(failed)
+            let reply = reply.with_context(failed)?;
+            reply.clone().into_result::<Box<RawValue>>().with_context(failed)?;
+            anyhow::Ok((line, Answer::new(Ok(reply), true)))
         };
         for stage in setup.stages() {
-            stream::iter(stage).try_for_each_concurrent(TUNING.untimed_calls, send).await?;
+            let mut sent = stream::iter(stage).map(&send).buffer_unordered(TUNING.untimed_calls);
+            while let Some((line, answer)) = sent.try_next().await? {
+                file.as_mut().map(|file| file.add(&line, &answer)).transpose()?;
+            }
         }
         Ok(())
+    }
+
+    pub(crate) fn write(&self, history: &[Record], mut file: HistoryFile) -> anyhow::Result<()> {
+        for record in history {
+            file.add(&self.calls.draw(record.index)?.0, &record.answer)?;
+        }
+        Ok(file.finish()?)
     }
 
     /// Returns when every call has been answered. `is_sending` is dropped when the last one is sent.
@@ -113,12 +135,13 @@ impl Sender {
             }
             check(interrupt)?;
             let (line, name) = self.calls.draw(index)?;
-            let (client, is_read) = (self.client.clone(), line.read);
+            let (client, is_read, keeps) = (self.client.clone(), line.read, self.keeps_results);
             let call = call(&self.client, &line)?.with_id(self.id(index));
             let duplicate =
                 (!is_read && index % TUNING.duplicate_one_in == 0).then(|| call.clone());
             running.spawn(async move {
-                let send = async |call| (Answer::from(client.send(call).await), start.elapsed());
+                let send =
+                    async |call| (Answer::new(client.send(call).await, keeps), start.elapsed());
                 let sent = start.elapsed();
                 let ((answer, answered), second) =
                     tokio::join!(send(call), async { Some(send(duplicate?).await.0) });
@@ -147,7 +170,7 @@ impl Sender {
         let repeats = history.iter().filter(is_final).map(async |record| {
             let call = call(&self.client, &self.calls.draw(record.index)?.0)?
                 .with_id(self.id(record.index));
-            anyhow::Ok((record, Answer::from(self.client.send(call).await)))
+            anyhow::Ok((record, Answer::new(self.client.send(call).await, self.keeps_results)))
         });
         let mut answers = stream::iter(repeats).buffer_unordered(TUNING.untimed_calls);
         let mut violations = Violations::default();

@@ -11,26 +11,29 @@ use rand::distr::{Alphanumeric, Distribution};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 /// One line, with its placeholders filled in.
-#[derive(Deserialize)]
+#[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Line {
     pub(crate) entity: String,
     pub(crate) key: String,
     pub(crate) function: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) args: Option<Box<RawValue>>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) read: bool,
     /// How often the line is drawn, relative to the others.
+    #[serde(skip_serializing)]
     weight: Option<f64>,
     /// How often the line is sent in a setup.
+    #[serde(skip_serializing)]
     count: Option<u64>,
     /// Ignored, because the check needs IDs that were never sent before.
-    #[serde(default, rename = "id")]
+    #[serde(default, rename = "id", skip_serializing)]
     _id: IgnoredAny,
 }
 

@@ -1,0 +1,181 @@
+"""A ticket shop, written as the guides suggest. It is never changed to suit the runtime."""
+
+from datetime import timedelta
+from typing import Annotated, Literal
+
+from epochwright import Abort, Entity, SortedMap, Value, internal, read_only
+from msgspec import Meta
+
+Cents = Annotated[int, Meta(ge=0)]
+Number = Annotated[int, Meta(ge=1)]
+Seats = Annotated[tuple[Number, ...], Meta(min_length=1, max_length=20)]
+Status = Literal["unknown", "held", "confirmed", "expired"]
+
+HOLD = timedelta(minutes=10)
+PAGE = 1000
+
+
+class Terms(Value):
+    price: Cents
+    #: The most tickets that one fan may have.
+    limit: Number
+    sections: Number
+    seats_per_section: Number
+
+
+class Receipt(Value):
+    order: str
+    fan: str
+    show: str
+    section: int
+    seats: tuple[int, ...]
+    total: Cents
+
+
+class Sales(Value):
+    tickets: int
+    revenue: Cents
+
+
+class Show(Entity):
+    on_sale: bool = False
+    price: Cents = 0
+    limit: Number = 1
+    sections: Number = 1
+    seats_per_section: Number = 1
+    tickets: int = 0
+    revenue: Cents = 0
+    #: Each confirmed order, with its total.
+    orders: SortedMap[str, Cents]
+
+    def open(
+        self, price: Cents, limit: Number, sections: Number, seats_per_section: Number
+    ) -> None:
+        if self.on_sale:
+            raise Abort("exists", "this show is on sale already")
+        self.on_sale = True
+        self.price = price
+        self.limit = limit
+        self.sections = sections
+        self.seats_per_section = seats_per_section
+
+    def set_price(self, price: Cents) -> None:
+        self.price = price
+
+    @read_only
+    def terms(self) -> Terms:
+        if not self.on_sale:
+            raise Abort("not_on_sale", "this show is not on sale")
+        return Terms(self.price, self.limit, self.sections, self.seats_per_section)
+
+    @internal
+    def record_sale(self, order: str, tickets: int, total: Cents) -> None:
+        self.tickets += tickets
+        self.revenue += total
+        self.orders[order] = total
+        self.emit("sales", {"order": order, "total": total})
+
+    @read_only
+    def sales(self) -> Sales:
+        return Sales(self.tickets, self.revenue)
+
+    @read_only
+    def list_orders(self, after: str = "") -> list[tuple[str, Cents]]:
+        return self.orders.all().after(after).ascending(PAGE)
+
+
+class Section(Entity):
+    """Its key is the show's key and its own number, as in `hamlet/3`."""
+
+    #: Each seat that is held or sold, with its order.
+    taken: SortedMap[int, str]
+
+    @internal
+    def take(self, order: str, seats: tuple[int, ...]) -> None:
+        for seat in seats:
+            if seat in self.taken:
+                raise Abort("seat_taken", f"seat {seat} is taken")
+            self.taken[seat] = order
+        self.emit("seats", {"taken": seats})
+
+    @internal
+    def release(self, seats: tuple[int, ...]) -> None:
+        for seat in seats:
+            del self.taken[seat]
+        self.emit("seats", {"released": seats})
+
+    @read_only
+    def list_taken(self, after: int = 0) -> list[tuple[int, str]]:
+        return self.taken.all().after(after).ascending(PAGE)
+
+
+class Order(Entity):
+    status: Status = "unknown"
+    receipt: Receipt | None = None
+
+    @internal
+    def hold(self, receipt: Receipt) -> None:
+        Section(f"{receipt.show}/{receipt.section}").take(self.key, receipt.seats)
+        self.status = "held"
+        self.receipt = receipt
+        self.after(HOLD, name="expire").expire()
+        self.emit("holds", receipt)
+
+    def confirm(self) -> None:
+        receipt = self._held()
+        self.status = "confirmed"
+        self.cancel("expire")
+        Show(receipt.show).record_sale(self.key, len(receipt.seats), receipt.total)
+        self.emit("orders", receipt)
+
+    @internal
+    def expire(self) -> None:
+        receipt = self._held()
+        self.status = "expired"
+        Section(f"{receipt.show}/{receipt.section}").release(receipt.seats)
+        Fan(receipt.fan).give_back(receipt.show, len(receipt.seats))
+
+    @read_only
+    def get(self) -> tuple[Status, Receipt | None]:
+        return self.status, self.receipt
+
+    def _held(self) -> Receipt:
+        if self.status != "held" or self.receipt is None:
+            raise Abort("not_held", f"this order is {self.status}")
+        return self.receipt
+
+
+class Fan(Entity):
+    orders_made: int = 0
+    #: For each show, how many tickets this fan holds or has bought.
+    tickets: SortedMap[str, int]
+
+    def reserve(self, show: str, section: Number, seats: Seats) -> Receipt:
+        """Holds the seats for ten minutes, in which the order can be confirmed."""
+        terms = Show(show).terms()
+        if section > terms.sections or max(seats) > terms.seats_per_section:
+            raise Abort("no_such_seat", "the show has no such seat")
+        count = self.tickets.get(show, 0) + len(seats)
+        if count > terms.limit:
+            raise Abort("over_limit", f"a fan may have {terms.limit} tickets for this show")
+        self.tickets[show] = count
+        self.orders_made += 1
+        order = f"{self.key}/{self.orders_made}"
+        receipt = Receipt(order, self.key, show, section, seats, terms.price * len(seats))
+        Order(order).hold(receipt)
+        return receipt
+
+    def buy(self, show: str, section: Number, seats: Seats) -> Receipt:
+        """Reserves the seats and confirms the order at once."""
+        receipt = self.reserve(show, section, seats)
+        Order(receipt.order).confirm()
+        self.emit("emails", {"subject": "Your tickets", "order": receipt.order})
+        return receipt
+
+    @internal
+    def give_back(self, show: str, count: int) -> None:
+        self.tickets[show] -= count
+
+    @read_only
+    def list_tickets(self, after: str = "") -> list[tuple[str, int]]:
+        return self.tickets.all().after(after).ascending(PAGE)
