@@ -27,6 +27,7 @@ const MAX_CALL_BYTES = 1 << 20;
 class PendingCall {
   readonly id: string;
   readonly text: string;
+  readonly bytes: number;
   readonly reply: Promise<FinalReply>;
   /** The attempts that have ended without a final reply. Any of them may still take effect. */
   attempts = 0;
@@ -38,6 +39,7 @@ class PendingCall {
   constructor(line: Line) {
     this.id = line.id;
     this.text = stringify(line);
+    this.bytes = byteLength(this.text);
     this.#isRead = line.read === true;
     this.reply = new Promise((resolve, reject) => {
       this.#resolve = resolve;
@@ -48,7 +50,7 @@ class PendingCall {
     if (idBytes === 0 || idBytes > MAX_ID_BYTES || /\p{Surrogate}/u.test(this.id)) {
       throw new Rejected({ code: "bad_request", message: "an ID is 1 to 128 bytes of UTF-8" });
     }
-    if (this.text.length > MAX_CALL_BYTES / 3 && byteLength(this.text) > MAX_CALL_BYTES) {
+    if (this.bytes > MAX_CALL_BYTES) {
       throw new Rejected({ code: "too_large", message: "a call may have at most 1 MiB" });
     }
   }
@@ -133,15 +135,15 @@ export class Batcher {
 
   #takeBatch(): Map<string, PendingCall> {
     const batch = new Map<string, PendingCall>();
-    let characters = 0;
+    let bytes = 0;
     for (const call of this.#queue) {
-      const isFull = batch.size === TUNING.batchCalls || characters >= TUNING.batchCharacters;
-      if (isFull) break;
+      const isFull = batch.size === TUNING.batchCalls || bytes + call.bytes > TUNING.batchBytes;
+      if (isFull && batch.size > 0) break;
       if (batch.has(call.id) && !call.isDone) continue;
       this.#queue.delete(call);
       if (call.isDone) continue;
       batch.set(call.id, call);
-      characters += call.text.length;
+      bytes += call.bytes + 1;
     }
     return batch;
   }
@@ -175,5 +177,5 @@ export class Batcher {
 }
 
 function byteLength(text: string): number {
-  return new TextEncoder().encode(text).length;
+  return /[\u0080-\uffff]/.test(text) ? new TextEncoder().encode(text).length : text.length;
 }

@@ -2,6 +2,7 @@ import { Batcher, type Line } from "./batcher.js";
 import { Aborted, OutcomeUnknown, Rejected, Unavailable } from "./errors.js";
 import { type Event, type EventOptions, readEvents } from "./events.js";
 import { backoff, Gateways, sleep } from "./gateways.js";
+import { randomId } from "./ids.js";
 import { type FinalReply, parseReply, type Reply } from "./reply.js";
 import { TUNING } from "./tuning.js";
 
@@ -124,8 +125,7 @@ export class Client<Functions = Untyped> {
 
   /** Makes a request ID, for a caller that wants to store it before making the call. */
   newId(): string {
-    // A counter would repeat in each copy of a process that was restored from a snapshot.
-    const id = this.#idPrefix + randomHex(16);
+    const id = this.#idPrefix + randomId();
     if (this.#idLifetime === undefined) return id;
     return `until:${Math.ceil((Date.now() + this.#idLifetime) / 1000)}:${id}`;
   }
@@ -171,10 +171,4 @@ function resultOf<Result>(reply: FinalReply<Result>): Result {
 /** A timer with a delay of over 24 days, such as `Infinity`, would fire at once. */
 function timerDelay(milliseconds: number): number {
   return Math.min(Math.ceil(milliseconds), 2 ** 31 - 1);
-}
-
-/** `crypto.randomUUID` would do, but browsers offer it only to pages that came over https. */
-function randomHex(bytes: number): string {
-  const random = crypto.getRandomValues(new Uint8Array(bytes));
-  return Array.from(random, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }

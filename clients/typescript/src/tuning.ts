@@ -2,7 +2,8 @@
 export const TUNING = {
   /** Well under a gateway's limits of 10,000 lines and 64 MiB, so that replies start early. */
   batchCalls: 1000,
-  batchCharacters: 1 << 20,
+  /** Under the 1 MiB to which nginx limits a request by default. A larger call is sent alone. */
+  batchBytes: 1_000_000,
   /** Further calls wait in the client, so that a burst does not open a connection for each batch. */
   batchesInFlight: 64,
   /** After this long one more batch leaves all the same, so that late replies hold up no other call. */

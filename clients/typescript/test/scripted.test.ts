@@ -7,11 +7,29 @@ import { Client } from "epochwright";
 
 const gateways = "http://127.0.0.1:1";
 
-test("an ID does not follow from the client's memory, which a snapshot may copy", (t) => {
+test("an ID does not follow from the memory of an idle client, which a snapshot may copy", async (t) => {
   const client = new Client({ gateways });
-  const random = t.mock.method(crypto, "getRandomValues");
-  assert.notEqual(client.newId(), client.newId());
-  assert.equal(random.mock.callCount(), 2);
+  const ids = Array.from({ length: 2000 }, () => client.newId());
+  assert.equal(new Set(ids).size, ids.length);
+  for (const id of ids) assert.match(id, /^[0-9a-f]{32}$/);
+  await null;
+  t.mock.method(crypto, "getRandomValues", (bytes: Uint8Array) => bytes.fill(7));
+  assert.equal(client.newId(), "7".repeat(32));
+});
+
+test("no batch passes the 1 MiB that nginx allows, in any script", async () => {
+  const sizes: number[] = [];
+  const answer: typeof fetch = async (_url, init) => {
+    sizes.push(Buffer.byteLength(String(init?.body)));
+    const reply = (line: string) =>
+      `${JSON.stringify({ id: JSON.parse(line).id, outcome: "committed", position: [1, 1] })}\n`;
+    return new Response(String(init?.body).split("\n").map(reply).join(""));
+  };
+  const client = new Client({ gateways, fetch: answer });
+  const texts = ["x".repeat(2000), "票".repeat(2000), "x".repeat(1_020_000)];
+  const calls = texts.flatMap((text) => Array(text.length > 2000 ? 2 : 600).fill({ text }));
+  await Promise.all(calls.map((args) => client.call("a", "k", "f", args)));
+  assert.ok(sizes.length < 12 && Math.max(...sizes) <= 1 << 20, String(sizes));
 });
 
 for (const [ids, id] of [
