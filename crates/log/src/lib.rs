@@ -5,6 +5,7 @@
 //! Each also keeps the application's events, in [`Topics`].
 
 mod address;
+mod attachment;
 pub mod embedded;
 mod feed;
 #[cfg(feature = "kafka")]
@@ -20,10 +21,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
+pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
 pub use replica_status::{ReplicaState, ReplicaStatus};
 pub use topics::{
     DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,
@@ -117,6 +119,17 @@ pub trait Log: Send + Sync {
         from: Offset,
     ) -> BoxStream<'static, Result<Record, LogError>> {
         self.read(stream, from)
+    }
+
+    /// Whether a control record may be made by [`attach`]. `read` then leaves out its attachment.
+    fn takes_attachments(&self) -> bool {
+        false
+    }
+
+    /// Like `read` of the control log, with each record's attachment in its place. That may be empty.
+    fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        let emptied = |record| Record { bytes: Bytes::new(), ..record };
+        self.read(Stream::Control, from).map_ok(emptied).boxed()
     }
 
     /// The offsets that the stream holds now.

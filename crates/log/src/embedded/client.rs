@@ -10,6 +10,7 @@ use bytes::Bytes;
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -21,6 +22,7 @@ use super::topics::{TopicClient, TopicRequest};
 use super::wire::{self, Action, Remote, Request};
 use super::{frame, leader_watch};
 use crate::address::AttemptError;
+use crate::attachment::attachment_of;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
 use crate::{Log, LogError, Offset, Record, ReplicaStatus, Roll, Stream, Topics};
@@ -47,6 +49,29 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
     Ok(Arc::new(Client { server, identity, appenders, topics, runtime }))
 }
 
+impl Client {
+    fn open_reader(
+        &self,
+        stream: Stream,
+        from: Offset,
+        action: fn(Offset) -> Action,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        let (mut feed, records) = Feed::open(stream, from);
+        let (server, identity) = (self.server.clone(), self.identity);
+        self.runtime.spawn(async move {
+            while !feed.is_abandoned() {
+                let (pause, request) =
+                    (server.pause(), Request::Use(identity, stream, action(feed.next())));
+                match follow(&server, &request, &mut feed).await {
+                    Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
+                    Err(error) => return feed.fail(error).await,
+                }
+            }
+        });
+        records
+    }
+}
+
 #[async_trait]
 impl Log for Client {
     fn shards(&self) -> u16 {
@@ -62,18 +87,16 @@ impl Log for Client {
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        let (mut feed, records) = Feed::open(stream, from);
-        let (server, identity) = (self.server.clone(), self.identity);
-        self.runtime.spawn(async move {
-            while !feed.is_abandoned() {
-                let pause = server.pause();
-                match follow(&server, identity, &mut feed).await {
-                    Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
-                    Err(error) => return feed.fail(error).await,
-                }
-            }
-        });
-        records
+        self.open_reader(stream, from, |from| Action::Read { from })
+    }
+
+    fn takes_attachments(&self) -> bool {
+        true
+    }
+
+    fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        let records = self.open_reader(Stream::Control, from, |from| Action::ReadWhole { from });
+        records.map_ok(|it| Record { bytes: attachment_of(&it.bytes), ..it }).boxed()
     }
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
@@ -137,9 +160,8 @@ async fn ask_within<T: DeserializeOwned>(
 }
 
 /// Feeds a reader from one connection, until the reader is dropped or the connection fails.
-async fn follow(server: &Remote, identity: Identity, feed: &mut Feed) -> Result<(), LogError> {
-    let request = Request::Use(identity, feed.stream(), Action::Read { from: feed.next() });
-    let ((mut incoming, _outgoing), run) = wire::dial(server, &request).await?;
+async fn follow(server: &Remote, request: &Request, feed: &mut Feed) -> Result<(), LogError> {
+    let ((mut incoming, _outgoing), run) = wire::dial(server, request).await?;
     while !feed.is_abandoned() {
         let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
         let mut frames = answer.map_err(LogError::unavailable)??;

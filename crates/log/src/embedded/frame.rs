@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use crate::tuning::TUNING;
 use crate::{Offset, Record};
 
 pub(super) const HEADER_BYTES: usize = 16;
@@ -33,6 +34,23 @@ pub(super) fn encode_all<'a>(
     let mut frames = Vec::with_capacity(records.clone().map(|it| HEADER_BYTES + it.len()).sum());
     (start..).zip(records).for_each(|(offset, record)| encode(offset, record, &mut frames));
     frames
+}
+
+/// The frames of about one batch of `records`, as far as their offsets count from `start`, and the offset
+/// after them.
+pub(super) fn encode_batch<'a>(
+    start: Offset,
+    records: impl Iterator<Item = (Offset, &'a Bytes)>,
+) -> (Bytes, Offset) {
+    let (mut frames, mut next) = (Vec::new(), start);
+    for (offset, record) in records {
+        if offset != next || frames.len() >= TUNING.read_batch_bytes {
+            break;
+        }
+        encode(offset, record, &mut frames);
+        next += 1;
+    }
+    (frames.into(), next)
 }
 
 /// The records of these frames, if all are whole, and their offsets count from `start`.

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio_util::sync::CancellationToken;
 
-use super::service::{Appended, Channel, Service};
+use super::service::{Appended, Channel, Form, Service};
 use super::stale_copy::Starts;
 use super::store::Store;
 use super::wire::Bounds;
@@ -49,11 +49,12 @@ impl Service for Lone {
         self: Arc<Self>,
         channel: Channel,
         from: Offset,
+        form: Form,
     ) -> BoxStream<'static, Result<Bytes, LogError>> {
         let open = async move {
             let start = (self.store.existing(&channel).await?, from);
-            Ok(stream::try_unfold(start, |(writer, from)| async move {
-                let (frames, next) = writer.read(from).await?;
+            Ok(stream::try_unfold(start, move |(writer, from)| async move {
+                let (frames, next) = writer.read(from, form).await?;
                 Ok(Some((frames, (writer, next))))
             }))
         };

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::folder::Identity;
 use super::lone::Lone;
 use super::replica::Replica;
-use super::service::{Channel, Service};
+use super::service::{Channel, Form, Service};
 use super::stale_copy::{Ends, StaleCopyAlarm};
 use super::topics::TopicRequest;
 use super::wire::{self, Action, Connection, Outgoing, Request, within};
@@ -147,7 +147,7 @@ impl Requests {
                 }
             }
             TopicRequest::Read(topic, from) => {
-                send_records(service, Channel::topic(topic)?, from, outgoing).await
+                send_records(service, Channel::topic(topic)?, from, Form::Whole, outgoing).await
             }
             TopicRequest::Bounds(topic) => {
                 outgoing.answer(service.bounds(&Channel::topic(topic)?).await).await
@@ -178,8 +178,10 @@ async fn act(
     let (channel, outgoing) = (Channel::Stream(stream), &mut connection.1);
     match action {
         Action::Append => take_appends(&*service, &channel, connection).await,
-        Action::Read { from } => {
-            let error = send_records(service, channel, from, outgoing).await;
+        Action::Read { from } | Action::ReadWhole { from } => {
+            let is_bare = stream == Stream::Control && matches!(action, Action::Read { .. });
+            let form = if is_bare { Form::Bare } else { Form::Whole };
+            let error = send_records(service, channel, from, form, outgoing).await;
             outgoing.answer(error).await
         }
         Action::Bounds => {
@@ -218,9 +220,10 @@ async fn send_records(
     service: Arc<dyn Service>,
     channel: Channel,
     from: Offset,
+    form: Form,
     outgoing: &mut Outgoing,
 ) -> Result<(), LogError> {
-    let mut batches = service.read(channel, from);
+    let mut batches = service.read(channel, from, form);
     loop {
         let batch = timeout(TUNING.embedded.heartbeat, batches.next()).await;
         let Some(frames) = batch.unwrap_or(Some(Ok(Bytes::new()))) else { return Ok(()) };

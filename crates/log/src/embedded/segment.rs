@@ -5,6 +5,7 @@
 //! and becomes durable with the next sync, so after a power cut it can be one group behind, but
 //! never ahead. It fits in a sector, which disks write atomically.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use super::folder::{damage, sync_parent};
 use super::frame;
 use super::log_path::LogPath;
 use crate::Offset;
+use crate::attachment::bare_copy;
 use crate::tuning::TUNING;
 
 pub(super) const UNFINISHED_COPY: &str = "copy";
@@ -27,6 +29,8 @@ pub(super) struct Segment {
     pub(super) base: Offset,
     /// Where in the file each record starts, and where the last one ends.
     positions: Vec<u64>,
+    /// The records that have an attachment, without it.
+    pub(super) bare: BTreeMap<Offset, Bytes>,
 }
 
 impl Segment {
@@ -58,7 +62,12 @@ impl Segment {
         confirm(&file, &path, base)?;
         file.sync_all()?;
         sync_parent(&path)?;
-        Ok(Segment { file: Arc::new(file), base, positions: vec![frame::HEADER_BYTES as u64] })
+        Ok(Segment {
+            file: Arc::new(file),
+            base,
+            positions: vec![frame::HEADER_BYTES as u64],
+            bare: BTreeMap::new(),
+        })
     }
 
     /// Checks every record, truncates a torn tail, and confirms the rest.
@@ -72,9 +81,14 @@ impl Segment {
         let header = frame::decode(&mut rest).filter(|it| it.bytes.is_empty() && it.offset >= base);
         let header = header
             .ok_or_else(|| damage(&path, "its header is bad, or is that of another file or log"))?;
-        let mut segment = Segment { file, base, positions: vec![frame::HEADER_BYTES as u64] };
+        let mut segment = Segment {
+            file,
+            base,
+            positions: vec![frame::HEADER_BYTES as u64],
+            bare: BTreeMap::new(),
+        };
         while let Some(record) = frame::decode(&mut rest).filter(|r| r.offset == segment.end()) {
-            segment.push(record.bytes.len());
+            segment.push(&record.bytes);
         }
         if segment.end() < header.offset {
             let what = format!("acknowledged record {} is bad or missing", segment.end());
@@ -123,11 +137,13 @@ impl Segment {
     /// Forgets the records from `end` on. They stay in the file.
     pub(super) fn forget_from(&mut self, end: Offset) {
         self.positions.truncate((end - self.base) as usize + 1);
+        self.bare.split_off(&end);
     }
 
     /// Accounts for one more record in the file.
-    pub(super) fn push(&mut self, record_bytes: usize) {
-        self.positions.push(self.size() + (frame::HEADER_BYTES + record_bytes) as u64);
+    pub(super) fn push(&mut self, record: &[u8]) {
+        self.bare.extend(bare_copy(record).map(|bare| (self.end(), bare)));
+        self.positions.push(self.size() + (frame::HEADER_BYTES + record.len()) as u64);
     }
 
     /// The byte range of a batch of records from the start of `wanted`, and the offset after it.

@@ -21,6 +21,14 @@ pub(super) enum Channel {
     Topic(String),
 }
 
+/// How a reader gets the records that have an [attachment](crate::attachment).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Form {
+    Whole,
+    /// Without it.
+    Bare,
+}
+
 /// Ends with the offset of the first record, once all are durable.
 pub(super) type Appended = BoxFuture<'static, Result<Offset, LogError>>;
 
@@ -43,6 +51,7 @@ pub(super) trait Service: Send + Sync {
         self: Arc<Self>,
         channel: Channel,
         from: Offset,
+        form: Form,
     ) -> BoxStream<'static, Result<Bytes, LogError>>;
 
     async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError>;

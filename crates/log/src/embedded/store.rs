@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::folder::{Folder, Kind};
 use super::frame;
-use super::service::Channel;
+use super::service::{Channel, Form};
 use super::settings::Settings;
 use super::topics::TopicFiles;
 use super::wire::Bounds;
@@ -97,13 +97,14 @@ impl Store {
         &self,
         channel: &Channel,
         from: Offset,
+        form: Form,
     ) -> Result<(Bytes, Offset), LogError> {
         let lost = || LogError::Corrupt(format!("{channel} has lost a record from {from} on"));
         let writer = self.writer(channel).await?;
         if writer.bounds().end <= from {
             return Err(lost());
         }
-        let (frames, next) = writer.read(from).await?;
+        let (frames, next) = writer.read(from, form).await?;
         frame::decode_all(frames.clone(), from).map(|_| (frames, next)).ok_or_else(lost)
     }
 }

@@ -50,6 +50,8 @@ pub(super) enum Action {
     Trim { first: Offset },
     /// Starts a new segment. Answered with `()`.
     Roll,
+    /// Like `Read`, but control records keep their attachments.
+    ReadWhole { from: Offset },
 }
 
 pub(super) type Bounds = Range<Offset>;

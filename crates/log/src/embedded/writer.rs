@@ -9,7 +9,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::folder::{Folder, to_log_error};
+use super::frame;
 use super::log_path::LogPath;
+use super::service::Form;
 use super::stream_files::{Confirmed, StreamFiles};
 use super::wire::Bounds;
 use crate::tuning::TUNING;
@@ -58,10 +60,18 @@ impl Writer {
     }
 
     /// Waits for the record at `from`. Returns a batch of frames, and the offset after it.
-    pub(super) async fn read(&self, from: Offset) -> Result<(Bytes, Offset), LogError> {
+    pub(super) async fn read(&self, from: Offset, form: Form) -> Result<(Bytes, Offset), LogError> {
         let mut confirmed = self.confirmed.clone();
-        let news = confirmed.wait_for(|confirmed| confirmed.bounds().end > from);
-        let read = news.await.map_err(LogError::unavailable)?.plan_read(from..Offset::MAX)?;
+        let read = {
+            let news = confirmed.wait_for(|confirmed| confirmed.bounds().end > from);
+            let news = news.await.map_err(LogError::unavailable)?;
+            let bare = (form == Form::Bare).then(|| news.bare_records(from));
+            let mut bare = bare.into_iter().flatten().peekable();
+            match bare.peek().map_or(Offset::MAX, |(offset, _)| *offset) {
+                end if end > from => news.plan_read(from..end)?,
+                _ => return Ok(frame::encode_batch(from, bare)),
+            }
+        };
         let read = spawn_blocking(read).await.map_err(LogError::unavailable)?;
         read.map_err(|error| LogError::Corrupt(format!("cannot read offset {from}: {error}")))
     }

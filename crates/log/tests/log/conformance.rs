@@ -4,7 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_log::{Log, LogAddress, LogError, MAX_RECORD_BYTES, Record, Stream, connect};
+use epochwright_log::{
+    Log, LogAddress, LogError, MAX_RECORD_BYTES, Record, Stream, attach, connect,
+};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::timeout;
@@ -18,6 +20,9 @@ pub(crate) async fn check(address: &LogAddress) {
         assert_eq!(client.bounds(Stream::Control).await, Ok(0..0));
     }
     appends_keep_the_order_of_their_calls(log, other, Stream::Control).await;
+    if log.takes_attachments() {
+        attachments_go_only_to_those_who_ask(log).await;
+    }
     two_writers_share_one_order(log, other, Stream::Shard(0)).await;
     an_append_does_not_need_its_future(log, Stream::Shard(1)).await;
     records_of_every_size_come_back(log, Stream::Shard(2)).await;
@@ -48,6 +53,31 @@ async fn appends_keep_the_order_of_their_calls(log: &dyn Log, other: &dyn Log, s
         let expected: Vec<_> =
             (from..2000).map(|offset| Record { offset, bytes: numbered(offset) }).collect();
         assert_eq!(read(other, stream, from, expected.len()).await, expected);
+    }
+}
+
+async fn attachments_go_only_to_those_who_ask(log: &dyn Log) {
+    let start = log.bounds(Stream::Control).await.unwrap().end;
+    let attachment = |n: u64| Bytes::from(vec![n as u8; n as usize % 3 * 200_000]);
+    for n in start..start + 20 {
+        let parts = Vec::from_iter(attachment(n).chunks(150_000).map(Bytes::copy_from_slice));
+        assert_eq!(log.append(Stream::Control, attach(numbered(n), &parts)).await, Ok(n));
+    }
+    // The second time, replicas have moved the records out of their journals.
+    for first in [start - 1, start + 2] {
+        let expected = |from, bytes: fn(u64) -> Bytes| {
+            Vec::from_iter((from..start + 20).map(|offset| Record { offset, bytes: bytes(offset) }))
+        };
+        let (records, attachments) = (expected(first, numbered), expected(first + 1, attachment));
+        assert_eq!(read(log, Stream::Control, first, records.len()).await, records);
+        let found = log.read_attachments(first + 1).take(attachments.len()).try_collect::<Vec<_>>();
+        assert!(found.await.unwrap() == attachments);
+        log.roll(Stream::Control).await.unwrap();
+    }
+    log.trim(Stream::Control, start + 3).await.unwrap();
+    for wanted in start..start + 3 {
+        let trimmed = Err(LogError::Trimmed { wanted, first: start + 3 });
+        assert_eq!(log.read(Stream::Control, wanted).next().await, Some(trimmed));
     }
 }
 

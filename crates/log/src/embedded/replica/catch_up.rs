@@ -11,7 +11,7 @@ use super::command::Vote;
 use super::health::Health;
 use super::ledger::Summary;
 use crate::embedded::frame;
-use crate::embedded::service::Channel;
+use crate::embedded::service::{Channel, Form};
 use crate::embedded::store::Store;
 use crate::embedded::wire::{Connection, within};
 use crate::tuning::TUNING;
@@ -35,7 +35,7 @@ pub(super) async fn give(
         match within(TUNING.replica.catch_up_timeout, incoming.receive()).await? {
             Step::Done(vote) => return Ok(vote),
             Step::Fetch(channel, from) => {
-                let read = store.read_checked(&channel, from).await;
+                let read = store.read_checked(&channel, from, Form::Whole).await;
                 let frames = read.map(|(frames, _)| frames).map_err(|error| health.absorb(error));
                 within(TUNING.replica.catch_up_timeout, outgoing.answer(frames)).await?;
             }

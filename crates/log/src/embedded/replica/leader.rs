@@ -21,7 +21,7 @@ use super::ledger::Ledger;
 use super::peers::PeerRequest;
 use crate::embedded::folder::Identity;
 use crate::embedded::frame;
-use crate::embedded::service::{Appended, Channel, Service};
+use crate::embedded::service::{Appended, Channel, Form, Service};
 use crate::embedded::stale_copy::Starts;
 use crate::embedded::wire::{Bounds, within};
 use crate::tuning::TUNING;
@@ -97,23 +97,35 @@ impl Leader {
     }
 
     /// Waits for the record at `from`. Returns a batch of frames, and the offset after it.
-    async fn frames(&self, channel: &Channel, from: Offset) -> Result<(Bytes, Offset), LogError> {
+    async fn frames(
+        &self,
+        channel: &Channel,
+        from: Offset,
+        form: Form,
+    ) -> Result<(Bytes, Offset), LogError> {
         let archive = &self.replica.archive;
         loop {
             let found = self.look(|ledger| {
                 let extent = ledger.channels.get(channel)?;
                 let places = extent.batch(from, TUNING.read_batch_bytes);
-                Some((extent.bounds.clone(), places, extent.growth.subscribe()))
+                let is_bare =
+                    form == Form::Bare && places.first().is_some_and(|it| it.bare.is_some());
+                let bare = is_bare.then(|| frame::encode_batch(from, extent.bare_records(from)));
+                Some((extent.bounds.clone(), places, bare, extent.growth.subscribe()))
             });
-            let (bounds, places, mut growth) = found?.ok_or_else(|| channel.missing())?;
+            let (bounds, mut places, bare, mut growth) = found?.ok_or_else(|| channel.missing())?;
             if from < bounds.start {
                 return Err(LogError::Trimmed { wanted: from, first: bounds.start });
             } else if from >= bounds.end {
                 growth.changed().await.map_err(|_| not_leading())?;
                 continue;
+            } else if let Some(batch) = bare {
+                return Ok(batch);
             } else if places.is_empty() {
-                let read = archive.store.read_checked(channel, from).await;
+                let read = archive.store.read_checked(channel, from, form).await;
                 return read.map_err(|error| self.replica.health.absorb(error));
+            } else if form == Form::Bare {
+                places.truncate(places.iter().take_while(|it| it.bare.is_none()).count());
             }
             let mut records =
                 archive.journal.records(&places, from).await.map_err(LogError::unavailable)?;
@@ -163,10 +175,11 @@ impl Service for Leader {
         self: Arc<Self>,
         channel: Channel,
         from: Offset,
+        form: Form,
     ) -> BoxStream<'static, Result<Bytes, LogError>> {
         let batches =
-            stream::try_unfold((self, channel, from), |(leader, channel, from)| async move {
-                let (frames, next) = leader.frames(&channel, from).await?;
+            stream::try_unfold((self, channel, from), move |(leader, channel, from)| async move {
+                let (frames, next) = leader.frames(&channel, from, form).await?;
                 Ok(Some((frames, (leader, channel, next))))
             });
         batches.boxed()

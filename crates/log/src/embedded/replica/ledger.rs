@@ -1,17 +1,20 @@
 //! The state that the committed commands add up to. It has no IO, so a commit never waits for one.
 //!
-//! The ledger holds no record. It knows each channel's bounds, and which entries of the journal hold
+//! The ledger holds no record, except those of the control log whose [attachment](crate::attachment) most
+//! readers must not get. It knows each channel's bounds, and which entries of the journal hold
 //! its newest records. The older ones are in the channel's own files.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use bytes::Bytes;
 use openraft::EntryPayload;
 use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::command::{Command, Entry, Index, LogId, Outcome, Types};
+use crate::attachment::bare_copy;
 use crate::embedded::folder::Identity;
 use crate::embedded::service::Channel;
 use crate::embedded::stale_copy::{Run, Start};
@@ -59,6 +62,8 @@ pub(super) struct Place {
     pub(super) index: Index,
     pub(super) offsets: Bounds,
     bytes: usize,
+    /// Its only record without its attachment, if it has one.
+    pub(super) bare: Option<Bytes>,
 }
 
 impl From<Summary> for Ledger {
@@ -87,6 +92,10 @@ impl Ledger {
         let bytes = command.weight();
         match command {
             Command::Append(channel, records) => {
+                let bare = match (&channel, &records[..]) {
+                    (Channel::Stream(Stream::Control), [record]) => bare_copy(record),
+                    _ => None,
+                };
                 let extent = self.channels.entry(channel).or_default();
                 let start = extent.bounds.end;
                 extent.bounds.end += records.len() as u64;
@@ -95,6 +104,7 @@ impl Ledger {
                         index,
                         offsets: start..extent.bounds.end,
                         bytes,
+                        bare,
                     });
                     extent.growth.send_replace(());
                 }
@@ -157,6 +167,11 @@ impl Ledger {
 impl Extent {
     fn places_from(&self, from: Offset) -> impl Iterator<Item = &Place> {
         self.places.range(self.places.partition_point(|place| place.offsets.end <= from)..)
+    }
+
+    /// The records from `from` on without their attachments, up to the first that has none.
+    pub(super) fn bare_records(&self, from: Offset) -> impl Iterator<Item = (Offset, &Bytes)> {
+        self.places_from(from).map_while(|place| Some((place.offsets.start, place.bare.as_ref()?)))
     }
 
     /// The entries with about `bytes` of records from `from` on, or none if the journal lacks that one.
