@@ -24,6 +24,8 @@ pub(crate) struct Log {
     streams: BTreeMap<Stream, Records>,
     /// As seen by a reader that is never behind.
     pub(crate) control: ControlLog,
+    /// By the offset of their record in the control log.
+    pub(crate) attachments: BTreeMap<u64, Bytes>,
     deleted: crate::drops::Deleted,
     /// The stamps of the accepted cuts.
     pub(crate) stamps: BTreeMap<Epoch, Stamp>,
@@ -50,7 +52,7 @@ impl Log {
     /// Becomes a new log, to which a restore has appended its record `copies` times. The stamps and
     /// cuts up to the backup's `epoch` are kept for the checker.
     pub(crate) fn restore(&mut self, epoch: Epoch, record: &ControlRecord, copies: u64) {
-        (self.streams, self.control, self.deleted) = Default::default();
+        (self.streams, self.control, self.attachments, self.deleted) = Default::default();
         self.stamps.split_off(&(epoch + 1));
         self.cuts.split_off(&(epoch + 1));
         for offset in 0..copies {
@@ -72,6 +74,17 @@ impl World {
         stream: Stream,
         record: Bytes,
     ) -> impl Future<Output = Option<u64>> + use<> {
+        self.append_with(from, stream, record, Vec::new())
+    }
+
+    /// Stores the record and its attachment together, or neither.
+    pub(crate) fn append_with(
+        self: &Rc<Self>,
+        from: Node,
+        stream: Stream,
+        record: Bytes,
+        attachment: Vec<Bytes>,
+    ) -> impl Future<Output = Option<u64>> + use<> {
         let world = Rc::clone(self);
         let appended = self.request(from, Node::Log, move || {
             if [from, Node::Log]
@@ -86,6 +99,10 @@ impl World {
             let offset = records.all.len() as u64;
             records.all.push(record.clone());
             records.waiting.clear();
+            if !attachment.is_empty() {
+                world.count("cuts with attachments");
+                log.attachments.insert(offset, attachment.concat().into());
+            }
             if stream == Stream::Control {
                 world.follow_control(&mut log, from, offset, &record);
             }

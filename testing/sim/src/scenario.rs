@@ -135,6 +135,11 @@ impl RunConfig {
         self.settings.first_recorded_epoch = pick(rng, &[u64::MAX, u64::MAX, 100, 0, 0, 0]);
     }
 
+    /// Some logs take no attachments. On others, only the smaller outputs fit in them.
+    pub(crate) fn draw_attaching(&mut self, rng: &mut SeededRng) {
+        self.settings.attached_output_bytes = pick(rng, &[0, 0, 1000, 4 << 20, 4 << 20]);
+    }
+
     /// Gives workers the memory for standbys. Those are often fed more than their owners can keep.
     pub(crate) fn make_room(&mut self, rng: &mut SeededRng) {
         (self.has_room, self.settings.state_bytes) = (true, usize::MAX);

@@ -80,6 +80,7 @@ impl World {
         if seed & crate::ROOMY_SEEDS != 0 {
             config.make_room(&mut aside);
         }
+        config.draw_attaching(&mut aside);
         let application = match config.hot_calls {
             _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),

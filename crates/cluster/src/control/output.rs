@@ -3,6 +3,8 @@
 //!
 //! Outputs are stored data. A later release must read these formats, and that of the engine's [`Writes`].
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use epochwright_engine::{WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,17 @@ pub enum Output {
     /// It is compressed, and divided into records of the input log.
     #[serde(rename = "_1")]
     Pieces(Vec<Place>, Seal),
+    /// It is compressed to this length, and comes next in the *attachment* of the cut's record. The log
+    /// stores that with the record, and gives it only to readers that ask.
+    #[serde(rename = "_2")]
+    Attached(usize, Seal),
+}
+
+/// Where an output is that is not in its cut.
+pub(crate) enum Location<'a> {
+    Pieces(&'a [Place]),
+    /// These bytes of the cut's attachment.
+    Attached(Range<usize>),
 }
 
 /// Shows whether the records at an output's places are the ones that were put there.
@@ -45,24 +58,29 @@ pub(crate) fn decode(encoded: Bytes) -> Writes {
     Writes::decode(encoded).expect("this version encoded it")
 }
 
-/// Makes records of at most `record_bytes` from an encoded output.
-pub(crate) fn divide(
-    encoded: &[u8],
-    author: WorkerIndex,
-    record_bytes: usize,
-) -> (Vec<Bytes>, Seal) {
+pub(crate) fn compress(encoded: &[u8], author: WorkerIndex) -> (Bytes, Seal) {
     let whole = zstd::bulk::compress(encoded, COMPRESSION_LEVEL).expect("any bytes compress");
+    let seal = Seal { bytes: encoded.len(), checksum: xxh3_64(&whole), author };
+    (whole.into(), seal)
+}
+
+/// The reverse of [`compress`]. `None` if the seal is that of other bytes.
+pub(crate) fn decompress(whole: &[u8], seal: Seal) -> Option<Vec<u8>> {
+    let is_sound = xxh3_64(whole) == seal.checksum;
+    is_sound.then(|| zstd::bulk::decompress(whole, seal.bytes).expect("a worker compressed it"))
+}
+
+/// Makes records of at most `record_bytes` from a compressed output.
+pub(crate) fn divide(whole: &[u8], record_bytes: usize) -> Vec<Bytes> {
     let pieces = whole
         .chunks(record_bytes - PIECE_HEADER_BYTES)
         .map(|body| [&[PIECE_TAG], &xxh3_64(body).to_le_bytes()[..], body].concat().into());
-    (pieces.collect(), Seal { bytes: encoded.len(), checksum: xxh3_64(&whole), author })
+    pieces.collect()
 }
 
-/// The reverse of [`divide`]. `None` if these are not its records.
+/// The reverse of [`divide`] and [`compress`]. `None` if these are not its records.
 pub(crate) fn join<'a>(records: impl Iterator<Item = &'a Bytes>, seal: Seal) -> Option<Vec<u8>> {
-    let whole = records.map(|it| piece_body(it)).collect::<Option<Vec<_>>>()?.concat();
-    let is_sound = xxh3_64(&whole) == seal.checksum;
-    is_sound.then(|| zstd::bulk::decompress(&whole, seal.bytes).expect("a worker compressed it"))
+    decompress(&records.map(|it| piece_body(it)).collect::<Option<Vec<_>>>()?.concat(), seal)
 }
 
 /// `None` for a record of calls, and for a damaged record of either kind.
@@ -90,11 +108,16 @@ impl Cut {
         self.outputs.is_some() && (self.application == version || !self.binds_version())
     }
 
-    /// Its outputs that are in the input log.
-    pub(crate) fn logged_outputs(&self) -> impl Iterator<Item = (&[Place], Seal)> {
-        self.outputs.iter().flatten().filter_map(|output| match output {
+    /// Its outputs that are not in the cut itself.
+    pub(crate) fn logged_outputs(&self) -> impl Iterator<Item = (Location<'_>, Seal)> {
+        let mut end = 0;
+        self.outputs.iter().flatten().filter_map(move |output| match output {
             Output::Inline(_) => None,
-            Output::Pieces(places, seal) => Some((&places[..], *seal)),
+            Output::Pieces(places, seal) => Some((Location::Pieces(places), *seal)),
+            Output::Attached(length, seal) => {
+                end += length;
+                Some((Location::Attached(end - length..end), *seal))
+            }
         })
     }
 }
@@ -102,10 +125,11 @@ impl Cut {
 #[test]
 fn only_an_outputs_own_pieces_in_their_order_are_joined() {
     let encoded = Vec::from_iter((0..40u64).flat_map(|n| xxh3_64(&n.to_le_bytes()).to_le_bytes()));
-    let (pieces, seal) = divide(&encoded, 0, 100);
+    let (whole, seal) = compress(&encoded, 0);
+    let pieces = divide(&whole, 100);
     assert!(pieces.len() > 2 && pieces.iter().all(|piece| piece.len() <= 100));
     assert_eq!(join(pieces.iter(), seal), Some(encoded.clone()));
     assert_eq!(join(pieces.iter().rev(), seal), None);
     assert_eq!(join(pieces.iter().skip(1), seal), None);
-    assert_eq!(join(divide(&encoded[1..], 0, 100).0.iter(), seal), None);
+    assert_eq!(join(divide(&compress(&encoded[1..], 0).0, 100).iter(), seal), None);
 }

@@ -28,6 +28,8 @@ pub enum Wait {
     Store,
     /// Cuts, a new view or memory. That is no fault of this worker.
     Cluster,
+    /// The attachment of the cut at this offset.
+    Attachment(u64),
 }
 
 /// A worker's part of the checkpoint in flight.

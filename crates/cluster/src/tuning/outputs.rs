@@ -15,6 +15,14 @@ pub(crate) struct Outputs {
     /// For how many epochs a worker repeats its reports. They may contain outputs, so repeating all would
     /// flood worker 0 whenever the log is slow.
     pub(crate) repeated_reports: u64,
+    /// Reports with attachments are large. They are repeated for half as many epochs, and only each time that
+    /// no cut has been accepted for this many of the pauses between repeats.
+    pub(crate) attachment_pauses: u32,
+    /// A worker's attachments to cuts that are not accepted yet take at most this many of its shares. So
+    /// worker 0's appends stay within what the log's client queues.
+    pub(crate) attached_shares: usize,
+    /// How many members read attachments in a recovery. More would only wait for the log's leader.
+    pub(crate) attachment_readers: usize,
     /// A recovery holds about one of the log's largest records of outputs for each member at a time, since
     /// each is copied several times on its way. It holds at most this many, since few members read them.
     pub(crate) records_in_a_round: usize,
@@ -26,5 +34,8 @@ pub(super) const OUTPUTS: Outputs = Outputs {
     pieces_in_flight: 16,
     max_patience: Duration::from_secs(2),
     repeated_reports: 8,
+    attachment_pauses: 4,
+    attached_shares: 8,
+    attachment_readers: 8,
     records_in_a_round: 16,
 };

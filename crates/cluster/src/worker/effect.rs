@@ -33,6 +33,13 @@ pub enum Effect {
         /// Its epoch, if it is a cut.
         cut: Option<Epoch>,
         record: Bytes,
+        /// The parts of what is to be stored with the record, or not at all. Readers do not get it.
+        attachment: Vec<Bytes>,
+    },
+    /// Read the attachments of these records of the control log.
+    ReadAttachments {
+        view: ViewNumber,
+        offsets: Range<u64>,
     },
 
     /// Follow a shard, in place of any earlier reader of it.
@@ -122,7 +129,7 @@ pub enum Effect {
         wanted: Absent,
         with_neighbours: bool,
     },
-    /// Cancel the shard readers, an audit, and all that `OpenSnapshots` began.
+    /// Cancel the readers of shards and attachments, an audit, and all that `OpenSnapshots` began.
     LeaveView,
 
     /// Delete everything before the trim point. If that fails, the next trim makes up for it.

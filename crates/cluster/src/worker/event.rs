@@ -76,6 +76,17 @@ pub enum Event {
         offset: u64,
         bytes: Bytes,
     },
+    /// One of those of `ReadAttachments`. It is empty if the record has none.
+    AttachmentRead {
+        view: ViewNumber,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// The next of those is trimmed or damaged.
+    AttachmentLost {
+        view: ViewNumber,
+        detail: String,
+    },
 
     /// With an offset for each partition of the topic, before which those events are.
     Published {

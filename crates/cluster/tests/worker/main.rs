@@ -24,7 +24,7 @@
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `saves`, `loads`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `break W W`, `heal W W` | a link |
-//! | `damage input`, `damage output`, `damage store` | |
+//! | `damage input`, `damage output`, `damage attachments`, `damage store` | |
 //! | `garble OLD NEW` | replace these bytes in the next frame between workers that has them |
 //! | `status` | what each worker would tell a coordinator |
 
@@ -62,6 +62,7 @@ impl Runner for World {
                     record_bytes,
                     shard_record_bytes: record_bytes,
                     inline_output_bytes: arguments.lookup_parse("inline")?.unwrap_or(4000),
+                    attached_output_bytes: arguments.lookup_parse("attached")?.unwrap_or(0),
                     first_recorded_epoch: arguments.lookup_parse("record-from")?.unwrap_or(0),
                     accept_replay_through: arguments.lookup_parse("accept-through")?,
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
@@ -106,6 +107,7 @@ impl Runner for World {
             ("heal", [one, other]) => self.set_link(one, other, true),
             ("damage", ["input"]) => self.damage_input(),
             ("damage", ["output"]) => self.replace_output(),
+            ("damage", ["attachments"]) => self.attachments.clear(),
             ("damage", ["store"]) => self.store.clear(),
             ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
             ("store", [whose]) => self.is_store_taken = *whose == "taken",

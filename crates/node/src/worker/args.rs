@@ -85,7 +85,8 @@ impl WorkerArgs {
     pub(super) fn settings(&self) -> Settings {
         let mut settings =
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
-        settings.record_bytes = epochwright_log::MAX_RECORD_BYTES;
+        settings.record_bytes =
+            epochwright_log::MAX_RECORD_BYTES - epochwright_log::ATTACHMENT_HEADER_BYTES;
         settings.shard_record_bytes = epochwright_log::MAX_RECORD_BYTES;
         settings.keeps_standbys = !self.no_standbys;
         self.memory.divide(&mut settings);

@@ -37,7 +37,7 @@ pub(super) struct Driver {
     shard_readers: Rc<Scope>,
     paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
     subscriptions: BTreeMap<u64, Rc<Scope>>,
-    /// The last view in which this worker read outputs from a shard.
+    /// The last view in which this worker read outputs from the log.
     read_pieces_in: ViewNumber,
     /// What this worker last appended to the control log.
     last_record: Bytes,
@@ -149,12 +149,12 @@ impl Driver {
                 self.control_reader.renew();
                 host.spawn(&self.control_reader, |host| follow_control(host, from, slowly));
             }
-            Effect::Append { view, attempt, record, cut } => {
+            Effect::Append { view, attempt, record, cut, attachment } => {
                 let before = std::mem::replace(&mut self.last_record, record.clone());
                 if cut.is_none() {
                     check_handover(host, &before, &record);
                 }
-                let append = world.append(node, Stream::Control, record);
+                let append = world.append_with(node, Stream::Control, record, attachment);
                 host.spawn(&host.process.scope, async move |host| {
                     if append.await.is_none() {
                         host.tell(Event::AppendFailed { view, attempt });
@@ -182,6 +182,10 @@ impl Driver {
             Effect::ReadPieces { view, shard, offsets } => {
                 self.read_pieces_in = view;
                 host.spawn(&self.shard_readers, |host| read_pieces(host, view, shard, offsets));
+            }
+            Effect::ReadAttachments { view, offsets } => {
+                self.read_pieces_in = view;
+                host.spawn(&self.shard_readers, |host| read_attachments(host, view, offsets));
             }
             Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),
             Effect::Link(peers) => self.links.keep(host, peers),
@@ -371,6 +375,21 @@ async fn read_pieces(host: Host, view: ViewNumber, shard: u16, mut offsets: Rang
         };
         for (bytes, offset) in records.into_iter().zip(&mut offsets) {
             host.tell(Event::PieceRead { view, shard, offset, bytes });
+        }
+    }
+}
+
+async fn read_attachments(host: Host, view: ViewNumber, mut offsets: Range<u64>) {
+    let (world, node) = (&host.world, host.process.node);
+    world.count("reads of attachments");
+    while !offsets.is_empty() {
+        let Ok(records) = world.read(node, Stream::Control, offsets.start).await else {
+            let detail = "an attachment was trimmed".into();
+            return host.tell(Event::AttachmentLost { view, detail });
+        };
+        for offset in offsets.by_ref().take(records.len()) {
+            let bytes = world.log.borrow().attachments.get(&offset).cloned().unwrap_or_default();
+            host.tell(Event::AttachmentRead { view, offset, bytes });
         }
     }
 }

@@ -15,6 +15,26 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/epoch/cut_writer.rs", "(0..self.workers).find(lacks)", "(0..self.workers - 1).find(lacks)")],
     },
     Mutant {
+        bug: "a cut that is appended again lacks its attachment",
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "push_back((epoch, record, attachment))", "push_back((epoch, record, Vec::new()))")],
+    },
+    Mutant {
+        bug: "nobody reads the attachment of a round's last cut",
+        edits: &[("cluster/src/worker/recovery/output_reader.rs", "/ (last + 1 - first)", "/ (last - first).max(1)")],
+    },
+    Mutant {
+        bug: "a redo does not wait for attachments",
+        edits: &[("cluster/src/worker/recovery/output_reader.rs", "self.wait().is_none().then(", "self.lacking.is_empty().then(")],
+    },
+    Mutant {
+        bug: "a standby goes past an attached output that it was not fed",
+        edits: &[("cluster/src/worker/replicas/replica.rs", "|(_, seal)| history.may_have_written(", "|(at, seal)| matches!(at, crate::control::output::Location::Pieces(_)) && history.may_have_written(")],
+    },
+    Mutant {
+        bug: "a lost report with an attachment is never repeated",
+        edits: &[("cluster/src/worker/epoch/recorder.rs", "Some(_) => TUNING.outputs.repeated_reports / 2", "Some(_) => 0")],
+    },
+    Mutant {
         bug: "a recovery runs an epoch again although it has outputs",
         edits: &[("cluster/src/control/output.rs", "self.application == version ||", "self.application == version && self.epoch % 4 > 0 ||")],
     },

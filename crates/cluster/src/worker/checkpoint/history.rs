@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use epochwright_engine::{Epoch, PartitionId};
 
 use crate::control::lease::Leases;
+use crate::control::output::Location;
 use crate::worker::{Halt, TrimPoint};
 use crate::{
     Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Seal, UnreadableRecord, View,
@@ -23,13 +24,17 @@ pub(crate) struct History {
     pub(crate) leases: Leases,
 }
 
-/// A cut that was read from the control log and accepted, with the size of its record. Only this module can
-/// make one.
-pub(crate) struct AcceptedCut(Cut, usize);
+/// A cut that was read from the control log and accepted, with the size and the offset of its record. Only
+/// this module can make one.
+pub(crate) struct AcceptedCut(Cut, usize, u64);
 
 impl AcceptedCut {
     pub(crate) fn cut(&self) -> &Cut {
         &self.0
+    }
+
+    pub(crate) fn offset(&self) -> u64 {
+        self.2
     }
 }
 
@@ -62,8 +67,8 @@ impl History {
         })?;
         // Several records are accepted at once only while catching up, when entries are ignored.
         let mut entry = Entry::Other;
-        self.log.read(offset, &record, |_, accepted| {
-            entry = Self::keep(&mut self.cuts, accepted, bytes.len());
+        self.log.read(offset, &record, |at, accepted| {
+            entry = Self::keep(&mut self.cuts, accepted, bytes.len(), at);
             if let ControlRecord::View(view)
             | ControlRecord::Cut(Cut { checkpoint: Some(Checkpoint { view, .. }), .. }) =
                 accepted
@@ -84,7 +89,12 @@ impl History {
         Ok(entry)
     }
 
-    fn keep(cuts: &mut VecDeque<AcceptedCut>, record: &ControlRecord, bytes: usize) -> Entry {
+    fn keep(
+        cuts: &mut VecDeque<AcceptedCut>,
+        record: &ControlRecord,
+        bytes: usize,
+        offset: u64,
+    ) -> Entry {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
             ControlRecord::View(_) => return Entry::View,
@@ -99,7 +109,7 @@ impl History {
             ControlRecord::Drain(drain) => return Entry::Drain(*drain),
         };
         assert!(cuts.back().is_none_or(|last| last.0.epoch + 1 == cut.epoch), "a gap in the cuts");
-        cuts.push_back(AcceptedCut(cut.clone(), bytes));
+        cuts.push_back(AcceptedCut(cut.clone(), bytes, offset));
         cut.checkpoint.as_ref().map_or(Entry::Cut, |it| Entry::Announcement(it.epoch))
     }
 
@@ -107,7 +117,7 @@ impl History {
     pub(crate) fn forget_before(&mut self, epoch: Epoch) {
         let first = epoch.min(self.base());
         while self.cuts.pop_front_if(|accepted| accepted.0.epoch < first).is_some() {}
-        if let Some(AcceptedCut(oldest, _)) = self.cuts.front() {
+        if let Some(AcceptedCut(oldest, ..)) = self.cuts.front() {
             self.views.retain(|number, _| *number >= oldest.view);
         }
     }
@@ -189,7 +199,7 @@ impl History {
 
     /// The control log keeps the checkpoint's own cut, for its offsets. A view has at most one
     /// checkpoint in flight, so the checkpoint cut that the announcement names is not after that
-    /// cut.
+    /// cut. So it keeps the attachments of all later cuts too.
     ///
     /// The outputs of the next few epochs may have reached a shard before the checkpoint's input did. Those
     /// of the announcing epoch cannot, since it began after the checkpoint's cut, and nor can later ones.
@@ -197,7 +207,11 @@ impl History {
         let checkpoint = self.checkpoint()?.clone();
         let mut shards = self.accepted(checkpoint.epoch)?.0.ends.clone();
         let outputs = self.cuts(checkpoint.epoch + 1..=Epoch::MAX).flat_map(Cut::logged_outputs);
-        for &(shard, offset) in outputs.flat_map(|(places, _)| places) {
+        let places = outputs.flat_map(|(location, _)| match location {
+            Location::Pieces(places) => places,
+            Location::Attached(_) => &[],
+        });
+        for &(shard, offset) in places {
             shards[usize::from(shard)] = offset.min(shards[usize::from(shard)]);
         }
         Some(TrimPoint { checkpoint, pinned: Vec::new(), control: self.log.trim_offset(), shards })

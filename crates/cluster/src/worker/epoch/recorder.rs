@@ -4,7 +4,9 @@
 //! to calls. If the log is slow, unconfirmed epochs pile up, and the workers stop starting new ones.
 //!
 //! - A small output goes into the cut, which adds no append to a call's latency.
-//! - A larger one is appended to a shard first. Readers of input skip its pieces.
+//! - Nor does a larger one that is attached to the cut. It travels to worker 0 with its report.
+//! - If it is too large for that, or the log takes no attachments, it is appended to a shard first. Readers
+//!   of input skip its pieces.
 //! - If that shard stalls, outputs go into their cuts as far as those have room, and the rest go to the
 //!   next shard. The cut names one copy of each piece, so the others do no harm.
 
@@ -27,6 +29,8 @@ pub(crate) struct Recorded {
     pub(crate) worker: WorkerIndex,
     /// `None` if it wrote nothing.
     pub(crate) output: Option<Output>,
+    /// Its bytes, if it is to be attached.
+    pub(crate) attachment: Option<Bytes>,
 }
 
 /// One attempt to append one piece of an output.
@@ -56,6 +60,8 @@ pub(crate) struct Recorder {
     reports: Vec<(Recorded, bool)>,
     /// When to send them again, since a message may be lost.
     report_at: Duration,
+    /// The last accepted epoch, and for how many of those repeats it has been the last.
+    stuck_at: (Epoch, u32),
 }
 
 struct Appending {
@@ -85,6 +91,7 @@ impl Recorder {
             stalls_at: None,
             reports: Vec::new(),
             report_at: Duration::ZERO,
+            stuck_at: (0, 0),
         }
     }
 
@@ -99,11 +106,23 @@ impl Recorder {
         }
         let fed = FedOutput { view: self.view, epoch, writes: writes.clone() };
         cx.effects.push_back(Effect::Feed(fed));
+        let (whole, seal) = output::compress(&encoded, self.me);
+        if self.can_attach(cx, whole.len()) {
+            let output = Some(Output::Attached(whole.len(), seal));
+            return self
+                .push(cx, Recorded { epoch, worker: self.me, output, attachment: Some(whole) });
+        }
         let piece_bytes = TUNING.outputs.piece_bytes.min(cx.settings.shard_record_bytes);
-        let (pieces, seal) = output::divide(&encoded, self.me, piece_bytes);
-        let pieces = pieces.into_iter().map(Piece::Unsent).collect();
+        let pieces = output::divide(&whole, piece_bytes).into_iter().map(Piece::Unsent).collect();
         let fallback = (encoded.len() <= room).then_some(encoded);
         self.appending.push_back(Appending { epoch, fallback, pieces, seal });
+    }
+
+    fn can_attach(&self, cx: &Context, bytes: usize) -> bool {
+        let share = cx.settings.attached_output_bytes / self.workers;
+        let attached = self.reports.iter().filter_map(|(report, _)| report.attachment.as_ref());
+        let unaccepted = bytes + attached.map(Bytes::len).sum::<usize>();
+        bytes <= share && unaccepted <= share * TUNING.outputs.attached_shares
     }
 
     /// Takes the result of an append, which has no offset if it failed.
@@ -143,10 +162,20 @@ impl Recorder {
         if repeats {
             self.report_at = now + cx.settings.retry_pause;
         }
+        let pauses =
+            if self.stuck_at.0 == accepted { self.stuck_at.1 + u32::from(repeats) } else { 0 };
+        self.stuck_at = (accepted, pauses % TUNING.outputs.attachment_pauses);
         // Cuts are complete in order, so only the oldest reports can be holding one up.
-        let is_repeated = |epoch| repeats && epoch <= accepted + TUNING.outputs.repeated_reports;
+        let is_repeated = |report: &Recorded| {
+            let epochs = match report.attachment {
+                None => TUNING.outputs.repeated_reports,
+                Some(_) if pauses < TUNING.outputs.attachment_pauses => 0,
+                Some(_) => TUNING.outputs.repeated_reports / 2,
+            };
+            repeats && report.epoch <= accepted + epochs
+        };
         let due = self.reports.iter_mut().filter_map(|(report, is_sent)| {
-            (!std::mem::replace(is_sent, true) || is_repeated(report.epoch)).then(|| report.clone())
+            (!std::mem::replace(is_sent, true) || is_repeated(report)).then(|| report.clone())
         });
         due.collect()
     }
@@ -199,10 +228,15 @@ impl Recorder {
     }
 
     fn add_report(&mut self, cx: &Context, epoch: Epoch, output: Option<Output>) {
+        self.push(cx, Recorded { epoch, worker: self.me, output, attachment: None });
+    }
+
+    fn push(&mut self, cx: &Context, report: Recorded) {
         if self.reports.is_empty() {
+            self.stuck_at.1 = 0;
             self.report_at = cx.now.elapsed + cx.settings.retry_pause;
         }
-        self.reports.push((Recorded { epoch, worker: self.me, output }, false));
+        self.reports.push((report, false));
     }
 }
 

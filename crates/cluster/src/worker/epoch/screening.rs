@@ -214,6 +214,7 @@ impl Screening {
                 attempt: u32::MAX,
                 cut: None,
                 record,
+                attachment: Vec::new(),
             });
         }
         Some(self.append_at)

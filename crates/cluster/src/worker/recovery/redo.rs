@@ -2,7 +2,7 @@
 //!
 //! First the members tell each other their *gaps*: the partitions that cannot get to the last cut by
 //! themselves. That is a standby which has missed its owner's last [outputs](crate::control::output), or a
-//! partition that is loaded from the checkpoint. A shard's reader then fetches the outputs that those need.
+//! partition that is loaded from the checkpoint. Some members then fetch the outputs that those need.
 //!
 //! The members go through the epochs in *rounds*, which bounds their memory. A round takes two steps. In the
 //! first, each member sends every other a [`RedoBatch`]. In the second, each
@@ -20,11 +20,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::output_reader::{LoggedOutput, OutputReader};
 use crate::Wait;
-use crate::control::output;
 use crate::tuning::TUNING;
+use crate::worker::checkpoint::history::History;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::replicas::Replicas;
-use crate::worker::{Context, Halt};
+use crate::worker::{Context, Halt, Settings};
 
 /// The partitions of all members that lack some writes, each with the last epoch that it has.
 type Gaps = BTreeMap<PartitionId, Epoch>;
@@ -58,11 +58,11 @@ enum Stage {
 type RedoBatch<'a> = Vec<(Epoch, PartitionId, &'a serde_bytes::Bytes)>;
 
 impl Redo {
-    /// Takes a record that may be a piece of an output.
-    pub(crate) fn read(&mut self, cx: &Context, place: output::Place, record: Bytes) {
+    /// Takes something from the log, by letting `give` pass it to the round's reader.
+    pub(crate) fn read(&mut self, cx: &Context, give: impl FnOnce(&mut OutputReader)) {
         if let Some(Round { stage: Stage::Reading(reader), .. }) = &mut self.round {
             cx.progress.advance();
-            reader.read(place, record);
+            give(reader);
         }
     }
 
@@ -114,11 +114,13 @@ impl Redo {
                 return Ok(false);
             }
             let members = membership.view.members.len();
-            let (epochs, outputs) = next_round(cx, members, gaps, self.filled + 1..=target);
+            let (epochs, outputs) =
+                next_round(&cx.history, &cx.settings, members, gaps, self.filled + 1..=target);
             if outputs.is_empty() {
                 self.finish_round(replicas, epochs);
             } else {
-                let reader = OutputReader::open(outputs, membership, cx);
+                let reader =
+                    OutputReader::open(&outputs, membership, cx.identity.shards, &mut cx.effects);
                 self.round = Some(Round { epochs, stage: Stage::Reading(reader) });
             }
             return Ok(true);
@@ -196,20 +198,22 @@ fn sum_of_hashes(batches: &[Bytes]) -> u64 {
 }
 
 /// The first round of `epochs`, and the outputs that it needs. They are the same on every member.
-fn next_round(
-    cx: &Context,
+fn next_round<'a>(
+    history: &'a History,
+    settings: &Settings,
     members: usize,
     gaps: &Gaps,
     epochs: RangeInclusive<Epoch>,
-) -> (RangeInclusive<Epoch>, Vec<LoggedOutput>) {
+) -> (RangeInclusive<Epoch>, Vec<LoggedOutput<'a>>) {
     let records = members.min(TUNING.outputs.records_in_a_round);
-    let room = cx.settings.shard_record_bytes.saturating_mul(records);
+    let room = settings.shard_record_bytes.saturating_mul(records);
     let (mut outputs, mut bytes) = (Vec::new(), 0);
-    for cut in cx.history.cuts(epochs.clone()) {
-        for (places, seal) in cut.logged_outputs() {
+    for accepted in epochs.clone().map_while(|epoch| history.accepted(epoch)) {
+        let cut = accepted.cut();
+        for (location, seal) in cut.logged_outputs() {
             let mut lacking = gaps.iter().filter(|(_, reach)| **reach < cut.epoch);
-            if lacking.any(|(id, _)| cx.history.may_have_written(cut, seal, *id)) {
-                outputs.push((cut.epoch, places.to_vec(), seal));
+            if lacking.any(|(id, _)| history.may_have_written(cut, seal, *id)) {
+                outputs.push((accepted, location, seal));
                 bytes += seal.bytes;
             }
         }

@@ -32,7 +32,15 @@ impl World {
                 self.node(name).control = Some(from);
                 self.say(name, if slowly { "reads slowly" } else { "reads quickly" });
             }
-            Effect::Append { record, .. } => self.append(record),
+            Effect::Append { record, attachment, .. } => self.append_with(record, &attachment),
+            Effect::ReadAttachments { view, offsets } => {
+                assert!(offsets.start >= self.control.first, "it was trimmed");
+                self.say(name, format!("reads the attachments of {offsets:?}"));
+                for offset in offsets {
+                    let bytes = self.attachments.get(&offset).cloned().unwrap_or_default();
+                    self.tell(name, Event::AttachmentRead { view, offset, bytes });
+                }
+            }
             Effect::ReadShard { view, shard, from } => {
                 self.node(name).readers.insert(shard, (view, from));
             }
@@ -168,6 +176,11 @@ impl World {
         if !self.broken.contains(&(name.into(), to.clone())) {
             self.tell(&to, event);
         }
+    }
+
+    pub(super) fn append_with(&mut self, record: Bytes, attachment: &[Bytes]) {
+        self.attachments.insert(self.control.records.len() as u64, attachment.concat().into());
+        self.append(record);
     }
 
     pub(super) fn append(&mut self, bytes: Bytes) {

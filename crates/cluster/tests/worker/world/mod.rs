@@ -30,6 +30,8 @@ pub(crate) struct World {
     pub(crate) transcript: String,
     pub(crate) held: BTreeSet<String>,
     pub(crate) store: BTreeMap<(ViewNumber, Epoch, PartitionId), Image>,
+    /// By offset in the control log.
+    pub(crate) attachments: BTreeMap<u64, Bytes>,
     pub(crate) garbling: Option<(String, String)>,
     pub(crate) is_store_taken: bool,
     /// Whether workers count all the time that passes as work.
@@ -187,11 +189,11 @@ impl World {
 
     pub(crate) fn fail_appends(&mut self, landing: &[&str]) {
         for (number, (name, effect)) in (1..).zip(std::mem::take(&mut self.delayed)) {
-            let Effect::Append { view, attempt, record, .. } = effect else {
+            let Effect::Append { view, attempt, record, attachment, .. } = effect else {
                 panic!("not an append")
             };
             if landing.contains(&number.to_string().as_str()) {
-                self.append(record);
+                self.append_with(record, &attachment);
             }
             self.tell(&name, Event::AppendFailed { view, attempt });
         }
