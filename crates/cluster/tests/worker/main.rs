@@ -149,6 +149,7 @@ scenarios! {
     evicted_first_worker
     failure_during_recovery
     outputs_in_shards
+    attached_outputs
     all_workers_lost
     standbys
     planned_move
