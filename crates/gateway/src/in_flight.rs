@@ -116,7 +116,7 @@ impl InFlight {
     pub(crate) fn new(
         gateway: GatewayId,
         application: Arc<dyn Application>,
-        shards: u16,
+        shards: Shards,
         backpressure: Arc<Backpressure>,
         metrics: Arc<Metrics>,
         now: Instant,
@@ -131,7 +131,7 @@ impl InFlight {
             longest_wait: Duration::ZERO,
             out_of_memory_until: now,
             timer: CallTimer::default(),
-            shards: Shards::new(shards, gateway.0 as usize, now),
+            shards,
             pending: BTreeMap::new(),
             next_number: 0,
             queue: overload::Queue::new(),

@@ -155,8 +155,8 @@ async fn serve_on(
 
     let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
     let now = std::time::Instant::now();
-    let in_flight =
-        InFlight::new(gateway, application, log.shards(), backpressure, metrics.clone(), now);
+    let shards = shards::Shards::new(log.shards(), log.has_one_queue(), gateway.0 as usize, now);
+    let in_flight = InFlight::new(gateway, application, shards, backpressure, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
     let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
     tasks.spawn(links::maintain(workers, gateway, view, report));

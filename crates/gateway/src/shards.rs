@@ -5,6 +5,9 @@
 //! append is in flight, a record leaves at once. Otherwise appends are spaced by half of the usual
 //! append latency, because each costs the log an fsync, and a log with slow fsyncs should get
 //! fewer.
+//!
+//! If all shards share [one queue](epochwright_log::Log::has_one_queue), a slow or failed append says
+//! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
 
 use std::time::{Duration, Instant};
 
@@ -44,6 +47,8 @@ struct Append {
 struct Shard {
     append: Option<Append>,
     unhealthy_at: Option<Instant>,
+    /// When an append last failed, in a log with one queue.
+    failed_at: Option<Instant>,
     /// The offset after the last executed record, and when an epoch last took input from this
     /// shard.
     end: Offset,
@@ -55,6 +60,7 @@ struct Shard {
 impl Shard {
     fn has_cooled_down(&self, rest: Duration, now: Instant) -> bool {
         self.unhealthy_at.is_none_or(|at| now - at >= rest)
+            && self.failed_at.is_none_or(|at| now - at >= TUNING.append.min_spacing)
     }
 
     fn is_healthy(&self, now: Instant) -> bool {
@@ -65,6 +71,9 @@ impl Shard {
 
 pub(crate) struct Shards {
     shards: Vec<Shard>,
+    has_one_queue: bool,
+    /// When the newest append that has succeeded began.
+    newest_success: Instant,
     turn: usize,
     last_append: Instant,
     usual_latency: Duration,
@@ -72,17 +81,26 @@ pub(crate) struct Shards {
 }
 
 impl Shards {
-    pub(crate) fn new(count: u16, turn: usize, now: Instant) -> Self {
+    pub(crate) fn new(count: u16, has_one_queue: bool, turn: usize, now: Instant) -> Self {
         let advanced = EpochInstant { time: now, epoch: 0 };
         let shards = (0..count).map(|_| Shard {
             append: None,
             unhealthy_at: None,
+            failed_at: None,
             end: 0,
             advanced,
             appended: None,
         });
         let (shards, turn) = (shards.collect(), turn % usize::from(count));
-        Self { shards, turn, last_append: now, usual_latency: Duration::ZERO, epoch: 0 }
+        Self {
+            shards,
+            has_one_queue,
+            newest_success: now,
+            turn,
+            last_append: now,
+            usual_latency: Duration::ZERO,
+            epoch: 0,
+        }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -116,11 +134,15 @@ impl Shards {
 
     /// The lowest offset that the shard's next record can get, or `None` if it should not be
     /// previewed. All replies of an epoch wait for a previewed record, so previews stop while any
-    /// shard is unhealthy.
+    /// shard is unhealthy or the log is slow. A late record would also be copied into a cut, and
+    /// go from there to every reader of cuts.
     pub(crate) fn earliest_for_preview(&self, shard: u16, now: Instant) -> Option<Offset> {
         let Shard { appended, end, .. } = &self.shards[usize::from(shard)];
         let is_healthy = self.shards.iter().all(|shard| shard.is_healthy(now));
-        appended.filter(|_| is_healthy).map(|appended| appended.max(*end))
+        let limit = TUNING.append.max_preview_latency;
+        let mut in_flight = self.shards.iter().filter_map(|shard| shard.append.as_ref());
+        let is_quick = self.usual_latency < limit && in_flight.all(|it| now - it.began < limit);
+        appended.filter(|_| is_healthy && is_quick).map(|appended| appended.max(*end))
     }
 
     /// Ends an append. Returns its submissions, and the record's location if it succeeded.
@@ -138,7 +160,9 @@ impl Shards {
             // Cap the sample, so that one outage does not delay the detection of the next.
             Some(_) => {
                 self.usual_latency = (self.usual_latency * 7 + stall.min(now - append.began)) / 8;
+                self.newest_success = self.newest_success.max(append.began);
             }
+            None if self.has_one_queue => state.failed_at = Some(now),
             None => state.unhealthy_at = Some(now),
         }
         let since = EpochInstant { time: now, epoch: self.epoch };
@@ -154,7 +178,8 @@ impl Shards {
     pub(crate) fn newly_stalled(&mut self, now: Instant) -> Vec<u64> {
         let (stall, mut submissions) = (self.stall(), Vec::new());
         for append in self.shards.iter_mut().filter_map(|shard| shard.append.as_mut()) {
-            if !append.stalled && now - append.began >= stall {
+            let may_gain = !self.has_one_queue || append.began < self.newest_success;
+            if !append.stalled && now - append.began >= stall && may_gain {
                 append.stalled = true;
                 submissions.extend(&append.submissions);
             }
@@ -195,9 +220,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn with_one_queue_a_slow_append_is_repeated_only_once_it_is_overtaken() {
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let mut shards = Shards::new(2, true, 0, start);
+        shards.begin(0, vec![1], at(1));
+        shards.begin(1, vec![2], at(2));
+        assert!(shards.newly_stalled(at(2000)).is_empty());
+        shards.finish(1, Some(0), at(2000));
+        assert_eq!(shards.earliest_for_preview(1, at(2000)), None);
+        assert_eq!(shards.newly_stalled(at(2000)), [1]);
+
+        shards.finish(0, None, at(2000));
+        assert_eq!(shards.choose(at(2000) + TUNING.append.min_spacing), Some(0));
+    }
+
+    #[test]
     fn records_are_previewed_only_while_every_shard_takes_appends() {
         let now = Instant::now();
-        let mut shards = Shards::new(2, 0, now);
+        let mut shards = Shards::new(2, false, 0, now);
         assert_eq!(shards.earliest_for_preview(0, now), None);
         shards.begin(0, Vec::new(), now);
         shards.finish(0, Some(6), now);

@@ -181,6 +181,9 @@ pub(crate) struct AppendTuning {
     pub(crate) stall_factor: u32,
     /// No append counts as stalled sooner, so that ordinary jitter causes no resends.
     pub(crate) min_stall: Duration,
+    /// Records are previewed only while appends take less than this. After 100 ms, workers copy a
+    /// previewed record into its cut.
+    pub(crate) max_preview_latency: Duration,
     /// How long a shard is avoided after a failure, and the most that an append may take before it
     /// counts as stalled.
     pub(crate) unhealthy_for: Duration,
@@ -329,6 +332,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_spacing: Duration::from_millis(6),
         stall_factor: 4,
         min_stall: Duration::from_millis(50),
+        max_preview_latency: Duration::from_millis(80),
         unhealthy_for: Duration::from_secs(1),
         skipped_after: Duration::from_millis(300),
         epochs_under_way: 3,

@@ -38,6 +38,10 @@ pub(crate) struct EmbeddedTuning {
     /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
     /// number.
     pub(crate) append_overhead_bytes: usize,
+    /// The level of zstd for records. Higher ones shrink calls little more, and delay them.
+    pub(crate) compression_level: i32,
+    /// A smaller record fits in one packet anyway.
+    pub(crate) min_packed_bytes: usize,
     /// How many earlier starts of the server its folder remembers.
     pub(crate) max_starts: usize,
     /// The most appends in one group commit, and the most unacknowledged appends on one connection.
@@ -55,9 +59,16 @@ pub(crate) struct EmbeddedTuning {
 pub(crate) struct ReplicaTuning {
     /// How often an idle leader shows its followers that it lives.
     pub(crate) heartbeat: Duration,
-    /// A follower stands for election after a silence of the end of this range, plus a time within it.
+    /// The least and the most silence after which a follower gives up on its leader.
     pub(crate) election_timeout: Range<Duration>,
-    /// How often the pause between failed elections doubles. The longest outlasts syncs of seconds.
+    /// How quickly that timeout falls back. It outlasts the calm between a busy network's bursts.
+    pub(crate) timeout_half_life: Duration,
+    /// How long before the timeout an election is prepared. It covers two round trips.
+    pub(crate) canvass_ahead: Duration,
+    /// The most uncommitted bytes of shards and topics, which is all that a cut can queue behind.
+    /// With commits of 15 ms, it allows 140 MB/s.
+    pub(crate) bulk_window_bytes: usize,
+    /// How often the pause between failed elections doubles.
     pub(crate) max_election_doublings: u32,
     /// A leader does not hand over before it has led this long.
     pub(crate) min_tenure: Duration,
@@ -172,6 +183,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         heartbeat: Duration::from_secs(1),
         reconnect_pause: Duration::from_millis(50),
         append_overhead_bytes: 256,
+        compression_level: 1,
+        min_packed_bytes: 1024,
         max_starts: 100,
         max_group: 4096,
         segment_bytes: 32 << 20,
@@ -179,9 +192,12 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_publisher: Duration::from_secs(300),
     },
     replica: ReplicaTuning {
-        heartbeat: Duration::from_millis(20),
-        election_timeout: Duration::from_millis(55)..Duration::from_millis(90),
-        max_election_doublings: 6,
+        heartbeat: Duration::from_millis(25),
+        election_timeout: Duration::from_millis(100)..Duration::from_secs(1),
+        timeout_half_life: Duration::from_secs(10),
+        canvass_ahead: Duration::from_millis(30),
+        bulk_window_bytes: 2 << 20,
+        max_election_doublings: 4,
         min_tenure: Duration::from_secs(5),
         report_interval: Duration::from_millis(250),
         unreachable_leader: Duration::from_secs(1),

@@ -20,7 +20,7 @@ use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
 use super::topics::{TopicClient, TopicRequest};
 use super::wire::{self, Action, Remote, Request};
-use super::{frame, leader_watch};
+use super::{frame, leader_watch, packing};
 use crate::address::AttemptError;
 use crate::attachment::attachment_of;
 use crate::feed::Feed;
@@ -165,17 +165,31 @@ async fn follow(server: &Remote, request: &Request, feed: &mut Feed) -> Result<(
     while !feed.is_abandoned() {
         let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
         let mut frames = answer.map_err(LogError::unavailable)??;
-        let records: Vec<_> = std::iter::from_fn(|| frame::decode(&mut frames)).collect();
-        if let Some(last) = records.last() {
+        while !frames.is_empty() {
+            let records = take_batch(feed.stream(), &mut frames);
+            let Some(last) = records.last() else {
+                let (stream, offset) = (feed.stream(), feed.next());
+                let damage = format!("record {offset} of {stream} fails its checksum");
+                return Err(LogError::Corrupt(damage));
+            };
             server.seen.record(feed.stream(), last.offset, run);
-        }
-        feed.deliver(records).await?;
-        if !frames.is_empty() {
-            let (stream, offset) = (feed.stream(), feed.next());
-            return Err(LogError::Corrupt(format!(
-                "record {offset} of {stream} fails its checksum"
-            )));
+            feed.deliver(records).await?;
         }
     }
     Ok(())
+}
+
+/// Takes records off `frames`, up to a damaged one. Packed records may expand to many batches.
+fn take_batch(stream: Stream, frames: &mut Bytes) -> Vec<Record> {
+    let unpack = if stream == Stream::Control { Some } else { packing::unpack };
+    let (mut records, mut total, mut rest) = (Vec::new(), 0, frames.clone());
+    while total < TUNING.read_batch_bytes
+        && let Some(Record { offset, bytes }) = frame::decode(&mut rest)
+        && let Some(bytes) = unpack(bytes)
+    {
+        total += bytes.len();
+        records.push(Record { offset, bytes });
+        *frames = rest.clone();
+    }
+    records
 }

@@ -38,6 +38,13 @@ pub(crate) fn numbered(number: u64) -> Bytes {
     number.to_string().into()
 }
 
+/// A record that no log can compress.
+pub(crate) fn noise(bytes: usize) -> Bytes {
+    let mut noise = vec![0; bytes];
+    rand::fill(&mut noise[..]);
+    noise.into()
+}
+
 pub(crate) async fn read(log: &dyn Log, stream: Stream, from: u64, count: usize) -> Vec<Record> {
     let records = log.read(stream, from).take(count).try_collect();
     timeout(Duration::from_secs(60), records).await.expect("records are missing").unwrap()
@@ -166,7 +173,7 @@ fn disk_bytes(path: &Path) -> u64 {
 /// If the reader buffered without bound, it would have everything before the trim.
 async fn a_reader_that_is_not_polled_is_overtaken_by_a_trim(log: &dyn Log, stream: Stream) {
     let mut reader = log.read(stream, 0);
-    let megabyte = Bytes::from(vec![7; 1 << 20]);
+    let megabyte = noise(1 << 20);
     for _ in 0..100 {
         log.append(stream, megabyte.clone()).await.unwrap();
     }

@@ -11,12 +11,14 @@ mod kafka_security;
 mod kafka_topics;
 mod reader_memory;
 mod replica_chaos;
+mod replica_congestion;
 mod replica_disks;
 mod replica_limits;
 mod replica_network;
 mod replica_seats;
 mod replicas;
 mod replicated;
+mod slow_link;
 mod topics;
 mod traffic;
 

@@ -2,13 +2,12 @@
 
 use std::fs;
 
-use bytes::Bytes;
 use epochwright_log::{MAX_RECORD_BYTES, Message, Stream, Topics};
 use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
 use crate::bad_machine::eventually;
-use crate::conformance::read;
+use crate::conformance::{noise, read};
 use crate::replicas::{Replicas, pid};
 use crate::replicated::append;
 use crate::topics::{message, publish};
@@ -17,7 +16,7 @@ use crate::traffic::Traffic;
 #[tokio::test]
 async fn a_frozen_follower_costs_the_others_neither_memory_nor_disk() {
     let mut replicas = Replicas::start().await;
-    let (log, largest) = (replicas.client().await, Bytes::from(vec![7; MAX_RECORD_BYTES]));
+    let (log, largest) = (replicas.client().await, noise(MAX_RECORD_BYTES));
     let ([leader, other, frozen], mut offset) = (replicas.await_health().await, 0);
     replicas.signal(frozen, SIGSTOP);
     for _ in 0..64 {

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::bad_machine::{build_faults, eventually};
 use crate::free_address;
+use crate::slow_link::SlowLink;
 
 pub(crate) struct Replicas {
     dir: TempDir,
@@ -75,6 +76,19 @@ impl Replicas {
         server.env("LD_PRELOAD", self.dir.path().join("faults.so"));
         server.env("FAULTS", self.machine(number));
         self.servers[number] = Some(server.kill_on_drop(true).spawn().unwrap());
+    }
+
+    /// Three replicas that reach each other, and are reached, only through `link`.
+    pub(crate) async fn start_behind(link: &SlowLink) -> Replicas {
+        let mut replicas = Replicas::stopped();
+        for number in 0..3 {
+            let (listen, addresses) = (free_address(), &replicas.addresses);
+            link.forward(&addresses[number], &listen).await;
+            let server = Replicas::spawn(&listen, addresses, number, &replicas.folder(number));
+            replicas.servers[number] = Some(server);
+        }
+        replicas.await_health().await;
+        replicas
     }
 
     pub(crate) async fn kill(&mut self, number: usize) {

@@ -308,7 +308,7 @@ async fn a_replica_whose_topic_is_damaged_copies_it_from_the_others() {
 #[tokio::test]
 async fn trimmed_records_leave_the_journal_without_being_copied() {
     let replicas = Replicas::start().await;
-    let (log, large) = (replicas.client().await, Bytes::from(vec![7; 4 << 20]));
+    let (log, large) = (replicas.client().await, conformance::noise(4 << 20));
     let kept = append(&replicas, Stream::Control, numbered(7)).await;
     for _ in 0..52 {
         let offset = append(&replicas, Stream::Shard(0), large.clone()).await;

@@ -68,7 +68,8 @@ fn functions() -> [Function; 2] {
 fn in_flight(now: Instant) -> InFlight {
     let (application, metrics) =
         (Arc::new(TwoFunctions(functions())), Arc::new(Metrics::new(&functions())));
-    InFlight::new(GatewayId(0), application, SHARDS, Arc::new(Backpressure::new(now)), metrics, now)
+    let shards = crate::shards::Shards::new(SHARDS, false, 0, now);
+    InFlight::new(GatewayId(0), application, shards, Arc::new(Backpressure::new(now)), metrics, now)
 }
 
 /// Returns whether the calls were accepted.

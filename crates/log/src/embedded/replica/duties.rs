@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::leader::{Leader, not_leading};
 use super::peers::PeerRequest;
@@ -23,7 +23,8 @@ impl Replica {
                 self.keep_seat(),
                 self.follow_votes(raft),
                 self.heed_clients(),
-                self.pace_elections(raft),
+                self.stand_when_due(raft),
+                self.hand_over_when_unfit(raft),
                 self.keep_tidy(raft)
             )
         };
@@ -90,31 +91,15 @@ impl Replica {
         }
     }
 
-    /// Lets this replica stand for election only if it is fit to lead. Each election that fails
-    /// doubles the wait for the next, or slow disks would never store a vote in time.
-    async fn pace_elections(&self, raft: &Raft) -> anyhow::Result<Infallible> {
-        let mut metrics = raft.server_metrics();
-        let (mut known, mut failures) = (metrics.borrow_watched().vote, 0);
-        let mut not_before = Instant::now();
+    async fn hand_over_when_unfit(&self, raft: &Raft) -> anyhow::Result<Infallible> {
+        let mut leader = self.leader.subscribe();
         loop {
-            // Raft reports a vote only once it is synced, which is too late here.
-            let vote = self.archive.journal.newest().0.unwrap_or(known);
-            if vote.committed {
-                (failures, not_before) = (0, Instant::now());
-            } else if vote != known {
-                let pause = TUNING.replica.election_timeout.end * (1 << failures);
-                not_before = Instant::now() + pause.mul_f64(rand::random_range(1.0..2.0));
-                failures = TUNING.replica.max_election_doublings.min(failures + 1);
-            }
-            known = vote;
-            raft.runtime_config().elect(self.bar.lock().is_none() && Instant::now() >= not_before);
+            sleep(TUNING.replica.election_timeout.start).await;
+            leader.wait_for(Option::is_some).await?;
             if !self.may_lead()
                 && let Some(successor) = self.best_follower(raft)
             {
                 let _ = self.make_way_for(successor).await;
-            }
-            if let Ok(changed) = timeout(TUNING.replica.heartbeat, metrics.changed()).await {
-                changed?;
             }
         }
     }

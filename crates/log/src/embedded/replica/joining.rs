@@ -156,8 +156,7 @@ fn config() -> Config {
         heartbeat_min_interval: Some(tuning.heartbeat.as_millis() as u64),
         election_timeout_min: tuning.election_timeout.start.as_millis() as u64,
         election_timeout_max: tuning.election_timeout.end.as_millis() as u64,
-        enable_pre_vote: Some(true),
-        // The guard decides when a replica may stand for election.
+        // Of those timeouts only the lease is used, since a replica decides itself when to stand.
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),

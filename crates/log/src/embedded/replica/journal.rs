@@ -14,6 +14,7 @@ use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 use super::command::{Entry, Index, LogId, Types, Vote, command_of, weight_of};
 use super::guard::Promises;
@@ -46,6 +47,8 @@ struct Shared {
 
 struct Tail {
     vote: Option<Vote>,
+    /// `None` while the vote waits for the disk.
+    vote_stored_at: Option<Instant>,
     purged: Option<LogId>,
     last: Option<LogId>,
     /// It ends with the last entry, and has all that are not synced.
@@ -98,8 +101,14 @@ impl Journal {
             fill: 1.0,
         };
         thread::Builder::new().name("log-journal".into()).spawn(|| writer.work(queue))?;
-        let tail =
-            Mutex::new(Tail { vote, purged, last, recent: VecDeque::new(), recent_bytes: 0 });
+        let tail = Mutex::new(Tail {
+            vote,
+            vote_stored_at: Some(Instant::now()),
+            purged,
+            last,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+        });
         let room = Arc::new(Semaphore::new(TUNING.replica.max_unsynced_bytes));
         Ok((
             Journal(Arc::new(Shared {
@@ -120,6 +129,10 @@ impl Journal {
     pub(super) fn newest(&self) -> Promises {
         let tail = self.0.tail.lock();
         (tail.vote, tail.last)
+    }
+
+    pub(super) fn vote_stored_at(&self) -> Option<Instant> {
+        self.0.tail.lock().vote_stored_at
     }
 
     pub(super) fn witness(&self) -> MutexGuard<'_, Witness> {
@@ -314,8 +327,13 @@ impl RaftLogStorage<Types> for Journal {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.0.tail.lock().vote = Some(*vote);
-        self.change(Change::Vote(*vote)).await
+        {
+            let mut tail = self.0.tail.lock();
+            (tail.vote, tail.vote_stored_at) = (Some(*vote), None);
+        }
+        self.change(Change::Vote(*vote)).await?;
+        self.0.tail.lock().vote_stored_at = Some(Instant::now());
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

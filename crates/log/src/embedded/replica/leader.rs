@@ -33,8 +33,9 @@ pub(super) struct Leader {
     starts: Starts,
     pub(super) since: Instant,
     pub(super) deposed: CancellationToken,
-    /// Bounds the bytes that are not committed yet.
-    room: Arc<Semaphore>,
+    /// Bounds the bytes that are not committed yet, for the control log and for all else.
+    control_room: Arc<Semaphore>,
+    bulk_room: Arc<Semaphore>,
 }
 
 pub(super) fn not_leading() -> LogError {
@@ -54,7 +55,7 @@ async fn propose(
             let metrics = metrics.borrow_and_update();
             (metrics.state.is_leader(), metrics.last_quorum_acked)
         };
-        let lease = TUNING.replica.election_timeout.start;
+        let lease = TUNING.replica.election_timeout.end - TUNING.replica.election_timeout.start;
         if !leads || heard.is_some_and(|heard| openraft::Instant::elapsed(&*heard) < lease) {
             break;
         }
@@ -74,9 +75,11 @@ impl Leader {
         let head = replica.archive.ledger.lock().head.clone();
         let starts = Starts::of(head.starts).filter(|it| Some(it.present()) == outcome.run);
         let (starts, identity) = starts.zip(head.identity).ok_or_else(not_leading)?;
-        let room = Arc::new(Semaphore::new(TUNING.max_pending_bytes));
+        let [control_room, bulk_room] =
+            [TUNING.max_pending_bytes, TUNING.replica.bulk_window_bytes]
+                .map(|it| Semaphore::new(it).into());
         let (since, deposed) = (Instant::now(), CancellationToken::new());
-        Ok(Leader { replica, identity, starts, since, deposed, room })
+        Ok(Leader { replica, identity, starts, since, deposed, control_room, bulk_room })
     }
 
     /// Reads the ledger, unless a later run has begun. A client must know in which run it saw a record.
@@ -86,7 +89,14 @@ impl Leader {
     }
 
     async fn submit(&self, command: Command) -> Result<Appended, LogError> {
-        let permit = self.room.clone().acquire_many_owned(command.weight() as u32).await;
+        let (room, bytes) = match &command {
+            Command::Append(channel, _) if *channel != Channel::Stream(Stream::Control) => {
+                (&self.bulk_room, command.weight().min(TUNING.replica.bulk_window_bytes))
+            }
+            _ => (&self.control_room, command.weight()),
+        };
+        let permit = room.clone().acquire_many_owned(bytes as u32);
+        let permit = self.deposed.run_until_cancelled(permit).await.ok_or_else(not_leading)?;
         let (outcome, run) = (propose(&self.replica, command).await?, self.starts.present());
         let position = async move {
             let outcome = outcome.await?;
@@ -157,7 +167,7 @@ impl Service for Leader {
     async fn confirm(&self) -> Result<(), LogError> {
         let raft = self.replica.raft()?;
         let confirm = async {
-            // A round fails if no follower answers it within a heartbeat's interval.
+            // A round fails if no follower answers it within the lease.
             while raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
                 sleep(TUNING.replica.heartbeat).await;
             }

@@ -13,6 +13,7 @@ mod archive;
 mod catch_up;
 mod command;
 mod duties;
+mod elections;
 mod guard;
 mod health;
 mod joining;
@@ -25,6 +26,7 @@ mod peer_server;
 mod peers;
 mod rebuild;
 mod seats;
+mod silence;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]
@@ -49,6 +51,7 @@ use self::leader::Leader;
 pub(super) use self::peers::Hello;
 use self::peers::Peers;
 pub(super) use self::seats::REPLICAS;
+use self::silence::Silence;
 pub use self::witness::witness_path;
 use super::folder::{Identity, Kind};
 use super::leader_watch::{Elected, Report};
@@ -69,6 +72,7 @@ pub(super) struct Replica {
     /// `None` once this replica is known to have all that it ever acknowledged.
     bar: Mutex<Option<Bar>>,
     is_rebuilding: AtomicBool,
+    silence: Mutex<Silence>,
     elected: watch::Sender<Option<Elected>>,
     leader: watch::Sender<Option<Arc<Leader>>>,
     /// When a client last asked this replica to take over.
@@ -109,6 +113,7 @@ impl Replica {
             raft: OnceLock::new(),
             bar: Mutex::new((!(is_whole && knows_seats)).then(Bar::default)),
             is_rebuilding: rebuild::is_under_way(&settings.dir)?.into(),
+            silence: Mutex::new(Silence::new(Instant::now())),
             elected: watch::Sender::new(None),
             leader: watch::Sender::new(None),
             last_wanted: Mutex::new(None),
@@ -137,7 +142,8 @@ impl Replica {
     /// A client may hear of an election before its winner is ready, so this waits a little.
     pub(super) async fn service(&self) -> Result<Arc<dyn Service>, LogError> {
         let mut leader = self.leader.subscribe();
-        let ready = timeout(TUNING.replica.election_timeout.end, leader.wait_for(Option::is_some));
+        let ready =
+            timeout(TUNING.replica.election_timeout.end / 2, leader.wait_for(Option::is_some));
         let leader = ready.await.ok().and_then(|leader| leader.ok()?.clone());
         Ok(leader.ok_or_else(leader::not_leading)?)
     }

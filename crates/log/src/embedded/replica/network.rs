@@ -71,7 +71,7 @@ impl Peer {
     async fn call<T: DeserializeOwned>(&mut self, request: PeerRequest) -> Sent<T> {
         let mut connection = match self.idle.take() {
             Some(connection) => connection,
-            None => self.network.peers.dial(self.number).await.map_err(unreachable)?,
+            None => self.network.peers.spare_or_dial(self.number).await.map_err(unreachable)?,
         };
         let answer = within(TUNING.timeout, exchange(&mut connection, &request)).await;
         self.idle = answer.is_ok().then_some(connection);
@@ -79,7 +79,8 @@ impl Peer {
     }
 
     async fn begin(&self, request: PeerRequest) -> Result<Connection, Unreachable<Types>> {
-        let mut connection = self.network.peers.dial(self.number).await.map_err(unreachable)?;
+        let mut connection =
+            self.network.peers.spare_or_dial(self.number).await.map_err(unreachable)?;
         within(TUNING.timeout, connection.1.send(&request)).await.map_err(unreachable)?;
         Ok(connection)
     }
@@ -145,14 +146,6 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
         self.call(PeerRequest::Vote(request)).await
-    }
-
-    async fn pre_vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Sent<VoteResponse<Types>> {
-        self.call(PeerRequest::PreVote(request)).await
     }
 
     async fn transfer_leader(

@@ -1,9 +1,10 @@
 //! Answers a peer's messages.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteResponse};
 
 use super::archive::snapshot_of;
 use super::catch_up::{self, Step};
@@ -18,7 +19,7 @@ use crate::tuning::TUNING;
 impl Replica {
     /// An error only explains why the connection ended.
     pub(in crate::embedded) async fn serve_peer(
-        &self,
+        self: &Arc<Self>,
         hello: Hello,
         mut connection: Connection,
     ) -> Result<(), LogError> {
@@ -39,26 +40,24 @@ impl Replica {
                 }
                 PeerRequest::Erased => outgoing.send(&self.erased_before()).await?,
                 PeerRequest::IsWanted => outgoing.send(&self.is_wanted()).await?,
-                PeerRequest::PreVote(request) | PeerRequest::Vote(request)
-                    if !self.may_help(&request) =>
-                {
+                PeerRequest::Canvass(last) => {
+                    outgoing.send(&(raft.is_ok() && self.would_vote_for(last).await)).await?
+                }
+                PeerRequest::Vote(request) if !self.may_help(request.last_log_id) => {
                     let (vote, last) = self.archive.journal.newest();
                     let vote = vote.ok_or(LogError::unavailable("this replica has no vote"))?;
                     outgoing.send(&VoteResponse::<Types>::new(vote, last, false)).await?
                 }
-                PeerRequest::PreVote(request) => {
-                    outgoing
-                        .send(&raft?.pre_vote(request).await.map_err(LogError::unavailable)?)
-                        .await?
-                }
-                PeerRequest::Vote(request) => {
-                    outgoing
-                        .send(&raft?.vote(request).await.map_err(LogError::unavailable)?)
-                        .await?
+                PeerRequest::Vote(mut request) => {
+                    self.waive_lease(&mut request);
+                    let answer = raft?.vote(request).await.map_err(LogError::unavailable)?;
+                    outgoing.send(&answer).await?
                 }
                 PeerRequest::Heartbeat(request) => {
+                    let raft = raft?;
+                    self.hear(request.vote);
                     let answer =
-                        raft?.append_entries(request).await.map_err(LogError::unavailable)?;
+                        raft.append_entries(request).await.map_err(LogError::unavailable)?;
                     outgoing.send::<StreamAppendResult<Types>>(&answer.map_err(Into::into)).await?
                 }
                 PeerRequest::Transfer(_) if !self.may_lead() => return Ok(()),
@@ -66,7 +65,7 @@ impl Replica {
                     let answer = raft?.handle_transfer_leader(request).await;
                     outgoing.send(&answer.map_err(LogError::unavailable)?).await?
                 }
-                PeerRequest::Appends => return take_appends(raft?, connection).await,
+                PeerRequest::Appends => return take_appends(self.clone(), raft?, connection).await,
                 PeerRequest::Snapshot(vote, mut summary) => {
                     let raft = raft?;
                     let fetched =
@@ -81,13 +80,10 @@ impl Replica {
             }
         }
     }
-
-    fn may_help(&self, request: &VoteRequest<Types>) -> bool {
-        self.bar.lock().is_none_or(|bar| bar.is_met_by(request.last_log_id))
-    }
 }
 
 async fn take_appends(
+    replica: Arc<Replica>,
     raft: &Raft,
     (mut incoming, mut outgoing): Connection,
 ) -> Result<(), LogError> {
@@ -96,6 +92,7 @@ async fn take_appends(
         let request: Option<AppendEntriesRequest<Types>> = incoming.receive().await.ok()?;
         Some((request?, incoming))
     });
+    let requests = requests.inspect(move |request| replica.hear(request.vote));
     let merged = requests.ready_chunks(TUNING.replica.max_merged_requests).map(merge);
     let mut answers = pin!(
         raft.stream_append(merged.flat_map(stream::iter))

@@ -7,11 +7,12 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::archive::Archive;
-use super::command::{Types, Vote};
+use super::command::{LogId, Types, Vote};
 use super::guard::are_different_logs;
 use super::ledger::Summary;
 use super::seats::{REPLICAS, Seat, Seats};
@@ -58,7 +59,8 @@ pub(super) enum PeerRequest {
     Erased,
     /// Answered with whether a client has lately asked this follower to take over.
     IsWanted,
-    PreVote(VoteRequest<Types>),
+    /// Answered with whether the peer would [vote](super::elections) for a journal with this end.
+    Canvass(Option<LogId>),
     Vote(VoteRequest<Types>),
     Heartbeat(AppendEntriesRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
@@ -74,6 +76,10 @@ pub(super) struct Peers {
     archive: Arc<Archive>,
     /// Each token ends the connections with a seat's holder, once it is replaced.
     seats: Mutex<(Seats, [CancellationToken; REPLICAS])>,
+    /// For each peer, connections that were opened for an election. They are closed if none comes.
+    spares: [Mutex<Vec<Connection>>; REPLICAS],
+    /// Held while there may be any.
+    sparing: [Arc<Semaphore>; REPLICAS],
     /// Notified when a peer knows a later holder of this replica's seat, at this replica's address.
     pub(super) outdated: Notify,
 }
@@ -93,7 +99,9 @@ impl Peers {
         }
         let has_kept = archive.journal.witness().note_seats(seats.generations());
         let seats = Mutex::new((seats, Default::default()));
-        let peers = Peers { own, links, archive, seats, outdated: Notify::new() };
+        let (spares, sparing) =
+            (Default::default(), [(); REPLICAS].map(|()| Semaphore::new(1).into()));
+        let peers = Peers { own, links, archive, seats, spares, sparing, outdated: Notify::new() };
         peers.update(|seats| seats.configure(own, addresses))?;
         Ok((peers, has_kept))
     }
@@ -178,6 +186,29 @@ impl Peers {
             self.outdated.notify_waiters();
         }
         refusal.map_or(Ok(connection), Err)
+    }
+
+    /// Connects ahead for a vote, for appends and for heartbeats.
+    pub(super) fn open_spares(self: &Arc<Self>, to: usize, stopping: CancellationToken) {
+        let Ok(turn) = self.sparing[to].clone().try_acquire_owned() else { return };
+        let peers = self.clone();
+        tokio::spawn(stopping.run_until_cancelled_owned(async move {
+            let open = async || {
+                let connection = peers.dial(to).await;
+                peers.spares[to].lock().extend(connection);
+            };
+            tokio::join!(open(), open(), open(), sleep(TUNING.replica.election_timeout.start * 2));
+            peers.spares[to].lock().clear();
+            drop(turn);
+        }));
+    }
+
+    pub(super) async fn spare_or_dial(&self, to: usize) -> Result<Connection, Refusal> {
+        let spare = self.spares[to].lock().pop();
+        match spare {
+            Some(connection) => Ok(connection),
+            None => self.dial(to).await,
+        }
     }
 
     pub(super) async fn ask<T: DeserializeOwned>(
