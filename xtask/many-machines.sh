@@ -19,6 +19,9 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   PREFIX        a new one gives an empty cluster in the same folders [sales]
   WORKERS_EACH  workers on each worker machine [8]
   MEMORY_MIB    each worker's memory limit [its share of the machine]
+  SHARDS        of a new embedded log; as many as worker machines gives each a reader [8]
+  SPIN          the --spin of the first SPINNERS workers on each machine; the first is its hub [0s]
+  SPINNERS      [all]
   KAFKA_FLAGS   such as --no-watchdog
 USAGE
     exit 2
@@ -61,6 +64,7 @@ embedded)
     replicas=$(list %s:9192 "${log_hosts[@]}")
     log=embedded://$replicas
     log_server=(log --dir "$folder/log-$prefix" --listen 0.0.0.0:9192 --replica "$index" --replicas "$replicas")
+    log_server+=(--shards "${SHARDS:-8}")
     ;;
 *)
     echo "unknown LOG_KIND: $kind" >&2
@@ -94,7 +98,7 @@ worker)
         name=$(printf w%03d $((index * each + i)))
         start "$name" worker --name "$name" --data-dir "$folder/$name" --memory-limit "${MEMORY_MIB:-$mebibytes}" \
             --listen "0.0.0.0:$((7500 + i))" --advertise "${workers[index]}:$((7500 + i))" \
-            --metrics-listen "0.0.0.0:$((7600 + i))" \
+            --metrics-listen "0.0.0.0:$((7600 + i))" $( ((i < ${SPINNERS:-$each})) && echo ${SPIN:+--spin "$SPIN"}) \
             --log "$log" --store "$store" --coordinators "$(list %s:7300 "${gateways[@]}")"
     done
     ;;

@@ -59,6 +59,26 @@ fn a_sale_stays_right_while_workers_die_freeze_and_return() {
 }
 
 #[test]
+fn workers_share_memory_within_their_machine_and_only_while_they_are_linked() {
+    let (_dir, mut cluster) =
+        start(&["--workers", "4", "--no-restart", "--host", "worker-3=127.0.0.2"]);
+    let pids = [0, 1, 2, 3].map(|worker| cluster.pid(&format!("worker-{worker}")).unwrap());
+    // Each has its own doorbell, and for each shared link two rings and the peer's doorbell.
+    let mappings = |pids: &[u32]| {
+        let maps = pids.iter().map(|pid| fs::read_to_string(format!("/proc/{pid}/maps")).unwrap());
+        String::from_iter(maps).matches("/memfd:epochwright").count()
+    };
+    let client = Client::of(&cluster, 0);
+    client.commit("first", "wallet/ada/deposit", r#"{"amount": 5}"#);
+    eventually("a hub with two spokes", || (mappings(&pids[..3]) == 3 + 4 * 3).then_some(()));
+    assert_eq!(mappings(&pids[3..]), 1);
+
+    cluster.kill("worker-0").unwrap();
+    eventually("a hub with one spoke", || (mappings(&pids[1..3]) == 2 + 2 * 3).then_some(()));
+    client.commit("second", "wallet/ada/deposit", r#"{"amount": 5}"#);
+}
+
+#[test]
 fn a_worker_that_finds_its_checkpoint_gone_stops_and_says_so() {
     let (dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
     let client = Client::of(&cluster, 0);
