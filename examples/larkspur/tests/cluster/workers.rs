@@ -60,7 +60,7 @@ fn a_sale_stays_right_while_workers_die_freeze_and_return() {
 
 #[test]
 fn workers_share_memory_within_their_machine_and_only_while_they_are_linked() {
-    let (_dir, mut cluster) =
+    let (_dir, cluster) =
         start(&["--workers", "4", "--no-restart", "--host", "worker-3=127.0.0.2"]);
     let pids = [0, 1, 2, 3].map(|worker| cluster.pid(&format!("worker-{worker}")).unwrap());
     // Each has its own doorbell, and for each shared link two rings and the peer's doorbell.
