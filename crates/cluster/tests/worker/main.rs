@@ -21,8 +21,9 @@
 //! | `call-large ID` | append a call that also writes 10 kB |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
-//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `saves`, `loads`, `feeds`, or `W`'s control reads |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
+//! | `lose-held` | drop the effects that were held |
 //! | `break W W`, `heal W W` | a link |
 //! | `damage input`, `damage output`, `damage attachments`, `damage store` | |
 //! | `garble OLD NEW` | replace these bytes in the next frame between workers that has them |
@@ -103,6 +104,7 @@ impl Runner for World {
             ("hold", things) => self.held.extend(things.iter().map(|thing| thing.to_string())),
             ("release", things) => self.held.retain(|thing| !things.contains(&thing.as_str())),
             ("fail-appends", landing) => self.fail_appends(landing),
+            ("lose-held", []) => self.lose_held(),
             ("break", [one, other]) => self.set_link(one, other, false),
             ("heal", [one, other]) => self.set_link(one, other, true),
             ("damage", ["input"]) => self.damage_input(),
@@ -150,6 +152,7 @@ scenarios! {
     failure_during_recovery
     outputs_in_shards
     attached_outputs
+    lost_attachment
     all_workers_lost
     standbys
     planned_move

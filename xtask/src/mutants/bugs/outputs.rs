@@ -31,10 +31,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/replicas/replica.rs", "|(_, seal)| history.may_have_written(", "|(at, seal)| matches!(at, crate::control::output::Location::Pieces(_)) && history.may_have_written(")],
     },
     Mutant {
-        bug: "a lost report with an attachment is never repeated",
-        edits: &[("cluster/src/worker/epoch/recorder.rs", "Some(_) => TUNING.outputs.repeated_reports / 2", "Some(_) => 0")],
-    },
-    Mutant {
         bug: "a recovery runs an epoch again although it has outputs",
         edits: &[("cluster/src/control/output.rs", "self.application == version ||", "self.application == version && self.epoch % 4 > 0 ||")],
     },

@@ -15,4 +15,8 @@ const MUTANTS: &[Mutant] = &[
         bug: "a reader's lost report is never sent again",
         edits: &[("cluster/src/worker/epoch/input_reader.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
     },
+    Mutant {
+        bug: "a lost report with an attachment is never repeated",
+        edits: &[("cluster/src/worker/epoch/recorder.rs", "Some(_) => TUNING.outputs.repeated_reports / 2", "Some(_) => 0")],
+    },
 ];

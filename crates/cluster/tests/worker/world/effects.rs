@@ -14,6 +14,7 @@ impl World {
         let kind = match effect {
             Effect::Append { .. } => "appends",
             Effect::AppendPiece { append, .. } => ["shard-0", "shard-1"][usize::from(append.shard)],
+            Effect::SendMessage(_) => "messages",
             Effect::Save(_) => "saves",
             Effect::Load { .. } => "loads",
             Effect::ClaimStore(_) => "claims",

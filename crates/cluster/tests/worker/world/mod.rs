@@ -187,6 +187,10 @@ impl World {
         *last = before.clone();
     }
 
+    pub(crate) fn lose_held(&mut self) {
+        self.delayed.clear();
+    }
+
     pub(crate) fn fail_appends(&mut self, landing: &[&str]) {
         for (number, (name, effect)) in (1..).zip(std::mem::take(&mut self.delayed)) {
             let Effect::Append { view, attempt, record, attachment, .. } = effect else {
