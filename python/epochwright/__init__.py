@@ -17,6 +17,7 @@
 `epochwright up app.py` runs it. `docs/guide/python.md` describes the model and its rules.
 """
 
+from ._action import Attempt, Failure, Refused, TryLater, action
 from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
 from ._schema import field
@@ -27,17 +28,22 @@ __all__ = [
     "Abort",
     "Aborted",
     "AsyncClient",
+    "Attempt",
     "Backlog",
     "CallError",
     "Client",
     "Entity",
     "Event",
+    "Failure",
     "OutcomeUnknown",
+    "Refused",
     "Rejected",
     "Reply",
     "SortedMap",
+    "TryLater",
     "Unavailable",
     "Value",
+    "action",
     "field",
     "gather",
     "internal",

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import inspect as kinds
 
 from . import _ambient, _arithmetic, _native, _owners, _pydantic, _schema
+from ._action import Action, Failure, takers
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
 from ._hashing import parts_of
@@ -21,6 +22,7 @@ def application(
     version: str,
     dropped: Iterable[str] = (),
     same_types_as: Iterable[str] = (),
+    actions: Iterable[Action[Any, Any]] = (),
 ) -> _native.Application:
     by_name: dict[str, type[Entity]] = {}
     for entity in entities:
@@ -30,6 +32,13 @@ def application(
                 f'`class {entity.__name__}(Entity, name="...")`'
             )
     functions = [f for name in sorted(by_name) for f in declare(by_name[name]).values()]
+    named: dict[str, Action[Any, Any]] = {}
+    for action in actions:
+        if named.setdefault(action.__name__, action) is not action:
+            raise TypeError(f"two actions are named `{action.__name__}`; rename one")
+    with_takers = [
+        (it.native, takers(functions, it.result.hint)) for _, it in sorted(named.items())
+    ]
     _owners.claim(_owners.packages_of(by_name.values()))
     _ambient.guard()
     _arithmetic.adopt()
@@ -47,7 +56,16 @@ def application(
         _schema_of([by_name[name] for name in sorted(by_name)], _schema.names(dropped))
     )
     return _native.Application(
-        version, [*same_types_as], natives, fields, schema, description, _explain, _report
+        version,
+        [*same_types_as],
+        natives,
+        fields,
+        schema,
+        description,
+        _explain,
+        _report,
+        with_takers,
+        takers(functions if named else (), Failure),
     )
 
 

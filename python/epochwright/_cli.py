@@ -33,6 +33,7 @@ _NEED_AN_APPLICATION = {
     "restore",
     "worker",
     "gateway",
+    "runner",
     "openapi",
     "version",
 }

@@ -15,6 +15,9 @@ from ._json import to_json
 from ._schema import FieldOptions, names
 from ._timer import Timer
 
+if TYPE_CHECKING:
+    from ._action import Failure, Start
+
 T = TypeVar("T")
 R = TypeVar("R")
 E = TypeVar("E", bound="Entity")
@@ -236,6 +239,25 @@ class Entity(metaclass=_EntityType):
     def cancel(self, name: str) -> None:
         """Cancels this entity's timer of that name, if it has one that has not run."""
         _native.cancel_timer(name)
+
+    def start(
+        self,
+        action: "Start[R]",
+        /,
+        *,
+        then: Callable[[R], object] | Callable[[], object] | None = None,
+        failed: "Callable[[Failure], object] | Callable[[], object] | None" = None,
+        undo: Callable[[R], object] | Callable[[], object] | None = None,
+    ) -> str:
+        """Starts an action, as in `self.start(charge(card), then=self.settle)`, and returns its ID.
+
+        It runs if this call commits. Then one of this entity's functions runs, once: `then` with
+        the result, or `failed` with a `Failure`. If `then` aborts, `undo` gets the result.
+        A type that has its own `start` writes `Entity.start(self, ...)`.
+        """
+        if not hasattr(action, "_start"):
+            raise TypeError("`start` takes a call of an `@action`, such as `charge(card, cents)`")
+        return action._start(self, (then, failed, undo))
 
 
 def _timer(owner: Entity, time: int, name: str | None, on: Any) -> Timer:

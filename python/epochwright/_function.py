@@ -1,5 +1,6 @@
 """One function of an entity type: how its arguments and its result are encoded and checked."""
 
+import builtins
 import copy
 import enum
 import functools
@@ -44,6 +45,17 @@ class Function:
     has_validators: bool
 
 
+@dataclass(frozen=True)
+class Arguments:
+    """Those of a function or an action. `Function` describes the members."""
+
+    type: "builtins.type[msgspec.Struct]"
+    encode: Callable[..., bytes]
+    pass_on: Callable[..., bytes]
+    decode: Callable[[bytes], Any]
+    has_validators: bool
+
+
 def declare_function(
     instance: Entity, owner: type, name: str, written: Callable[..., Any], is_internal: bool
 ) -> Function:
@@ -56,6 +68,46 @@ def declare_function(
         raise TypeError(f"{where} cannot yield; return a list")
 
     hints = function_hints(type(instance), owner, name, written)
+    arguments = declare_arguments(where, f"{instance._name}.{name}", method, hints)
+    returned = Declared(place(where, "return"), hints.get("return", Any))
+    result, decode_result = returned.hint, returned.decode
+    check_sets(where, tuple[arguments.type, result])  # type: ignore[valid-type]
+    check_records(where, tuple[arguments.type, result])  # type: ignore[valid-type]
+    read_only = is_marked(written, "_read_only")
+    native = _native.Function(
+        entity=instance._name,
+        name=name,
+        internal=is_internal,
+        read_only=read_only,
+        instance=instance,
+        method=method,
+        decode_arguments=arguments.decode,
+        unpack_arguments=msgspec.structs.astuple,
+        encode_result=result_encoder(f"{instance._name}.{name}", returned),
+        result_proof=proof(result, msgspec.json.encode, bool(returned.check)),
+        is_result_constrained=returned.is_constrained,
+        decode_result=decode_result,
+        arguments_shape=arguments_shape(arguments.type),
+    )
+    doc = inspect.getdoc(method) or ""
+    return Function(
+        name,
+        doc,
+        arguments.type,
+        result,
+        arguments.encode,
+        arguments.pass_on,
+        decode_result,
+        native,
+        read_only,
+        arguments.has_validators,
+    )
+
+
+def declare_arguments(
+    where: str, label: str, method: Callable[..., Any], hints: dict[str, Any]
+) -> Arguments:
+    """`where` names the function for its author, and `label` for its callers."""
     types: dict[str, Declared] = {}
     parameters: list[Any] = []
     for parameter in inspect.signature(method).parameters.values():
@@ -68,9 +120,7 @@ def declare_function(
         else:
             check_default(at, declared.hint, declared.check, parameter.default)
             parameters.append((parameter.name, declared.hint, _own_copy(parameter.default)))
-    arguments = msgspec.defstruct(
-        f"{instance._name}.{name}", parameters, forbid_unknown_fields=True
-    )
+    arguments = msgspec.defstruct(label, parameters, forbid_unknown_fields=True)
 
     def encode_arguments(*args: Any, **kwargs: Any) -> bytes:
         try:
@@ -103,46 +153,20 @@ def declare_function(
         except Exception as error:
             loss = str(error) or repr(error)
         if loss:
-            message = f"wrong arguments for {instance._name}.{name}: {loss}"
+            message = f"wrong arguments for {label}: {loss}"
             raise abort("unreadable_arguments", message)
         return json
 
-    returned = Declared(place(where, "return"), hints.get("return", Any))
-    result, decode_result = returned.hint, returned.decode
-    check_sets(where, tuple[arguments, result])  # type: ignore[valid-type]
-    check_records(where, tuple[arguments, result])  # type: ignore[valid-type]
-    read_only = is_marked(written, "_read_only")
-    native = _native.Function(
-        entity=instance._name,
-        name=name,
-        internal=is_internal,
-        read_only=read_only,
-        instance=instance,
-        method=method,
-        decode_arguments=(lambda json: check(decode(json))) if checks else decode,
-        unpack_arguments=msgspec.structs.astuple,
-        encode_result=_result_encoder(f"{instance._name}.{name}", returned),
-        result_proof=proof(result, msgspec.json.encode, bool(returned.check)),
-        is_result_constrained=returned.is_constrained,
-        decode_result=decode_result,
-        arguments_shape=arguments_shape(arguments),
-    )
-    doc = inspect.getdoc(method) or ""
-    return Function(
-        name,
-        doc,
+    return Arguments(
         arguments,
-        result,
         encode_arguments,
         pass_arguments,
-        decode_result,
-        native,
-        read_only,
+        (lambda json: check(decode(json))) if checks else decode,
         any(it.runs_own_code for it in types.values()),
     )
 
 
-def _result_encoder(function: str, declared: Declared) -> Callable[[Any], bytes]:
+def result_encoder(function: str, declared: Declared) -> Callable[[Any], bytes]:
     result, decode, check = declared.hint, declared.decode, declared.check
     is_plain = not check and result in (Any, int, str, bool, NoneType)
 

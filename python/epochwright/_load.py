@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from . import _ambient, _native, _owners
+from ._action import declared_actions
 from ._application import application, is_entity_type
 from ._bundle import Bundle
 from ._declaration import declare
@@ -74,7 +75,7 @@ def load(bundle: Bundle) -> tuple[_native.Application, str]:
     early_version = start + early_fingerprint(bundle, entities)
     same_types_as = [early_version, getattr(module, "__same_types_as__", "")]
     dropped = getattr(module, "__dropped__", ())
-    return application(entities, version, dropped, same_types_as), version
+    return application(entities, version, dropped, same_types_as, declared_actions), version
 
 
 def _installed_packages(entities: list[type[Entity]]) -> set[str]:

@@ -164,7 +164,8 @@ def guard_hidden_names(entity: type, fields: set[str]) -> None:
     members = {name: member for _, name, member in written}
     functions = [it for _, _, member in written for it in layers(member) if inspect.isfunction(it)]
     for name in sorted(vars(Entity).keys() & (members.keys() | fields)):
-        if name.startswith("_"):
+        # Types had a `start` of their own before every entity had one, and theirs still wins.
+        if name.startswith("_") or name == "start":
             continue
         if isinstance(vars(Entity)[name], property):
             raise TypeError(f"{entity.__name__}.{name}: every entity has this already; rename it")

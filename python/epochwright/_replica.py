@@ -38,7 +38,7 @@ _closed: list[int] = []
 class Replicas:
     """One kit's copies."""
 
-    def __init__(self, entities: list[type[Entity]], workers: int) -> None:
+    def __init__(self, entities: list[type[Entity]], actions: list[Any], workers: int) -> None:
         self._id = next(_kit_ids)
         self._commands: list[Command] = []
         self._is_working = True
@@ -46,7 +46,7 @@ class Replicas:
         try:
             if any(entity.__module__ == "__main__" for entity in entities):
                 raise pickle.PicklingError("importing `__main__` would run it again")
-            self.record("open", sys.path, pickle.dumps(entities), workers)
+            self.record("open", sys.path, pickle.dumps((entities, actions)), workers)
         except (pickle.PicklingError, AttributeError) as error:
             self._give_up(error)
 
@@ -136,8 +136,9 @@ def serve() -> None:
         try:
             for method, args in commands:
                 if method == "open":
-                    sys.path[:], entities, workers = args
-                    app = application(pickle.loads(entities), "test")
+                    sys.path[:], pickled, workers = args
+                    entities, actions = pickle.loads(pickled)
+                    app = application(entities, "test", actions=actions)
                     clusters[kit] = _native.MemoryCluster(app, workers)
                 else:
                     getattr(clusters[kit], method)(*args)

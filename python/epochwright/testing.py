@@ -9,15 +9,20 @@
 Every call is run twice here, and in two other processes. The test fails if the runs differ.
 """
 
+import functools
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 from types import ModuleType
 from typing import Any, TypeVar, overload
 
+import msgspec
+
 from . import _caches, _native
+from ._action import Action, actions_beside
 from ._application import application, is_entity_type
 from ._entity import START_OF_TIME, Entity
 from ._errors import Aborted, Rejected
+from ._kit_actions import OpenAttempt as OpenAttempt
 from ._remote import Call, Remote
 from ._replica import Replicas
 from .client import Event, _read_events
@@ -31,14 +36,24 @@ _caches.install()
 class Kit:
     """An empty cluster in memory, and a client of it. It takes entity types, or modules of them.
 
+    It has the actions that are given, and those of the types' own packages and modules.
     To `compare_processes`, two others import the types' modules, without the test's mocks.
     """
 
     def __init__(
-        self, *entities: type[Entity] | ModuleType, workers: int = 3, compare_processes: bool = True
+        self,
+        *entities: type[Entity] | Action[Any, Any] | ModuleType,
+        workers: int = 3,
+        compare_processes: bool = True,
     ) -> None:
-        types = [found for given in entities for found in _types_in(given)]
-        self._cluster = _Cluster(types, workers, compare_processes)
+        types = [found for it in entities if not isinstance(it, Action) for found in _types_in(it)]
+        given = {it.__name__: it for it in entities if isinstance(it, Action)}
+        actions = [
+            *given.values(),
+            *(it for it in actions_beside(types) if it.__name__ not in given),
+        ]
+        self._actions = {it.__name__: it for it in actions}
+        self._cluster = _Cluster(types, actions, workers, compare_processes)
 
     @overload
     def entity(self, entity: type[E], key: str) -> E: ...
@@ -67,13 +82,50 @@ class Kit:
         """Moves the time forward, and runs the timers that fall due, each at its own time."""
         self._cluster.advance(by // timedelta(microseconds=1))
 
+    def attempts(self) -> list[OpenAttempt]:
+        """Begins the attempts that are due, for the test to end. No action runs by itself.
+
+        After an attempt that failed, `advance` past its backoff to get the next.
+        """
+        end = functools.partial(functools.partial, self._cluster.operate, "end_attempt")
+        return [
+            OpenAttempt(self._actions[it["action"]], it["attempt"], end(msgspec.json.encode(it)))
+            for it in msgspec.json.decode(self._cluster.operate("claim_attempts"))
+        ]
+
+    def run_actions(self) -> None:
+        """Runs the actions themselves, one by one, until no attempt is due."""
+        while due := self.attempts():
+            for attempt in due:
+                attempt.run()
+
+    def actions(self) -> list[dict[str, Any]]:
+        """The actions that have not finished, as an operator sees them."""
+        return msgspec.json.decode(self._cluster.operate("list_actions"), type=list[dict[str, Any]])
+
+    def retry_action(self, id: str) -> None:
+        """Does what an operator's `actions retry` does."""
+        if abort := self._cluster.operate("change_action", "retry", id):
+            raise Aborted(*abort)
+
+    def give_up_action(self, id: str) -> None:
+        """Does what an operator's `actions give-up` does."""
+        if abort := self._cluster.operate("change_action", "give_up", id):
+            raise Aborted(*abort)
+
 
 class _Cluster:
     """The cluster in this process, kept in step with its replicas."""
 
-    def __init__(self, types: list[type[Entity]], workers: int, compare_processes: bool) -> None:
-        self._native = _native.MemoryCluster(application(types, "test"), workers)
-        self._replicas = Replicas(types, workers) if compare_processes else None
+    def __init__(
+        self,
+        types: list[type[Entity]],
+        actions: list[Action[Any, Any]],
+        workers: int,
+        compare_processes: bool,
+    ) -> None:
+        self._native = _native.MemoryCluster(application(types, "test", actions=actions), workers)
+        self._replicas = Replicas(types, actions, workers) if compare_processes else None
         #: The functions of the calls that have not run yet, by ticket.
         self._waiting: dict[int, str] = {}
 
@@ -95,6 +147,17 @@ class _Cluster:
             self._replicas.record("finish", ticket)
             self._replicas.compare(" or ".join(functions))
         return finished
+
+    def operate(self, method: str, *args: Any) -> Any:
+        """Calls one of the cluster's methods for actions."""
+        __tracebackhide__ = True
+        answer = getattr(self._native, method)(*args)
+        if self._replicas:
+            self._replicas.record(method, *args)
+            self._replicas.compare(
+                " or ".join([*sorted({*self._waiting.values()}), "a continuation"])
+            )
+        return answer
 
     def events(self, topic: str) -> list[Event]:
         return _read_events(self._native.events(topic))

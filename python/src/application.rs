@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright::glue::{FieldWriter, changed_kind, check_kept_encoded};
+use epochwright_engine::actions::{ActionType, Attempt, Ending, Given, Task};
 use epochwright_engine::{
     Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, StoredEntity, TypeSchema,
 };
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 
+use crate::action::{self, Action, Takers};
 use crate::export::write_json;
 use crate::field::{Field, Fields};
 use crate::frame::{Aborting, Frame, Pending, isolated};
@@ -45,6 +47,10 @@ pub(crate) struct Functions {
     ids: BTreeMap<usize, FunctionId>,
     /// By entity type.
     fields: BTreeMap<String, TypeFields>,
+    /// These two are indexed alike. Each action has the functions that can take its result.
+    pub(crate) actions: Vec<(Arc<Py<Action>>, Takers)>,
+    action_types: Vec<ActionType>,
+    failure_takers: Takers,
     /// From an exception to its abort's code and message, and whether it is a mistake.
     explain: Py<PyAny>,
     /// Logs an exception with its traceback.
@@ -64,6 +70,8 @@ impl Application {
         description: &[u8],
         explain: Py<PyAny>,
         report: Py<PyAny>,
+        actions: Vec<(Py<Action>, Takers)>,
+        failure_takers: Takers,
     ) -> PyResult<Self> {
         let Ok(count) = u16::try_from(functions.len()) else {
             return Err(PyValueError::new_err("the limit is 65,535 functions"));
@@ -79,6 +87,9 @@ impl Application {
             ids: addresses.zip((0..count).map(FunctionId)).collect(),
             functions,
             fields,
+            action_types: actions.iter().map(|(it, _)| it.get().declared.clone()).collect(),
+            actions: actions.into_iter().map(|(it, takers)| (Arc::new(it), takers)).collect(),
+            failure_takers,
             explain,
             report,
         })))
@@ -225,6 +236,35 @@ impl epochwright_engine::Application for Functions {
             })
         };
         read_stored(|py| FieldWriter::object(out, |out| write_fields(py, out)))
+    }
+
+    fn actions(&self) -> &[ActionType] {
+        &self.action_types
+    }
+
+    fn check_action(&self, action: usize, arguments: &[u8]) -> Result<(), String> {
+        self.actions[action].0.get().check(arguments)
+    }
+
+    fn continuation_parameter(&self, id: FunctionId, given: Given) -> Result<Option<&str>, String> {
+        let takers = match given {
+            Given::Result(action) => &self.actions[action].1,
+            Given::Failure => &self.failure_takers,
+        };
+        takers.get(&id.0).map(Option::as_deref).ok_or_else(|| {
+            let what = match given {
+                Given::Result(action) => {
+                    format!("the result of `{}`", self.action_types[action].name)
+                }
+                Given::Failure => "a `Failure`".into(),
+            };
+            let function = &self.identities[usize::from(id.0)];
+            format!("the continuation `{function}` must take just {what}, or nothing")
+        })
+    }
+
+    fn perform(&self, action: usize, attempt: Attempt, expired: Task<()>) -> Task<Ending> {
+        action::perform(self.actions[action].0.clone(), attempt, expired)
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyAssertionError;
 use pyo3::prelude::*;
 
-use crate::application::Application;
+use crate::action::{EndingParts, ending};
+use crate::application::{Application, bad_json};
 use crate::events::with_ids;
 
 /// It is locked only while detached, since the thread that holds it may need the interpreter.
@@ -59,6 +60,35 @@ impl MemoryCluster {
     fn events(&self, py: Python<'_>, topic: &str) -> String {
         let events = with_ids(py.detach(|| self.0.lock().events(topic)));
         serde_json::to_string(&events).expect("they were JSON")
+    }
+
+    /// The attempts that were due, as a JSON array.
+    fn claim_attempts(&self, py: Python<'_>) -> PyResult<String> {
+        let claimed = py.detach(|| self.0.lock().claim_attempts()).map_err(not_deterministic)?;
+        serde_json::to_string(&claimed).map_err(bad_json)
+    }
+
+    /// Takes one item of that array.
+    fn end_attempt(&self, py: Python<'_>, claimed: &[u8], parts: EndingParts) -> PyResult<()> {
+        let claimed = serde_json::from_slice(claimed).map_err(bad_json)?;
+        py.detach(|| self.0.lock().end_attempt(claimed, ending(parts))).map_err(not_deterministic)
+    }
+
+    /// As a JSON array.
+    fn list_actions(&self, py: Python<'_>) -> PyResult<String> {
+        let listed = py.detach(|| self.0.lock().list_actions()).map_err(not_deterministic)?;
+        serde_json::to_string(&listed).map_err(bad_json)
+    }
+
+    /// Returns the code and the message, if it aborts.
+    fn change_action(
+        &self,
+        py: Python<'_>,
+        function: &str,
+        id: &str,
+    ) -> PyResult<Option<(String, String)>> {
+        let outcome = py.detach(|| self.0.lock().change_action(function, id));
+        Ok(outcome.map_err(not_deterministic)?.err().map(|it| (it.code, it.message)))
     }
 
     fn digest(&self, py: Python<'_>) -> u64 {

@@ -19,6 +19,7 @@
 //! Left out: the interpreter's lock is no bottleneck to design around, because a worker has one
 //! engine thread.
 
+mod action;
 mod application;
 mod cache;
 mod callers;
@@ -100,6 +101,7 @@ fn warn(text: &str) {
 mod _native {
     #[pymodule_export]
     use super::{
+        action::Action,
         application::{Application, check_kept},
         cache::{Cache, keep_for_this_run},
         client::Connection,

@@ -82,17 +82,18 @@ def test_bad_input_aborts_and_changes_nothing() -> None:
     assert (ada.peek(False), kit.events("big"), kit.events("audit")) == (0, [], [])
 
 
-def test_the_guides_payment_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_the_guides_examples_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     app = tmp_path / "shop.py"
     app.write_text("\n".join(re.findall(r"```python\n(.*?)```", GUIDE.read_text(), re.DOTALL)))
     monkeypatch.syspath_prepend(tmp_path)
     shop = importlib.import_module("shop")
     shop.test_checking_out_asks_for_one_charge()
-    charged: dict[str, int] = {}
+    settled: set[str] = set()
 
-    def charge(card: str, cents: int, idempotency_key: str) -> str:
-        charged[idempotency_key] = cents
-        return "paid"
+    def settle_orders(client: Client) -> None:
+        for event in client.events("charges"):
+            client.entity(shop.Order, event.key, id=event.id).settle("paid")
+            settled.add(event.key)
 
     async def first_receipt(gateways: list[str]) -> str:
         async with AsyncClient(gateways) as client:
@@ -100,7 +101,7 @@ def test_the_guides_payment_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatc
 
     with up(app, tmp_path / "data") as cluster, ThreadPoolExecutor() as threads:
         with Client(cluster.gateways) as client:
-            charger = threads.submit(shop.charge_orders, client, charge, tmp_path / "cursor")
+            charger = threads.submit(settle_orders, client)
             for number in range(6):
                 client.entity(shop.Order, str(number)).check_out("card", number)
                 if number == 2:
@@ -112,10 +113,9 @@ def test_the_guides_payment_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatc
             assert asyncio.run(first_receipt(cluster.gateways)) == receipts[0].id
             with pytest.raises(Rejected, match="bad_request"):
                 next(client.events("charges", after=receipts[0].cursor))
-            wait_until(lambda: (tmp_path / "cursor").read_text() == client.backlog("charges").end)
+            wait_until(lambda: len(settled) == 6)
         # Closing the client has ended its reader.
         charger.result(timeout=60)
-    assert sorted(charged.values()) == list(range(6))
 
 
 def test_an_event_has_the_id_that_other_clients_give_it() -> None:

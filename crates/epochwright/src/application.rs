@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::LazyLock;
 
+use epochwright_engine::actions::{ActionType, Attempt, Ending, Given, Task};
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
     StoredEntity, TypeSchema,
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::action::{self, Action, ActionDeclaration, Failure};
 use crate::error::unwind;
 use crate::export::FieldWriter;
 use crate::frame::Frame;
@@ -28,6 +30,8 @@ use crate::{
 #[doc(hidden)]
 pub struct Declaration {
     pub name: &'static str,
+    /// The type of the method, by which a continuation is named.
+    pub method: fn() -> TypeId,
     pub internal: bool,
     pub read_only: bool,
     pub parameters: &'static [&'static str],
@@ -60,6 +64,9 @@ pub struct Application {
     functions: Vec<Function>,
     declarations: Vec<&'static Declaration>,
     argument_shapes: Vec<String>,
+    /// These two are indexed alike.
+    actions: Vec<ActionType>,
+    action_declarations: Vec<(TypeId, &'static ActionDeclaration)>,
 }
 
 impl Application {
@@ -79,6 +86,8 @@ impl Application {
             functions: Vec::new(),
             declarations: Vec::new(),
             argument_shapes: Vec::new(),
+            actions: Vec::new(),
+            action_declarations: Vec::new(),
         }
         .including(executable::HASH.as_bytes())
     }
@@ -96,6 +105,24 @@ impl Application {
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
         self.exports.push((E::NAME, E::export_fields));
         self.including(TypeId::of::<E>())
+    }
+
+    /// Adds an [action](macro@crate::action).
+    ///
+    /// # Panics
+    /// If there is already an action with the same name.
+    #[must_use]
+    pub fn with_action<A: Action>(mut self) -> Self {
+        let ActionDeclaration { name, policy, parameters, parameter_types, .. } = *A::DECLARATION;
+        assert!(self.actions.iter().all(|it| it.name != name), "two actions are named `{name}`");
+        let arguments_shape = stored::arguments_shape(parameters, parameter_types());
+        self.actions.push(ActionType { name: name.into(), policy, arguments_shape });
+        self.action_declarations.push((TypeId::of::<A>(), A::DECLARATION));
+        self.including(TypeId::of::<A>())
+    }
+
+    pub(crate) fn action_index(&self, action: TypeId) -> Option<usize> {
+        self.action_declarations.iter().position(|(id, _)| *id == action)
     }
 
     fn add_functions(&mut self, entity: &str, id: TypeId, declarations: &'static [Declaration]) {
@@ -252,6 +279,37 @@ impl epochwright_engine::Application for Application {
 
     fn log(&self, level: epochwright_engine::Level, text: &str) -> bool {
         Frame::if_running(|frame| frame.scope.log(level, text)).is_some()
+    }
+
+    fn actions(&self) -> &[ActionType] {
+        &self.actions
+    }
+
+    fn check_action(&self, action: usize, arguments: &[u8]) -> Result<(), String> {
+        (self.action_declarations[action].1.check)(arguments)
+    }
+
+    fn continuation_parameter(&self, id: FunctionId, given: Given) -> Result<Option<&str>, String> {
+        let Declaration { parameters, parameter_types, .. } = self.declarations[usize::from(id.0)];
+        let given = match given {
+            Given::Result(action) => (self.action_declarations[action].1.result_type)(),
+            Given::Failure => stored::value::Type::of::<Failure>(),
+        };
+        match parameter_types()[..] {
+            [] => Ok(None),
+            [only] if only.id == given.id => Ok(Some(parameters[0])),
+            _ => {
+                let function = &self.functions[usize::from(id.0)];
+                Err(format!(
+                    "the continuation `{function}` must take one `{}`, or nothing",
+                    given.name
+                ))
+            }
+        }
+    }
+
+    fn perform(&self, action: usize, attempt: Attempt, expired: Task<()>) -> Task<Ending> {
+        action::perform(self.action_declarations[action].1, attempt, expired)
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use epochwright_engine::{FieldId, StoredEntity, TypeSchema};
 
+use crate::action::Start;
 use crate::application::Declaration;
 use crate::export::FieldWriter;
 use crate::frame::{Context, Frame};
@@ -81,6 +82,17 @@ pub trait Entity: Sized + 'static {
     /// Cancels this entity's timer of that [name](Timer::named), if it has one that has not run.
     fn cancel(&self, name: &str) {
         timer::cancel(name);
+    }
+
+    /// Starts an [action](macro@crate::action), as in `self.start(charge(card).then(Self::settle))`, and
+    /// returns its ID. It runs if this transaction commits. `docs/guide/actions.md` has the details.
+    ///
+    /// A type that has a function of its own with this name writes `Entity::start(self, ..)`.
+    fn start<T>(&self, action: Start<Self, T>) -> String
+    where
+        Self: Functions,
+    {
+        action.start()
     }
 
     #[doc(hidden)]

@@ -16,7 +16,7 @@ pub fn main<S: crate::Subcommands>(application: Application) -> ExitCode {
 
 /// The body of an application's `main`: gives its binary every subcommand of the runtime.
 ///
-/// Takes the entity types, as `main!(Wallet, Seat)`, or an [`Application`] made elsewhere, as
+/// Takes what [`application!`](crate::application!) does, as `main!(Wallet, Seat)`, or an [`Application`] made elsewhere, as
 /// `main!(application = shop::application())`. It also sets the global allocator.
 ///
 /// `main!(application = shop::application(), subcommands = Tools)` adds your own
@@ -31,7 +31,7 @@ macro_rules! main {
         static ALLOCATOR: $crate::glue::Allocator = $crate::glue::Allocator;
         $crate::glue::main::<$subcommands>($application)
     }};
-    ($($entity:ty),+ $(,)?) => {
-        $crate::main!(application = $crate::application!($($entity),+))
+    ($($entity:ty),+ $(,)? $(; actions = [$($action:ty),* $(,)?])?) => {
+        $crate::main!(application = $crate::application!($($entity),+ $(; actions = [$($action),*])?))
     };
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use epochwright_engine::actions::is_reserved;
 use epochwright_engine::expiry;
 use epochwright_link::Grant;
 use hyper::StatusCode;
@@ -9,12 +10,20 @@ use hyper::StatusCode;
 use crate::outcome::Refusal;
 use crate::validate::make_id;
 
-/// Only a named token has limits. The default has none.
+/// The default has no limits.
 #[derive(Clone, Default)]
-pub(crate) struct Caller(pub(crate) Option<Arc<Grant>>);
+pub(crate) struct Caller {
+    /// That of a named token.
+    pub(crate) grant: Option<Arc<Grant>>,
+    /// It is no administrator, so the runtime's own entity types are closed to it.
+    pub(crate) only_calls: bool,
+}
 
 impl Caller {
     pub(crate) fn check_function(&self, entity: &str, function: &str) -> Result<(), Refusal> {
+        if self.only_calls && is_reserved(entity) {
+            return Err(Refusal::NOT_AN_ADMINISTRATOR);
+        }
         self.require(
             |grant| grant.may_call(entity, function),
             || format!("call {entity}.{function}"),
@@ -48,7 +57,7 @@ impl Caller {
     }
 
     fn id_prefix(&self) -> &str {
-        self.0.as_ref().and_then(|grant| grant.id_prefix.as_deref()).unwrap_or_default()
+        self.grant.as_ref().and_then(|grant| grant.id_prefix.as_deref()).unwrap_or_default()
     }
 
     fn require(
@@ -56,7 +65,7 @@ impl Caller {
         allows: impl FnOnce(&Grant) -> bool,
         action: impl FnOnce() -> String,
     ) -> Result<(), Refusal> {
-        if self.0.as_deref().is_none_or(allows) {
+        if self.grant.as_deref().is_none_or(allows) {
             return Ok(());
         }
         let message = format!("this token may not {}", action());

@@ -97,6 +97,9 @@ pub(crate) async fn await_version(
 pub(crate) struct Status {
     pub(crate) epoch: Epoch,
     pub(crate) checkpoint_epoch: Epoch,
+    /// The epoch at which a restore began this cluster, which is that time in milliseconds since 1970.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restored_epoch: Option<Epoch>,
     pub(crate) view: u64,
     /// A hash of the application's version that ran the last epoch.
     version: Option<String>,
@@ -146,6 +149,7 @@ impl Status {
                 .map(|(it, message)| Standstill { code: it.code(), message }),
             epoch: cut.map_or(0, |cut| cut.epoch),
             checkpoint_epoch: control.checkpoint().map_or(0, |checkpoint| checkpoint.epoch),
+            restored_epoch: control.restored_epoch().filter(|epoch| *epoch > 0),
             view: control.view_number(),
             version: control.version().map(|version| format!("{version:016x}")),
             partitions: view.map_or(0, |view| view.placement.owners.len()),

@@ -23,7 +23,7 @@ pub fn openapi(application: &dyn Application) -> String {
         read_only: false,
     };
     for (index, function) in application.functions().iter().enumerate() {
-        if !function.internal {
+        if !function.internal && !epochwright_engine::actions::is_reserved(&function.entity) {
             let [entity, name] =
                 [&function.entity, &function.name].map(|name| utf8_percent_encode(name, ESCAPED));
             let signature = description.functions.get(index).unwrap_or(&unknown);

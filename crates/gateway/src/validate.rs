@@ -14,6 +14,7 @@ use std::time::Instant;
 use epochwright_api::canonical::Canonicalizer;
 use epochwright_api::checks::{check_key, check_size};
 use epochwright_cluster::overload::Flows;
+use epochwright_engine::actions::is_reserved;
 use epochwright_engine::{Application, FunctionId};
 use hyper::StatusCode;
 use rand::TryRngCore;
@@ -66,13 +67,18 @@ impl Catalog {
             .unwrap_or_else(|_| Some(Err("decoding them panicked".into())))
     }
 
+    pub(crate) fn has_actions(&self) -> bool {
+        !self.application.actions().is_empty()
+    }
+
     fn find(&self, entity: &str, function: &str) -> Result<FunctionId, Refusal> {
         let unknown = |problem: String, choices: Vec<&str>| {
             let message = format!("{problem}; there are: {}", choices.join(", "));
             Refusal::new(StatusCode::NOT_FOUND, "unknown_function", message)
         };
         let Some(found) = self.entities.iter().find(|known| known.name == entity) else {
-            let choices = self.entities.iter().map(|known| &*known.name).collect();
+            let names = self.entities.iter().map(|known| &*known.name);
+            let choices = names.filter(|name| !is_reserved(name)).collect();
             return Err(unknown(format!("no entity type `{entity}` can be called"), choices));
         };
         let Some((_, id)) = found.functions.iter().find(|(name, _)| name == function) else {

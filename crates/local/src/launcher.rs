@@ -83,6 +83,8 @@ pub struct Build {
     pub kafka: bool,
     /// Whether it has the feature `s3`.
     pub s3: bool,
+    /// Whether the application has actions, and so needs runners.
+    pub has_actions: bool,
 }
 
 #[derive(Clone)]
@@ -153,7 +155,10 @@ mod tests {
     #[test]
     fn a_refusal_names_what_is_missing() {
         let refusal = |named: Option<&str>, is_launcher, kafka, s3| {
-            let found = Launcher::find(named.map(Path::new), Build { is_launcher, kafka, s3 });
+            let found = Launcher::find(
+                named.map(Path::new),
+                Build { is_launcher, kafka, s3, has_actions: false },
+            );
             found.err().map(|error| error.to_string())
         };
         assert_eq!(refusal(None, true, true, true), None);

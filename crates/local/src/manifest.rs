@@ -49,6 +49,8 @@ pub enum Role {
     Worker,
     Coordinator,
     Gateway,
+    /// Runs actions. Only an application that has some gets these.
+    Runner,
     Log,
     /// Holds a replica of the store's data.
     Store,

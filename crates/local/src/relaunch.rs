@@ -2,7 +2,7 @@
 //!
 //! Each worker gets a *successor*, which runs the new program beside it under the same name. The
 //! cluster hands over by itself. `up` then stops the old workers, and restarts the gateways one at
-//! a time. They come last, so that none accepts a call that the workers do not know. The other
+//! a time. They come last, so that none accepts a call that the workers do not know. Runners are replaced. The other
 //! nodes run no application code, and change when they next start.
 //!
 //! If a successor fails, or the command ends, the successors are stopped instead.
@@ -71,6 +71,7 @@ impl Relaunch<'_, '_> {
         let previous = self.worker_factory.change_program(next.clone());
         self.supervisor.change_program(&previous, &next);
         self.supervisor.promote_successors();
+        self.replace_runners(&next)?;
 
         for (name, url) in self.supervisor.serving(Role::Gateway).into_iter().zip(self.gateways) {
             let ready = Check::ready(self.worker_factory.status_client(), &name, url);
@@ -83,6 +84,19 @@ impl Relaunch<'_, '_> {
             }
         }
         builds::keep_only(self.worker_factory.dir(), version);
+        Ok(())
+    }
+
+    /// The old ones can claim nothing now, and stop once their attempts have ended.
+    fn replace_runners(&mut self, next: &Program) -> anyhow::Result<()> {
+        for name in self.supervisor.serving(Role::Runner) {
+            self.supervisor.stop_worker(&name);
+        }
+        if next.command().arg("has-actions").output()?.status.success() {
+            for runner in self.worker_factory.next_runners(self.gateways)? {
+                self.supervisor.start(runner)?;
+            }
+        }
         Ok(())
     }
 

@@ -64,6 +64,13 @@ impl Security {
         match subcommand {
             "kafka" | "ceph" => self.insecure.clone(),
             "log" | "coordinator" => [&self.insecure[..], &self.credentials].concat(),
+            "runner" => {
+                // It is a client, with the strongest token, which comes last.
+                let token = self.tokens.last().map(|file| naming("--token-file", file.as_ref()));
+                let ca = self.ca.as_deref().map(|file| naming("--ca", file));
+                let client = Vec::from_iter(token.into_iter().chain(ca).flatten());
+                [&self.insecure[..], &self.credentials, &client].concat()
+            }
             _ => [&self.insecure[..], &self.credentials, &self.tokens].concat(),
         }
     }

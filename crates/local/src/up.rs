@@ -44,6 +44,9 @@ pub struct UpArgs {
     /// How many gateways to run
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=32))]
     pub(crate) gateways: u16,
+    /// How many runners to run, if the application has actions
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(0..=64))]
+    pub(crate) runners: u16,
     /// How many partitions to make; fixed by the first run [default: 1024]
     #[arg(long, value_parser = partitions_parser())]
     pub(crate) partitions: Option<u32>,
@@ -153,6 +156,8 @@ fn run_once(
     let restored = restore::waiting_partitions(dir, args.partitions)?;
     let known = folder.read_layout(args.partitions, args.replicated, args.replicated_log)?;
     let partitions = restored.or(args.partitions);
+    // The program that recovers is another one.
+    let build = Build { has_actions: build.has_actions && purpose != Purpose::Recover, ..build };
     let mut topology = Topology::new(args, build, dir, program.clone(), known, partitions)?;
     folder.write_layout(&topology.layout)?;
 

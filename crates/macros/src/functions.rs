@@ -96,6 +96,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
 
         ::epochwright::glue::Declaration {
             name: #name,
+            method: || ::epochwright::action::type_of(<#entity>::#ident),
             internal: #internal,
             read_only: #read_only,
             parameters: &[#(#names),*],

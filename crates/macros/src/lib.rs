@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+mod action;
 mod body;
 mod declare;
 mod entity;
@@ -27,6 +28,12 @@ pub fn entity(options: TokenStream, item: TokenStream) -> TokenStream {
 pub fn functions(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);
     functions::expand(item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
+}
+
+/// Use it as `epochwright::action`.
+#[proc_macro_attribute]
+pub fn action(options: TokenStream, item: TokenStream) -> TokenStream {
+    action::expand(options.into(), item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
 }
 
 /// Use it as `epochwright::value`.

@@ -81,7 +81,7 @@ impl Signature {
 }
 
 impl Parameter {
-    fn read(typed: &PatType) -> syn::Result<Self> {
+    pub(crate) fn read(typed: &PatType) -> syn::Result<Self> {
         let Pat::Ident(pattern) = &*typed.pat else {
             let message = "give this parameter a name: clients pass arguments by name";
             return Err(Error::new_spanned(&typed.pat, message));
@@ -195,7 +195,7 @@ fn is_named(ty: &Type, name: &str) -> bool {
     last_segment(ty).is_some_and(|segment| segment.ident == name)
 }
 
-fn inside_result(ty: &Type) -> Option<&Type> {
+pub(crate) fn inside_result(ty: &Type) -> Option<&Type> {
     let segment = last_segment(ty).filter(|segment| segment.ident == "Result")?;
     let PathArguments::AngleBracketed(generics) = &segment.arguments else { return None };
     let GenericArgument::Type(inner) = generics.args.first()? else { return None };

@@ -70,6 +70,14 @@ enum Command<S: Subcommands> {
     Worker(crate::worker::WorkerArgs),
     /// Watch the workers and decide who owns which partitions
     Coordinator(crate::coordinator::Args),
+    /// Run the application's actions. It needs the administration token, if there is one
+    Runner(crate::actions::runner::Args),
+    /// List, retry or give up actions
+    #[command(subcommand)]
+    Actions(crate::actions::commands::Command),
+    /// Fail unless the application has actions. `up` asks that of the program that it upgrades to
+    #[command(hide = true)]
+    HasActions,
     #[command(flatten)]
     Ask(crate::client_commands::ClientCommand),
     /// Post a topic's events to a URL, each at least once
@@ -93,6 +101,7 @@ pub fn main_with<S: Subcommands>(
     command_line: impl IntoIterator<Item = OsString>,
 ) -> ExitCode {
     let arguments = Arguments::<S>::parse_from(command_line);
+    let application = epochwright_engine::actions::install(application);
     if let Some(file) = &arguments.log_file
         && let Err(error) = epochwright_local::processes::redirect_output(file)
     {
@@ -135,6 +144,7 @@ fn run<S: Subcommands>(
                 is_launcher: S::has_subcommand(launcher::SUBCOMMAND),
                 kafka: cfg!(feature = "kafka"),
                 s3: cfg!(feature = "s3"),
+                has_actions: !application.actions().is_empty(),
             };
             let finish_restore = crate::backup::restore::finish_for_up;
             epochwright_local::up::run(
@@ -160,6 +170,12 @@ fn run<S: Subcommands>(
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),
+        Command::Runner(args) => crate::actions::runner::run(args, application),
+        Command::Actions(command) => command.run(),
+        Command::HasActions => {
+            anyhow::ensure!(!application.actions().is_empty(), "the application has no actions");
+            Ok(())
+        }
         Command::Ask(question) => question.run(),
         Command::Webhook(args) => crate::webhook::run(args),
         Command::Own(own) => own.run(),

@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+mod actions;
 mod backup;
 mod cli;
 mod client_commands;

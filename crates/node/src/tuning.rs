@@ -19,6 +19,29 @@ pub(crate) struct Tuning {
     pub(crate) functions: FunctionsTuning,
     pub(crate) webhook: WebhookTuning,
     pub(crate) topics: TopicsTuning,
+    pub(crate) actions: ActionsTuning,
+}
+
+/// The `runner` subcommand.
+pub(crate) struct ActionsTuning {
+    /// The pause between two claims from a busy queue, so that each takes many actions.
+    pub(crate) shortest_poll: Duration,
+    /// The pause doubles up to this while nothing is due. An idle queue's next action waits that long.
+    pub(crate) longest_poll: Duration,
+    /// The same for a queue that only an earlier version used.
+    pub(crate) unused_poll: Duration,
+    /// The most actions in one claim, which runs on one worker.
+    pub(crate) claim_limit: u32,
+    /// How long an attempt may take to stop after its timeout. It must do so within its lease.
+    pub(crate) grace: Duration,
+    /// How long a request keeps its ID. A claim that is given up loses its attempts.
+    pub(crate) request_timeout: Duration,
+    /// The pause after a request has failed.
+    pub(crate) error_pause: Duration,
+    /// How often the cluster's actions are counted, for the metrics.
+    pub(crate) counts_interval: Duration,
+    /// The least time between two warnings.
+    pub(crate) warning_interval: Duration,
 }
 
 /// Dropping events.
@@ -402,6 +425,17 @@ pub(crate) const TUNING: Tuning = Tuning {
         visits_at_once: 16,
         retry_pause: Duration::from_secs(5),
         change_timeout: Duration::from_secs(5),
+    },
+    actions: ActionsTuning {
+        shortest_poll: Duration::from_millis(10),
+        longest_poll: Duration::from_millis(100),
+        unused_poll: Duration::from_secs(10),
+        claim_limit: 200,
+        grace: Duration::from_secs(4),
+        request_timeout: Duration::from_secs(60),
+        error_pause: Duration::from_secs(1),
+        counts_interval: Duration::from_secs(5),
+        warning_interval: Duration::from_secs(1),
     },
     webhook: WebhookTuning {
         window_events: 4096,

@@ -1,3 +1,3 @@
 fn main() -> std::process::ExitCode {
-    epochwright::main!(payments::Order)
+    epochwright::main!(application = payments::application())
 }

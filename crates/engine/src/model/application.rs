@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::action::{ActionType, Attempt, Ending, Given, Task};
 use super::field::FieldId;
 use crate::{Description, Entries, IntegerField, Level, Span, StoredEntity, TypeSchema};
 
@@ -129,6 +130,31 @@ pub trait Application: Send + Sync {
     #[doc(hidden)]
     fn transaction_bytes(&self) -> usize {
         crate::limits::TRANSACTION_BYTES
+    }
+
+    /// Its [actions](crate::actions). The next three methods are used only if it has some.
+    fn actions(&self) -> &[ActionType] {
+        &[]
+    }
+
+    /// As [`check_arguments`](Self::check_arguments), for the action with this index.
+    fn check_action(&self, _action: usize, _arguments: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// The parameter in which a continuation takes what it is given, or `None` if it has no parameter.
+    /// Returns why, if the function cannot take that.
+    fn continuation_parameter(
+        &self,
+        _function: FunctionId,
+        _given: Given,
+    ) -> Result<Option<&str>, String> {
+        Ok(None)
+    }
+
+    /// Makes one attempt, in a runner. Once `expired` is ready, it ends as soon as the action has stopped.
+    fn perform(&self, _action: usize, _attempt: Attempt, _expired: Task<()>) -> Task<Ending> {
+        Box::pin(std::future::ready(Ending::Skipped))
     }
 
     /// Runs a function. It may panic: the engine catches that.

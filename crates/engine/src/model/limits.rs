@@ -55,6 +55,8 @@ pub const TIMERS: usize = 1_024_000;
 pub const TIMER_NAME_BYTES: usize = u8::MAX as usize;
 /// A timer's arguments, as JSON: `timer_too_large`.
 pub const TIMER_BYTES: usize = 64 << 10;
+/// An action's arguments as JSON, and its result: `action_too_large`.
+pub const ACTION_BYTES: usize = 64 << 10;
 /// An abort's code and its message are each cut to this length.
 pub const MESSAGE_BYTES: usize = 4096;
 /// A log line is cut to this length. Neither this limit nor the next causes an abort.

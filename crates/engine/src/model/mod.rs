@@ -1,5 +1,6 @@
 //! The types that every other part of the engine uses: applications, keys, rows, requests and replies.
 
+pub(crate) mod action;
 pub(crate) mod application;
 pub(crate) mod description;
 pub(crate) mod diagnostic;

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use super::action::AWAITED;
 use super::extent::CopyExtent;
 use super::key::EntityKey;
 use super::row::{Row, Value};
@@ -20,11 +21,11 @@ impl StoredEntity {
         self.key.name()
     }
 
-    /// False if it has only timers.
+    /// False if it has only timers, or only awaits actions.
     pub fn exists(&self) -> bool {
         !self.row.small.is_empty()
             || !self.row.large_fields().is_empty()
-            || self.row.maps().trees().any(|(field, _)| field != TIMERS)
+            || self.row.maps().trees().any(|(field, _)| ![TIMERS, AWAITED].contains(&field))
     }
 
     /// The length of its large values, also of those that were not loaded.

@@ -81,7 +81,8 @@ pub struct Exporter {
 impl Exporter {
     /// The names of the types that can be exported.
     pub fn types(application: &dyn Application) -> Vec<&str> {
-        live_types(application).map(|declared| &*declared.name).collect()
+        let names = live_types(application).map(|declared| &*declared.name);
+        names.filter(|name| !crate::model::action::is_reserved(name)).collect()
     }
 
     pub fn new(application: Arc<dyn Application>, entity: &str) -> Result<Self, String> {

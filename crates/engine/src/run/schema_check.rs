@@ -4,6 +4,8 @@
 //! the entries of sorted maps are data of their entity's type. A pending timer also needs its function,
 //! which must take its arguments for what they were.
 
+mod actions;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,6 +13,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::model::action::{PENDING, STUCK};
 use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD};
@@ -180,6 +183,12 @@ impl SchemaCheck {
         entry: &[u8],
         value: &[u8],
     ) -> Result<(), Unreadable> {
+        if [PENDING, STUCK].contains(&id) {
+            return self.check_action(key, value);
+        }
+        if key.tag() == Catalog::tag(crate::model::action::TYPE) {
+            return Ok(());
+        }
         self.with_type(key, |stored| {
             if id == TIMERS {
                 return self.check_timer(stored, value);
@@ -206,7 +215,7 @@ impl SchemaCheck {
         // Whoever drops a type gives up its timers on purpose.
         let Some(entity) = reader.as_ref().filter(|_| self.runs_timers) else { return Ok(()) };
         let Timer { function, arguments, .. } = timer;
-        let Some((id, meaning)) = target.functions.get(function) else {
+        let Some(found) = target.functions.get(function) else {
             return Err(format!(
                 "its pending timer calls `{entity}.{function}`, which this version lacks. Keep an \
                  internal function `{function}` with the same parameters until its timers have run. \
@@ -216,6 +225,17 @@ impl SchemaCheck {
         let what = format_args!("the arguments of its timer for `{entity}.{function}`");
         let remedy = "Keep the function's old parameters until its timers have run, and use another \
                       function for the new ones";
+        self.check_call(found, what, arguments, remedy)
+    }
+
+    /// Whether a function takes stored arguments for what they were.
+    fn check_call(
+        &self,
+        (id, meaning): &(FunctionId, Result<Meaning, String>),
+        what: fmt::Arguments,
+        arguments: &[u8],
+        remedy: &str,
+    ) -> Result<(), String> {
         catch_unwind(AssertUnwindSafe(|| self.application.check_arguments(*id, arguments)))
             .unwrap_or_else(|_| Err("reading them panicked".into()))
             .map_err(|problem| format!("{what} no longer fit ({problem}). {remedy}"))?;

@@ -35,8 +35,8 @@ pub trait Value: Serialize + DeserializeOwned + 'static {
 /// A type by reference, so that a declaration can contain itself.
 #[derive(Clone, Copy)]
 pub struct Type {
-    pub(super) id: TypeId,
-    pub(super) name: &'static str,
+    pub(crate) id: TypeId,
+    pub(crate) name: &'static str,
     pub(super) kind: fn() -> Kind,
 }
 

@@ -21,7 +21,7 @@ const GATEWAY: GatewayId = GatewayId(0);
 const EPOCH_GAP: u64 = 1000;
 
 pub struct Cluster {
-    application: Arc<dyn Application>,
+    pub(super) application: Arc<dyn Application>,
     pub time: u64,
     /// Covers every change of state and every reply so far.
     pub digest: u64,
@@ -47,6 +47,7 @@ pub struct Finished {
 
 impl Cluster {
     pub fn new(application: Arc<dyn Application>, workers: u16) -> Self {
+        let application = epochwright_engine::actions::install(application);
         let repeater = Repeater::default();
         let placement = Placement::even(PARTITIONS, workers);
         let engines = Lockstep::new(&application, &placement, || Box::new(repeater.clone()));

@@ -30,6 +30,8 @@
 //! ```
 
 #[doc(hidden)]
+pub(crate) mod actions;
+#[doc(hidden)]
 pub(crate) mod cluster;
 mod routes;
 
@@ -42,9 +44,11 @@ use std::{env, thread};
 #[doc(inline)]
 pub use epochwright_api::Event;
 pub use epochwright_engine::Position;
+pub use epochwright_engine::actions::Listed as ListedAction;
 use epochwright_engine::{Call, Function};
 pub use serde_json::{Value, json};
 
+pub use self::actions::OpenAttempt;
 use self::cluster::{Cluster, Finished};
 pub use self::routes::Queued;
 use self::routes::{Immediate, Queue};

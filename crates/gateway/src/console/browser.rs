@@ -55,7 +55,11 @@ impl Browser {
     }
 
     pub(crate) fn types(&self) -> String {
-        json!({"types": Exporter::types(&*self.application)}).to_string()
+        let mut all = json!({"types": Exporter::types(&*self.application)});
+        if !self.application.actions().is_empty() {
+            all["has_actions"] = true.into();
+        }
+        all.to_string()
     }
 
     /// Returns a page as JSON.

@@ -104,7 +104,7 @@ impl Access {
 
     /// A named token may have been revoked or replaced while the request's body arrived.
     pub(super) fn check_again(&self, head: &Parts, caller: &Caller) -> Result<Caller, Refusal> {
-        if caller.0.is_some() { self.check(head, Permission::Call) } else { Ok(Caller::default()) }
+        if caller.grant.is_some() { self.check(head, Permission::Call) } else { Ok(caller.clone()) }
     }
 
     /// A check for a stream of events, which can outlast its token.
@@ -121,12 +121,15 @@ impl Access {
 
     fn identify(&self, hash: Option<blake3::Hash>) -> (Permission, Caller) {
         if let Some((_, permission)) = self.tokens.iter().find(|(token, _)| Some(*token) == hash) {
-            return (*permission, Caller::default());
+            let only_calls = *permission != Permission::Administer;
+            return (*permission, Caller { grant: None, only_calls });
         }
         let grant = || self.named_tokens.as_ref()?.get().get(&hash?).cloned();
         match grant() {
-            Some(grant) if grant.admin => (Permission::Administer, Caller(Some(grant))),
-            Some(grant) => (Permission::Call, Caller(Some(grant))),
+            Some(grant) if grant.admin => {
+                (Permission::Administer, Caller { grant: Some(grant), only_calls: false })
+            }
+            Some(grant) => (Permission::Call, Caller { grant: Some(grant), only_calls: true }),
             None => (Permission::Anyone, Caller::default()),
         }
     }

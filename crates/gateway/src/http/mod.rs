@@ -1,6 +1,7 @@
 //! HTTP/1.1 and HTTP/2 on one port, with or without TLS.
 
 mod access;
+mod actions;
 mod batch;
 mod batcher;
 mod body;

@@ -42,6 +42,9 @@ enum Route<'a> {
     Types,
     /// With the entity type.
     Entities(&'a str),
+    Actions,
+    /// With the rest of the path.
+    Action(&'a str),
     Status,
     OpenApi,
     Overview,
@@ -59,6 +62,7 @@ impl<'a> Route<'a> {
             "/v1/batch" => Some(Self::Batch),
             "/v1/requests" => Some(Self::Lookup(None)),
             "/v1/entities" => Some(Self::Types),
+            "/v1/actions" => Some(Self::Actions),
             "/v1/status" => Some(Self::Status),
             "/v1/openapi.json" => Some(Self::OpenApi),
             "/v1/overview" => Some(Self::Overview),
@@ -72,6 +76,7 @@ impl<'a> Route<'a> {
                 .or_else(|| path.strip_prefix("/v1/events/").map(Self::Events))
                 .or_else(|| path.strip_prefix("/v1/topics/").map(Self::Topic))
                 .or_else(|| path.strip_prefix("/v1/entities/").map(Self::Entities))
+                .or_else(|| path.strip_prefix("/v1/actions/").map(Self::Action))
                 .or_else(|| console::file(path).map(|(kind, text)| Self::File(kind, text))),
         };
         route.ok_or_else(|| {
@@ -88,12 +93,13 @@ impl<'a> Route<'a> {
             Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Permission::Call,
             Self::Events(_) | Self::Topic(_) => Permission::Call,
             Self::Types | Self::Entities(_) => Permission::Administer,
+            Self::Actions | Self::Action(_) => Permission::Administer,
             Self::Status | Self::Overview | Self::Latency | Self::Metrics => Permission::Administer,
         }
     }
 
     fn method(self) -> &'static str {
-        if matches!(self, Self::Call(..) | Self::Batch) { "POST" } else { "GET" }
+        if matches!(self, Self::Call(..) | Self::Batch | Self::Action(_)) { "POST" } else { "GET" }
     }
 }
 
@@ -117,7 +123,7 @@ impl Handler for Frontend {
             self.access.check(&head, route.as_ref().map_or(Permission::Call, |it| it.needs()));
         let id = match route {
             Ok(Route::Call(..)) => {
-                request_id::of_call(&head, caller.as_ref().unwrap_or(&Caller(None)))
+                request_id::of_call(&head, caller.as_ref().unwrap_or(&Caller::default()))
             }
             Ok(Route::Lookup(segment)) => request_id::of_lookup(&head, segment),
             _ => None,
@@ -197,6 +203,8 @@ impl Frontend {
                 let page = Box::pin(self.browser.page(&entity, query, &self.control)).await?;
                 whole(StatusCode::OK, JSON, page)
             }
+            Route::Actions => reply(Box::pin(self.list_actions(caller, head)).await?),
+            Route::Action(path) => reply(Box::pin(self.change_action(caller, head, path)).await?),
             Route::Status => {
                 let text = serde_json::to_vec(&status()).expect("a vector takes any write");
                 whole(StatusCode::OK, JSON, text)

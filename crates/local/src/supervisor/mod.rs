@@ -171,11 +171,11 @@ impl Supervisor {
     }
 
     pub(crate) fn is_anyone_leaving(&self) -> bool {
-        self.nodes.iter().any(|node| node.lifecycle == Lifecycle::Leaving)
+        self.nodes.iter().any(|node| node.is_worker_that_is(Lifecycle::Leaving))
     }
 
     pub(crate) fn has_anyone_failed_to_leave(&self) -> bool {
-        self.nodes.iter().any(|node| node.failed_to_leave)
+        self.nodes.iter().any(|node| node.failed_to_leave && node.process.role == Role::Worker)
     }
 
     pub(crate) fn forget_failures_to_leave(&mut self) {
@@ -184,7 +184,7 @@ impl Supervisor {
 
     /// Restarts a worker that was stopped by scaling down. Returns false if there is none.
     pub(crate) fn restart_stopped_worker(&mut self) -> bool {
-        let Some(node) = self.nodes.iter_mut().find(|node| node.lifecycle == Lifecycle::Gone)
+        let Some(node) = self.nodes.iter_mut().find(|node| node.is_worker_that_is(Lifecycle::Gone))
         else {
             return false;
         };

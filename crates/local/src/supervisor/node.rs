@@ -66,7 +66,11 @@ impl Node {
     }
 
     pub(super) fn is_serving_worker(&self) -> bool {
-        self.process.role == Role::Worker && self.lifecycle == Lifecycle::Serving
+        self.is_worker_that_is(Lifecycle::Serving)
+    }
+
+    pub(super) fn is_worker_that_is(&self, lifecycle: Lifecycle) -> bool {
+        self.process.role == Role::Worker && self.lifecycle == lifecycle
     }
 
     pub(super) fn is_dead(&self) -> bool {

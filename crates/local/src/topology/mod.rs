@@ -53,6 +53,8 @@ struct TopologyBuilder<'a> {
     program: Program,
     security: Security,
     ports: Ports,
+    /// Those of each upgrade get new names, since the old ones finish their attempts meanwhile.
+    runners: usize,
     processes: Vec<Process>,
     checks: Vec<Check>,
     replica_checks: Vec<Check>,
@@ -75,6 +77,7 @@ impl<'a> Topology<'a> {
             program,
             security: Security::resolve(&args.security, &args.tokens, dir)?,
             ports: Ports::from(args.port),
+            runners: 0,
             processes: Vec::new(),
             checks: Vec::new(),
             replica_checks: Vec::new(),
@@ -112,6 +115,9 @@ impl<'a> Topology<'a> {
             builder.worker(index, &storage, &coordinators)?;
         }
         let gateways = builder.gateways(&gateway_ports, &layout, &storage);
+        if build.has_actions {
+            builder.runners(&gateways)?;
+        }
         let (processes, checks) = (take(&mut builder.processes), take(&mut builder.checks));
         let replica_checks = take(&mut builder.replica_checks);
         let ca = builder.security.ca.clone();
@@ -205,6 +211,19 @@ impl TopologyBuilder<'_> {
             urls.push(url);
         }
         urls
+    }
+
+    fn runners(&mut self, gateways: &[String]) -> anyhow::Result<()> {
+        for _ in 0..self.args.runners {
+            let name = format!("runner-{}", self.runners);
+            self.runners += 1;
+            let (metrics, gateways) =
+                (self.free_address(&name, 1)?.to_string(), gateways.join(","));
+            let words = ["runner", "--gateways", &gateways, "--metrics-listen", &metrics];
+            let url = self.security.url(&metrics);
+            self.add(&name, Role::Runner, &words, None).metrics = Some(format!("{url}/metrics"));
+        }
+        Ok(())
     }
 
     /// With more workers than cores, the workers cannot all be busy, so they get no memory reserve.

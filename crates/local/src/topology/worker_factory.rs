@@ -39,6 +39,11 @@ impl WorkerFactory<'_> {
         Ok(self.builder.processes.pop().expect("the worker was just added"))
     }
 
+    pub(crate) fn next_runners(&mut self, gateways: &[String]) -> anyhow::Result<Vec<Process>> {
+        self.builder.runners(gateways)?;
+        Ok(std::mem::take(&mut self.builder.processes))
+    }
+
     /// The same worker with another program, and with ports and a folder that let both run at once.
     pub(crate) fn successor(
         &mut self,

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Parser;
 use epochwright::client::{Client, Entities, Error, Options, Outcome};
 use hdrhistogram::Histogram;
-use payments::{Charge, Order, Status};
+use payments::invoice::{Charge, Invoice, Status};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -183,7 +183,7 @@ async fn probe(client: Client, run: u32, end: Instant) -> anyhow::Result<u64> {
     while Instant::now() < end {
         let (key, status) =
             (format!("{run:x}-0-{}", found + 1), Status::Paid { reference: "r".into() });
-        match client.entity::<Order>(&key).settle(status).await {
+        match client.entity::<Invoice>(&key).settle(status).await {
             // It has not been checked out yet.
             Err(Error::Aborted(_)) => continue,
             settled => settled?,

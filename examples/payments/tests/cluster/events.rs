@@ -1,6 +1,6 @@
-//! Events on a real cluster: the guide's payment, the webhook, retention, and a topic that fails.
+//! Events on a real cluster: the webhook, retention, and a topic that fails.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,24 +8,16 @@ use std::time::Duration;
 use anyhow::Result;
 use axum::http::{HeaderMap, StatusCode};
 use epochwright::client::{Client, Entities, Error, Event, Options};
-use epochwright_infra::Cluster;
 use parking_lot::Mutex;
-use payments::{Order, Status};
-use serde_json::{Value, json};
+use payments::invoice::{Invoice, Status};
+use serde_json::Value;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-const PAYMENTS: &str = env!("CARGO_BIN_EXE_payments");
-
-fn start(options: &[&str]) -> Result<(TempDir, Cluster, Client)> {
-    let dir = tempfile::tempdir()?;
-    let cluster = block_in_place(|| Cluster::start(PAYMENTS, dir.path(), options))?;
-    let client = Client::new(&cluster.manifest().gateways)?;
-    Ok((dir, cluster, client))
-}
+use crate::{PAYMENTS, eventually, metric, start};
 
 /// A server on which `answer` takes each request's headers and body. Returns its URL.
 async fn serve(
@@ -39,17 +31,8 @@ async fn serve(
     Ok(url)
 }
 
-async fn eventually(what: &str, mut is_true: impl AsyncFnMut() -> bool) {
-    let wait = async {
-        while !is_true().await {
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    timeout(Duration::from_secs(60), wait).await.unwrap_or_else(|_| panic!("never: {what}"));
-}
-
 async fn check_out(client: &Client, orders: std::ops::Range<u64>) {
-    let call = |n: u64| client.entity::<Order>(&n.to_string()).check_out("card".into(), n);
+    let call = |n: u64| client.entity::<Invoice>(&n.to_string()).check_out("card".into(), n);
     JoinSet::from_iter(orders.map(call)).join_all().await.into_iter().for_each(Result::unwrap);
 }
 
@@ -65,54 +48,6 @@ fn distinct(events: &[Event]) -> usize {
     BTreeSet::from_iter(events.iter().map(Event::id)).len()
 }
 
-fn metric(url: &str, name: &str) -> Option<f64> {
-    let text = block_in_place(|| epochwright_infra::get(url, Duration::from_secs(5))).ok()?;
-    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn each_order_is_charged_once_whatever_crashes() -> Result<()> {
-    let (dir, mut cluster, client) = start(&["--workers", "3"])?;
-    // By idempotency key, the amount. The provider charges, and then loses every seventh answer.
-    let charges = Arc::new(Mutex::new(BTreeMap::new()));
-    let ledger = charges.clone();
-    let provider = serve(move |headers, charge| {
-        let (key, cents) = (headers["idempotency-key"].clone(), charge["cents"].as_u64().unwrap());
-        let is_new = ledger.lock().insert(key, cents).is_none();
-        let status =
-            if is_new && cents % 7 == 0 { StatusCode::BAD_GATEWAY } else { StatusCode::OK };
-        (status, json!({"Paid": {"reference": cents.to_string()}}).to_string())
-    });
-    let mut charger = Command::new(env!("CARGO_BIN_EXE_charger"));
-    charger.arg(provider.await?).arg(dir.path().join("cursor")).args(&cluster.manifest().gateways);
-    let restart = tokio::spawn(async move {
-        loop {
-            let child = charger.kill_on_drop(true).output();
-            timeout(Duration::from_millis(rand::random_range(20..2000)), child).await.ok();
-        }
-    });
-
-    check_out(&client, 0..20).await;
-    cluster.kill("worker-1")?;
-    check_out(&client, 20..40).await;
-    cluster.kill("gateway-0")?;
-    check_out(&client, 40..60).await;
-    block_in_place(|| {
-        cluster.kill_everything()?;
-        cluster.start_again(&["--workers", "2"])
-    })?;
-    for n in 0..60 {
-        let paid = Some(Status::Paid { reference: n.to_string() });
-        let order = client.entity::<Order>(&n.to_string());
-        eventually("the order is paid", async || order.get().await.unwrap() == paid).await;
-    }
-    restart.abort();
-    assert_eq!(BTreeSet::from_iter(charges.lock().values().copied()), (0..60).collect());
-    assert_eq!(charges.lock().len(), 60);
-    assert_eq!(distinct(&read(&client, "receipts", None).await?), 60);
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost() -> Result<()> {
     let (dir, mut cluster, client) = start(&["--workers", "2"])?;
@@ -121,7 +56,7 @@ async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost()
     fs::write(&obstacle, "a file where the topic's folder should be")?;
     check_out(&client, 0..2).await;
     let declined = || Status::Declined { reason: "no".into() };
-    client.entity::<Order>("0").settle(declined()).await?;
+    client.entity::<Invoice>("0").settle(declined()).await?;
 
     let worker = cluster.manifest().processes.iter().find(|it| it.name == "worker-0");
     let metrics = worker.and_then(|it| it.metrics.clone()).unwrap();
@@ -129,12 +64,12 @@ async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost()
     eventually("the topic is blocked", async || blocked() == Some(1.0)).await;
     let options = Options { timeout: Duration::from_secs(1), ..Options::default() };
     let hasty = Client::with_options(&cluster.manifest().gateways, options)?;
-    let refused = hasty.entity::<Order>("1").settle(declined()).await;
+    let refused = hasty.entity::<Invoice>("1").settle(declined()).await;
     assert!(
         matches!(&refused, Err(Error::Unknown { cause, .. }) if cause.contains("unavailable")),
         "{refused:?}"
     );
-    assert_eq!(client.entity::<Order>("1").get().await?, Some(Status::Pending));
+    assert_eq!(client.entity::<Invoice>("1").get().await?, Some(Status::Pending));
     assert!(matches!(read(&hasty, "receipts", None).await, Err(Error::Unreachable(_))));
     check_out(&client, 2..4).await;
     assert_eq!(distinct(&read(&client, "charges", None).await?), 4);
@@ -143,7 +78,7 @@ async fn while_a_topic_takes_no_events_its_emitters_get_retry_and_none_is_lost()
     block_in_place(|| cluster.kill_everything())?;
     fs::remove_file(obstacle)?;
     block_in_place(|| cluster.start_again(&["--workers", "3"]))?;
-    client.entity::<Order>("2").settle(declined()).await?;
+    client.entity::<Invoice>("2").settle(declined()).await?;
     let receipts = read(&client, "receipts", None).await?;
     assert_eq!(BTreeSet::from_iter(receipts.iter().map(|event| &*event.key)), ["0", "2"].into());
     Ok(())
@@ -211,7 +146,7 @@ async fn a_webhook_delivers_in_order_across_failures_and_shows_its_backlog() -> 
             [Status::Declined { reason: "no".into() }, Status::Paid { reference: "r".into() }]
         {
             check_out(&client, orders.clone()).await;
-            let settle = |n: u64| client.entity::<Order>(&n.to_string()).settle(status.clone());
+            let settle = |n: u64| client.entity::<Invoice>(&n.to_string()).settle(status.clone());
             JoinSet::from_iter(orders.clone().map(settle)).join_all().await;
         }
     };

@@ -1,0 +1,79 @@
+//! The operator's paths for actions. Each is a call of the entity that covers all their queues.
+
+use epochwright_engine::actions::{Listing, OPERATOR, TYPE};
+use hyper::StatusCode;
+use hyper::http::request::Parts;
+use serde_json::json;
+
+use super::Frontend;
+use super::access::token;
+use super::batcher::Reply;
+use super::routes::{decode, parent};
+use crate::caller::Caller;
+use crate::outcome::Refusal;
+use crate::validate::{Unchecked, Validator};
+
+impl Frontend {
+    pub(super) async fn list_actions(
+        &self,
+        caller: &Caller,
+        head: &Parts,
+    ) -> Result<Reply, Refusal> {
+        let mut listing = Listing::default();
+        let bad = || Refusal::bad_request("the query may have stuck=true, after=NEXT and limit=N");
+        for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes())
+        {
+            match &*name {
+                "stuck" => listing.stuck = value.parse().map_err(|_| bad())?,
+                "after" => listing.after = Some(value.into()),
+                "limit" => listing.limit = Some(value.parse().map_err(|_| bad())?),
+                _ => return Err(bad()),
+            }
+        }
+        self.operate(caller, head, "list", &json!(listing).to_string()).await
+    }
+
+    /// `path` is the action's ID and what to do.
+    pub(super) async fn change_action(
+        &self,
+        caller: &Caller,
+        head: &Parts,
+        path: &str,
+    ) -> Result<Reply, Refusal> {
+        let (id, function) = match path.split_once('/') {
+            Some((id, "retry")) => (id, "retry"),
+            Some((id, "give-up")) => (id, "give_up"),
+            _ => {
+                return Err(Refusal::bad_request(
+                    "the path must end in /{id}/retry or /{id}/give-up",
+                ));
+            }
+        };
+        let arguments = json!({"id": decode("the action's ID", id)?}).to_string();
+        self.operate(caller, head, function, &arguments).await
+    }
+
+    async fn operate(
+        &self,
+        caller: &Caller,
+        head: &Parts,
+        function: &str,
+        arguments: &str,
+    ) -> Result<Reply, Refusal> {
+        if !self.catalog.has_actions() {
+            let message = "this application has no actions";
+            return Err(Refusal::new(StatusCode::NOT_FOUND, "not_found", message));
+        }
+        let (is_read, parent) = (function == "list", &parent(head));
+        let id = super::request_id::of_call(head, caller);
+        let id = &id.ok_or_else(|| Refusal::bad_request(super::request_id::UNREADABLE_ID))?;
+        let (entity, key) = (TYPE, OPERATOR);
+        let call =
+            Unchecked { id, id_is_new: true, is_read, entity, key, function, arguments, parent };
+        let batcher = if is_read { &self.read_batcher } else { &self.batcher };
+        let reply = batcher.submit_call(token(&head.headers), |calls| {
+            Validator::new(&self.catalog, &self.backpressure.throttle, caller).call(&call, calls)
+        })?;
+        reply.await.map_err(|_| Refusal::UNAVAILABLE)
+    }
+}

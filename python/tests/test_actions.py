@@ -1,0 +1,275 @@
+"""Actions, in the test kit and on a real cluster."""
+
+import asyncio
+import importlib
+import json
+import os
+import re
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+
+from cluster import run, up, wait_until
+from epochwright import (
+    Abort,
+    Aborted,
+    Attempt,
+    Client,
+    Entity,
+    Failure,
+    Refused,
+    TryLater,
+    Value,
+    action,
+    internal,
+)
+from epochwright.testing import Kit
+
+LONG = timedelta(hours=1)
+GUIDE = Path(__file__).parents[2] / "docs" / "guide" / "actions.md"
+
+
+class Receipt(Value):
+    cents: int
+
+
+@action(attempts=2)
+async def charge(attempt: Attempt, card: str) -> Receipt:
+    await asyncio.sleep(0)
+    if card == "stolen":
+        raise Refused("stolen")
+    if card == "busy":
+        raise TryLater
+    return "wrong" if card == "wrong" else Receipt(int(card) + attempt.number)  # type: ignore
+
+
+@action
+def read_file(attempt: Attempt, path: str) -> str:
+    return Path(path).read_text() + os.environ["A_SECRET"]
+
+
+class Purchase(Entity):
+    is_closed: bool = False
+    heard: tuple[str, ...] = ()
+
+    def pay(self, card: str, may_undo: bool = False) -> str:
+        undo = self.give_back if may_undo else None
+        return self.start(charge(card), then=self.settle, failed=self.decline, undo=undo)
+
+    def read(self, path: str) -> None:
+        self.start(read_file(path), then=self.hear)
+
+    def blunder(self, how: int) -> None:
+        [
+            lambda: self.start(charge("1"), then=self._helper),
+            lambda: self.start(charge("1"), then=self.hear),  # type: ignore[arg-type]
+            lambda: self.start(charge("1"), then=Purchase("other").settle),
+            lambda: self.start(charge(1)),  # type: ignore[arg-type]
+            lambda: self.start(charge),  # type: ignore[arg-type]
+        ][how]()
+
+    def _helper(self) -> None: ...
+
+    @internal
+    def hear(self, text: str) -> None:
+        self.heard += (text,)
+
+    @internal
+    def settle(self, receipt: Receipt) -> None:
+        self.hear(f"paid {receipt.cents}")
+        if self.is_closed:
+            raise Abort("closed")
+
+    @internal
+    def decline(self, failure: Failure) -> None:
+        self.hear(f"{'refused' if failure.refused else 'unknown'} {failure.code}")
+
+    @internal
+    def give_back(self) -> None:
+        self.hear("undone")
+
+    def close(self, is_closed: bool) -> None:
+        self.is_closed = is_closed
+
+    def get(self) -> str:
+        return ",".join(self.heard)
+
+
+def test_the_action_itself_decides_which_continuation_runs() -> None:
+    kit = Kit(Purchase)
+    expected = {
+        "41": "paid 42",
+        "stolen": "refused stolen",
+        "busy": "refused try_later",
+        "no number": "unknown error",
+        "wrong": "unknown error",
+    }
+    for card in expected:
+        kit.entity(Purchase, card).pay(card)
+    for _ in range(2):
+        kit.run_actions()
+        kit.advance(LONG)
+    assert {card: kit.entity(Purchase, card).get() for card in expected} == expected
+    assert kit.actions() == []
+
+
+def test_a_plain_function_may_do_io(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("A_SECRET", "!")
+    (tmp_path / "file").write_text("text")
+    kit = Kit(Purchase)
+    kit.entity(Purchase, "1").read(str(tmp_path / "file"))
+    kit.run_actions()
+    assert kit.entity(Purchase, "1").get() == "text!"
+
+
+def test_a_result_whose_continuation_aborts_is_undone_or_kept() -> None:
+    kit = Kit(Purchase)
+    kept, undone = kit.entity(Purchase, "kept"), kit.entity(Purchase, "undone")
+    id = kept.pay("1")
+    undone.pay("1", may_undo=True)
+    kept.close(True)
+    undone.close(True)
+    for attempt in kit.attempts():
+        attempt.succeed(Receipt(5))
+    [stuck] = kit.actions()
+    assert (stuck["id"], stuck["result"], stuck["aborted"]["code"]) == (id, {"cents": 5}, "closed")
+    kept.close(False)
+    kit.retry_action(id)
+    assert (kept.get(), undone.get()) == ("paid 5", "undone")
+    with pytest.raises(Aborted, match="unknown_action"):
+        kit.give_up_action(id)
+
+
+def test_a_mistake_in_starting_one_aborts_with_advice() -> None:
+    purchase = Kit(Purchase).entity(Purchase, "1")
+    advice = ["@internal", "just the result of `charge`", "this entity's", "card", "a call of"]
+    for how, words in enumerate(advice):
+        with pytest.raises(Aborted, match=words):
+            purchase.blunder(how)
+
+
+class Race(Entity):
+    has_started: bool = False
+
+    def start(self) -> None:  # type: ignore[override]
+        self.has_started = True
+
+    def go(self) -> bool:
+        self.start()
+        Entity.start(self, charge("1"))
+        return self.has_started
+
+
+def test_a_type_keeps_its_own_start() -> None:
+    kit = Kit(Race)
+    assert kit.entity(Race, "1").go()
+    assert [it.args for it in kit.attempts()] == [{"card": "1"}]
+
+
+def test_the_guides_example_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    examples = re.findall(r"```python\n(.*?)```", GUIDE.read_text(), re.DOTALL)
+    (tmp_path / "actions_guide.py").write_text("\n".join(examples))
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("actions_guide").test_a_charge_that_comes_too_late_is_refunded()
+
+
+WITHOUT_ACTIONS = """
+import asyncio, os, time
+from datetime import timedelta
+from pathlib import Path
+from epochwright import *
+
+class Job(Entity):
+    heard: list[str] = []
+
+    def get(self) -> list[str]:
+        return self.heard
+"""
+WITH_ACTIONS = (
+    WITHOUT_ACTIONS
+    + """
+    def run(self, how: str) -> str:
+        return self.start(work(how), then=self.done, failed=self.fail)
+
+    def park(self) -> None:
+        self.start(wait(1), then=self.done)
+
+    @internal
+    def done(self, text: str) -> None:
+        self.heard.append(text)
+
+    @internal
+    def fail(self, failure: Failure) -> None:
+        self.heard.append(f"{failure.refused} {failure.code}")
+
+@action(attempts=1, timeout=timedelta(seconds=1))
+async def work(attempt: Attempt, how: str) -> str:
+    if how == "hang":
+        await asyncio.sleep(3600)
+    while how == "spin":
+        pass
+    if how == "refuse":
+        raise Refused("no")
+    return os.environ["SECRET"] + Path(os.environ["SECRET_FILE"]).read_text()
+
+@action(concurrency=1000, backoff=timedelta(seconds=1), attempts=1000)
+def wait(attempt: Attempt, number: int) -> str:
+    raise TryLater
+"""
+)
+
+
+def test_on_a_cluster_through_upgrades(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    app, data = tmp_path / "app" / "jobs.py", tmp_path / "data"
+    app.parent.mkdir()
+    app.write_text(WITHOUT_ACTIONS)
+    (tmp_path / "secret").write_text(" and file")
+    monkeypatch.setenv("SECRET", "variable")
+    monkeypatch.setenv("SECRET_FILE", str(tmp_path / "secret"))
+
+    def upgrade(source: str, *options: str) -> str:
+        app.write_text(source)
+        done = run("upgrade", app, "--dir", data, *options)
+        return done.stderr if done.returncode else ""
+
+    def listed() -> list[dict[str, object]]:
+        return [*map(json.loads, run("actions", "list", "--dir", data).stdout.splitlines())]
+
+    with up(app, data, "--runners=1") as cluster, Client(cluster.gateways) as client:
+
+        def outcome(how: str) -> list[str]:
+            client.entity("job", how).run(how=how)
+            wait_until(client.entity("job", how).get)
+            return client.entity("job", how).get()  # type: ignore[no-any-return]
+
+        assert "has no actions" in run("actions", "list", "--dir", data).stderr
+        assert upgrade(WITH_ACTIONS) == ""
+        assert outcome("read") == ["variable and file"]
+        assert outcome("refuse") == ["True no"]
+        assert outcome("hang") == ["False timeout"]
+
+        for key in range(8):
+            client.entity("job", str(key)).park()
+        for source, problem in [
+            (WITHOUT_ACTIONS, "lacks that action"),
+            (WITH_ACTIONS.replace("number: int", "number: str"), "its arguments no longer fit"),
+            (WITH_ACTIONS.replace("done", "finish"), "lacks its continuation `done`"),
+            (WITH_ACTIONS.replace("text: str", "text: int"), "must take just the result of `wait`"),
+        ]:
+            refusal = upgrade(source, "--check")
+            assert "its action `wait` has not finished" in refusal and problem in refusal
+
+        # With less concurrency it has fewer queues, and the others pass their actions on.
+        fewer = WITH_ACTIONS.replace("concurrency=1000", "concurrency=1")
+        assert upgrade(fewer.replace("raise TryLater", "return 'at last'")) == ""
+        for waiting in listed():
+            run("actions", "retry", waiting["id"], "--dir", data)
+        wait_until(lambda: not listed())
+        assert [client.entity("job", str(key)).get() for key in range(8)] == [["at last"]] * 8
+
+        # The runner cannot stop this one, so it reports that and stops itself.
+        assert outcome("spin") == ["False timeout"]
+        cluster.await_death("runner-1")
+        assert "blocks its thread" in cluster.logs()
+        assert upgrade(WITHOUT_ACTIONS) == ""
