@@ -84,7 +84,7 @@ def _continuation(entity: Entity, method: Any) -> _native.Function | None:
     if method is None:
         return None
     if getattr(method, "__self__", None) is entity:
-        for name, function in declare(type(entity)).items():
+        for name, function in declare(typing.cast(Any, type(entity))).items():
             if getattr(type(entity), name, None) is method.__func__:
                 return function.native
     name = getattr(method, "__name__", type(method).__name__)
@@ -250,7 +250,7 @@ def action(
         max(concurrency, 0),
         *(max(it, timedelta()) for it in (timeout, backoff)),
     )
-    decorate = functools.partial(Action, policy=typing.cast(Any, policy))
+    decorate = functools.partial(Action[Any, Any], policy=typing.cast(Any, policy))
     return decorate if function is None else decorate(function)
 
 

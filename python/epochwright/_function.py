@@ -71,8 +71,9 @@ def declare_function(
     arguments = declare_arguments(where, f"{instance._name}.{name}", method, hints)
     returned = Declared(place(where, "return"), hints.get("return", Any))
     result, decode_result = returned.hint, returned.decode
-    check_sets(where, tuple[arguments.type, result])  # type: ignore[valid-type]
-    check_records(where, tuple[arguments.type, result])  # type: ignore[valid-type]
+    given = arguments.type
+    check_sets(where, tuple[given, result])  # type: ignore[valid-type]
+    check_records(where, tuple[given, result])  # type: ignore[valid-type]
     read_only = is_marked(written, "_read_only")
     native = _native.Function(
         entity=instance._name,

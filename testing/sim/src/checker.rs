@@ -142,6 +142,12 @@ impl Checker {
         self.attempts[ticket as usize].is_answered
     }
 
+    /// The ID's final reply, if it was for this call.
+    pub(crate) fn final_answer(&self, id: &str, call: &OwnedCall) -> Option<Answer<'_>> {
+        let history = self.ids.get(id).filter(|it| it.winner.as_ref() == Some(call))?;
+        history.reply.as_deref().map(decode)
+    }
+
     /// One of the requests that have been sent, if there are any.
     pub(crate) fn earlier(&self, choose: impl FnOnce(usize) -> usize) -> Option<&ClientRequest> {
         let count = Some(self.attempts.len()).filter(|count| *count > 0)?;

@@ -13,6 +13,7 @@
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
 //! bookkeeping), the internals of Kafka and S3, and damaged data other than the writes for a redo.
 
+mod actions;
 mod additions;
 mod bursts;
 mod census;
@@ -61,6 +62,7 @@ use epochwright_engine::Engine;
 use futures::executor::LocalPool;
 use parking_lot::Mutex;
 
+pub use crate::actions::actions;
 pub use crate::additions::additions;
 pub use crate::bursts::bursts;
 pub use crate::census::{Census, census};

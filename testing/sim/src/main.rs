@@ -94,6 +94,9 @@ struct Kind {
     /// Always send large bursts of cheap calls at hot keys. `--mixed` leaves this out too
     #[arg(long)]
     bursts: bool,
+    /// Add actions, with runners that die and freeze. `--mixed` leaves this out too
+    #[arg(long)]
+    actions: bool,
     /// Stop all machines, and start one first, often with a wrong clock. `--mixed` leaves this out too
     #[arg(long)]
     full_stops: bool,
@@ -117,6 +120,7 @@ impl Kind {
             Self { pieces: true, .. } => epochwright_sim::pieces,
             Self { fickle: true, .. } => epochwright_sim::fickle,
             Self { bursts: true, .. } => epochwright_sim::bursts,
+            Self { actions: true, .. } => epochwright_sim::actions,
             Self { full_stops: true, .. } => epochwright_sim::full_stops,
             _ => epochwright_sim::run,
         }

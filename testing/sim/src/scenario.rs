@@ -54,6 +54,8 @@ pub(crate) struct RunConfig {
     pub(crate) has_cheap_calls: bool,
     /// See [`additions`](mod@crate::additions).
     pub(crate) has_additions: bool,
+    /// See [`actions`](mod@crate::actions).
+    pub(crate) has_actions: bool,
     /// Memory is short only in a fault, so workers keep their [standbys](mod@crate::standbys).
     pub(crate) has_room: bool,
     /// How many zones the hosts are spread over, if they have any.
@@ -118,6 +120,7 @@ impl RunConfig {
             },
             has_cheap_calls: rng.below(2) == 0,
             has_additions: false,
+            has_actions: false,
             has_room: false,
             zones: None,
             feed_bytes: usize::MAX,
@@ -220,7 +223,7 @@ pub(crate) async fn conclude(world: &World) {
 
     let secret = world.log.borrow().control.view().expect("a view was accepted").secret;
     let application = Fickle::new(world);
-    let mut oracle = Oracle::new(application.clone(), secret);
+    let mut oracle = Oracle::new(crate::actions::extend(world, application.clone()), secret);
     oracle.still_stamps = world.clocks.borrow().still_stamps.clone();
     let verdict = world.reveal_outcomes().and_then(|()| {
         let timers = world.accepted_timers()?;

@@ -290,6 +290,16 @@ fn three_hundred_more_seeds_promote_standbys() {
     }
 }
 
+#[test]
+fn each_action_has_one_continuation_that_tells_the_truth() {
+    let epochwright_sim::Survey { counts, failures } =
+        survey_of(epochwright_sim::actions, 0..12, 5);
+    assert!(failures.is_empty(), "{failures:#?}");
+    for kind in ["paid", "undone", "refused", "unknown", "unfinished", "leases that ran out"] {
+        assert!(counts.contains_key(&*format!("actions: {kind}")), "none {kind}: {counts:#?}");
+    }
+}
+
 fn go_on_from_a_backup(seeds: Range<u64>) -> Counts {
     let survey = survey_of(epochwright_sim::restores, seeds, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);

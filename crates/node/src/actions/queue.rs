@@ -3,7 +3,7 @@
 //! It asks with a read whether anything is due, so an idle runner adds nothing to the log.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use epochwright_client::{Call, Error};
 use epochwright_engine::actions::{
@@ -58,9 +58,14 @@ impl Queue {
                     tuning.error_pause
                 }
             };
+            // Idle queues ask at the same moments, and so share one request and one epoch.
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let until_next =
+                pause - Duration::from_nanos((now.as_nanos() % pause.as_nanos()) as u64);
             let waiting = async {
                 sleep(tuning.shortest_poll).await;
-                timeout(pause.saturating_sub(tuning.shortest_poll), self.reported.notified()).await
+                timeout(until_next.saturating_sub(tuning.shortest_poll), self.reported.notified())
+                    .await
             };
             stopping.run_until_cancelled(waiting).await;
         }

@@ -58,7 +58,8 @@ impl Driver {
             Arc::clone(&process.observed),
         );
         let application = Fickle::new(world);
-        let engine = Engine::new(application.clone(), Box::new(monitor));
+        let engine =
+            Engine::new(crate::actions::extend(world, application.clone()), Box::new(monitor));
         let progress = process.liveness.borrow().progress();
         Self {
             worker: Worker::new(identity, world.config.settings.clone(), engine, progress),

@@ -1,5 +1,6 @@
 //! The planted bugs, by area.
 
+mod actions;
 mod additions;
 mod checkpoints;
 mod commit;
@@ -37,6 +38,7 @@ pub(super) const AREAS: &[Area] = &[
     time::AREA,
     timers::AREA,
     events::AREA,
+    actions::AREA,
     deletions::AREA,
     restores::AREA,
     handovers::AREA,
