@@ -92,6 +92,11 @@ pub(crate) struct NetworkTuning {
     pub(crate) buffer_bytes: usize,
     /// The buffer at each end of a feed. It holds a usual message, which then takes one system call.
     pub(crate) feed_buffer_bytes: usize,
+    /// How long messages gather in a feed's socket: briefly while they could fill it, and otherwise for as
+    /// long as they would wait for a sweep anyway.
+    pub(crate) feed_gaps: [Duration; 2],
+    /// What is read from one feed at a time. A step may have to wait for that.
+    pub(crate) feed_turn_bytes: usize,
     /// The buffer for a gateway's connections. It holds several batches of reads, or many small
     /// frames of replies.
     pub(crate) gateway_buffer_bytes: usize,
@@ -461,6 +466,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         keepalive_interval: Duration::from_secs(1),
         buffer_bytes: 256 << 10,
         feed_buffer_bytes: 64 << 10,
+        feed_gaps: [Duration::from_millis(1), Duration::from_millis(20)],
+        feed_turn_bytes: 4 << 20,
         gateway_buffer_bytes: 64 << 10,
         reply_queue_bytes: 256 << 20,
         reply_timeout: Duration::from_secs(3),

@@ -239,6 +239,11 @@ impl Worker {
         running.membership.awaited(&self.context).filter(|(_, missing)| !missing.is_empty())
     }
 
+    /// The newest view and the newest checkpoint that it has read of.
+    pub fn milestone(&self) -> (ViewNumber, Epoch) {
+        (self.context.history.view_number(), self.context.history.base())
+    }
+
     /// Whether an epoch has run a preview whose record has not come from the log.
     pub fn awaits_record(&self) -> bool {
         matches!(&self.phase, Phase::Running(it) if it.membership.input_reader.awaits_record())
