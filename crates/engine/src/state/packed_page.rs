@@ -3,7 +3,7 @@
 //! A slot is too small for a whole hash, so the index can be rebuilt only from the records. A page
 //! is small so that rebuilding it, or closing the gaps between records, causes no long pause.
 
-use super::records::{CHUNK_BYTES, MIN_RECORD_BYTES, Place, Record, Records};
+use super::records::{CHUNK_BYTES, Place, Record, Records};
 use crate::Secret;
 use crate::model::prefetch::prefetch;
 use crate::tuning::TUNING;
@@ -147,14 +147,10 @@ impl PackedPage {
 
     /// The records keep their slots, so no key is hashed.
     fn close_gaps(&mut self) {
-        let old = std::mem::take(&mut self.records);
-        let mut moved = vec![0; old.end().div_ceil(MIN_RECORD_BYTES)];
-        for (place, record) in old.iter() {
-            moved[place / MIN_RECORD_BYTES] = self.records.push(record) as u32;
-        }
+        let moved = self.records.close_gaps();
         for slot in &mut self.slots {
             if let Some(place) = slot.place() {
-                *slot = slot.moved_to(moved[place / MIN_RECORD_BYTES] as Place);
+                *slot = slot.moved_to(moved(place));
             }
         }
     }

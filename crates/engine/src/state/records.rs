@@ -9,9 +9,6 @@ use crate::model::prefetch::{prefetch_end, prefetch_entry};
 pub(super) const CHUNK_BYTES: usize = 8 << 10;
 pub(super) const HEADER_BYTES: usize = 2;
 
-/// No key is empty.
-pub(super) const MIN_RECORD_BYTES: usize = HEADER_BYTES + 1;
-
 /// Where a record is, as if the chunks were one array.
 pub(super) type Place = usize;
 
@@ -41,6 +38,13 @@ impl<'a> Record<'a> {
 
 type Chunk = [u8; CHUNK_BYTES];
 
+/// Neighbours that move together, within one chunk and to one chunk.
+struct Run {
+    from: Place,
+    to: Place,
+    length: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Records {
     chunks: Vec<Box<Chunk>>,
@@ -54,11 +58,6 @@ pub(super) struct Records {
 impl Records {
     pub(super) fn count(&self) -> usize {
         self.count
-    }
-
-    /// An upper bound on the places of all records.
-    pub(super) fn end(&self) -> Place {
-        self.end
     }
 
     pub(super) fn live_bytes(&self) -> usize {
@@ -131,6 +130,45 @@ impl Records {
             let last = self.chunks.last().and_then(|chunk| scan(chunk).last());
             self.end = last
                 .map_or(0, |(at, record)| place - CHUNK_BYTES + at + HEADER_BYTES + record.len());
+        }
+    }
+
+    /// Slides the records over the gaps, each run of neighbours at once. Returns the function that gives a
+    /// record's new place for its old one.
+    pub(super) fn close_gaps(&mut self) -> impl Fn(Place) -> Place + use<> {
+        let (mut runs, mut end) = (Vec::<Run>::new(), 0usize);
+        for (place, record) in self.iter() {
+            let length = HEADER_BYTES + record.len();
+            if end % CHUNK_BYTES + length > CHUNK_BYTES {
+                end = end.next_multiple_of(CHUNK_BYTES);
+            }
+            let begins_chunk = place.is_multiple_of(CHUNK_BYTES) || end.is_multiple_of(CHUNK_BYTES);
+            match runs.last_mut().filter(|run| run.from + run.length == place && !begins_chunk) {
+                Some(run) => run.length += length,
+                None => runs.push(Run { from: place, to: end, length }),
+            }
+            end += length;
+        }
+        self.end = 0;
+        for &Run { from, to, length } in &runs {
+            if to > self.end {
+                self.bytes_mut(self.end).fill(0);
+            }
+            let (source, target) = (from % CHUNK_BYTES..from % CHUNK_BYTES + length, to % CHUNK_BYTES);
+            match self.chunks.get_disjoint_mut([from / CHUNK_BYTES, to / CHUNK_BYTES]) {
+                Ok([old, new]) => new[target..][..length].copy_from_slice(&old[source]),
+                Err(_) => self.chunks[to / CHUNK_BYTES].copy_within(source, target),
+            }
+            self.end = to + length;
+        }
+        self.chunks.truncate(end.div_ceil(CHUNK_BYTES));
+        if !end.is_multiple_of(CHUNK_BYTES) {
+            self.bytes_mut(end).fill(0);
+        }
+        self.dead_bytes = 0;
+        move |place| {
+            let run = &runs[runs.partition_point(|run| run.from <= place) - 1];
+            place - run.from + run.to
         }
     }
 
