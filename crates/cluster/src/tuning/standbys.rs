@@ -33,7 +33,7 @@ pub(crate) struct Standbys {
 }
 
 pub(super) const STANDBYS: Standbys = Standbys {
-    sweep_gap: Duration::from_millis(20),
+    sweep_gap: Duration::from_millis(50),
     slice_bytes: 32 << 10,
     max_delay: Duration::from_millis(100),
     urgent_slice_bytes: 256 << 10,

@@ -1,6 +1,6 @@
 //! One partition that this worker holds outside its engine, or is about to.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,8 +35,9 @@ pub(super) struct Replica {
     pub(super) reach: Epoch,
     /// It is worth loading once it reaches this epoch, which shows that the owner's writes arrive.
     pub(super) wanted_reach: Epoch,
-    /// The writes after `at`. Some are of epochs that were not accepted, or are not yet.
-    parts: BTreeMap<(Epoch, ViewNumber), Bytes>,
+    /// The writes after `at`. Some are of epochs that were not accepted, or are not yet. They are in
+    /// order, and nearly always arrive so.
+    parts: VecDeque<((Epoch, ViewNumber), Bytes)>,
     /// Since when its reach has stood still behind the newest checkpoint.
     pub(super) stuck_since: Option<Duration>,
 }
@@ -50,7 +51,7 @@ impl Replica {
             at,
             reach: at,
             wanted_reach: history.last_epoch(),
-            parts: BTreeMap::new(),
+            parts: VecDeque::new(),
             stuck_since: None,
         }
     }
@@ -81,7 +82,7 @@ impl Replica {
     /// Gives up its contents, and waits to be loaded from the newest checkpoint or a later one.
     pub(super) fn start_over(&mut self, history: &History) -> Option<Standby> {
         self.at = self.at.max(history.base());
-        self.parts = self.parts.split_off(&(self.at + 1, 0));
+        self.parts.retain(|((epoch, _), _)| *epoch > self.at);
         (self.reach, self.wanted_reach) = (self.reach.max(self.at), history.last_epoch());
         self.stuck_since = None;
         self.take_standby()
@@ -100,12 +101,22 @@ impl Replica {
     /// Takes what the partition's owner in `view` wrote in `epoch`.
     pub(super) fn add(&mut self, epoch: Epoch, view: ViewNumber, part: Bytes) {
         if epoch > self.reach {
-            self.parts.insert((epoch, view), part);
+            match self.find((epoch, view)) {
+                Ok(at) => self.parts[at].1 = part,
+                Err(at) => self.parts.insert(at, ((epoch, view), part)),
+            }
+        }
+    }
+
+    fn find(&self, name: (Epoch, ViewNumber)) -> Result<usize, usize> {
+        match self.parts.back() {
+            Some((last, _)) if *last >= name => self.parts.binary_search_by_key(&name, |it| it.0),
+            _ => Err(self.parts.len()),
         }
     }
 
     pub(super) fn bytes_through(&self, epoch: Epoch) -> usize {
-        self.parts.range(..(epoch + 1, 0)).map(|(_, part)| part.len()).sum()
+        self.parts.iter().take_while(|(name, _)| name.0 <= epoch).map(|(_, part)| part.len()).sum()
     }
 
     /// Moves its reach over the cuts whose writes it has. `version` is this worker's.
@@ -115,7 +126,7 @@ impl Replica {
             let may_be_replayed = !cut.can_be_redone_by(version)
                 && cut.view < history.view_number()
                 && cut.epoch > history.base();
-            let lacks_writes = !self.parts.contains_key(&(cut.epoch, cut.view))
+            let lacks_writes = self.find((cut.epoch, cut.view)).is_err()
                 && cut
                     .logged_outputs()
                     .any(|(_, seal)| history.may_have_written(cut, seal, self.id));
@@ -143,8 +154,7 @@ impl Replica {
         let last = loop {
             self.at += 1;
             let cut = history.accepted(self.at).expect("cuts are kept for every replica").cut();
-            while let Some(entry) = self.parts.first_entry().filter(|it| it.key().0 <= cut.epoch) {
-                let (name, part) = entry.remove_entry();
+            while let Some((name, part)) = self.parts.pop_front_if(|(name, _)| name.0 <= cut.epoch) {
                 *room = room.saturating_sub(part.len());
                 parts.extend((name == (cut.epoch, cut.view) && !part.is_empty()).then_some(part));
             }
