@@ -46,8 +46,10 @@ pub(crate) struct State {
     pub(crate) me: WorkerIndex,
     pub(crate) placement: Placement,
     pub(crate) secret: Secret,
-    /// By ID.
-    partitions: Vec<Option<Partition>>,
+    /// In order of ID, and without gaps, since each epoch goes through all of them several times.
+    partitions: Vec<Partition>,
+    /// By ID, each one's place in that list.
+    places: Vec<Option<u32>>,
     /// By partition, since it was last taken.
     work: Vec<u64>,
     pub(crate) values: ValueCache,
@@ -60,6 +62,7 @@ impl State {
             placement: Placement::even(0, 1),
             secret: Secret::PUBLIC,
             partitions: Vec::new(),
+            places: Vec::new(),
             work: Vec::new(),
             values: ValueCache::default(),
         }
@@ -67,7 +70,9 @@ impl State {
 
     pub(crate) fn join(&mut self, me: WorkerIndex, placement: Placement) -> Vec<Partition> {
         let lost = |held: &mut Partition| placement.owners.get(held.id() as usize) != Some(&me);
-        let lost = self.partitions.iter_mut().filter_map(|slot| slot.take_if(lost)).collect();
+        let lost = self.partitions.extract_if(.., lost).collect();
+        self.places.clear();
+        self.note_places(0);
         self.work = vec![0; placement.owners.len()];
         (self.me, self.placement) = (me, placement);
         lost
@@ -79,22 +84,39 @@ impl State {
     }
 
     pub(crate) fn take_all(&mut self) -> impl Iterator<Item = Partition> {
-        self.partitions.iter_mut().filter_map(Option::take)
+        self.places.clear();
+        self.partitions.drain(..)
     }
 
     pub(crate) fn insert(&mut self, partition: Partition) {
         assert_eq!(partition.entities.secret, self.secret, "a partition of another cluster");
-        let id = partition.id() as usize;
-        self.partitions.resize_with(self.partitions.len().max(id + 1), || None);
-        self.partitions[id] = Some(partition);
+        match self.partitions.binary_search_by_key(&partition.id(), Partition::id) {
+            Ok(at) => self.partitions[at] = partition,
+            Err(at) => {
+                self.partitions.insert(at, partition);
+                self.note_places(at);
+            }
+        }
+    }
+
+    fn note_places(&mut self, first: usize) {
+        for (at, partition) in self.partitions.iter().enumerate().skip(first) {
+            let id = partition.id() as usize;
+            self.places.resize(self.places.len().max(id + 1), None);
+            self.places[id] = Some(at as u32);
+        }
+    }
+
+    fn place(&self, id: PartitionId) -> Option<usize> {
+        self.places.get(id as usize)?.map(|at| at as usize)
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = &Partition> {
-        self.partitions.iter().flatten()
+        self.partitions.iter()
     }
 
     pub(crate) fn partitions_mut(&mut self) -> impl Iterator<Item = &mut Partition> {
-        self.partitions.iter_mut().flatten()
+        self.partitions.iter_mut()
     }
 
     /// The worker that owns the entity or request ID with this hash.
@@ -107,16 +129,16 @@ impl State {
     }
 
     pub(crate) fn partition(&self, hash: u64) -> &Partition {
-        self.partitions[self.partition_id(hash) as usize].as_ref().expect("an owned partition")
+        self.held(self.partition_id(hash)).expect("an owned partition")
     }
 
     pub(crate) fn held(&self, id: PartitionId) -> Option<&Partition> {
-        self.partitions.get(id as usize)?.as_ref()
+        self.place(id).map(|at| &self.partitions[at])
     }
 
     pub(crate) fn partition_mut(&mut self, hash: u64) -> &mut Partition {
-        let id = self.partition_id(hash);
-        self.partitions[id as usize].as_mut().expect("an owned partition")
+        let at = self.place(self.partition_id(hash)).expect("an owned partition");
+        &mut self.partitions[at]
     }
 
     pub(crate) fn read(&self, key: &EntityKey) -> Row {
@@ -164,7 +186,7 @@ impl State {
     }
 
     pub(crate) fn release(&mut self, epoch: Epoch) {
-        for partition in self.partitions.iter_mut().flatten() {
+        for partition in &mut self.partitions {
             partition.release(epoch, &mut self.values);
         }
     }

@@ -154,7 +154,8 @@ impl Records {
             if to > self.end {
                 self.bytes_mut(self.end).fill(0);
             }
-            let (source, target) = (from % CHUNK_BYTES..from % CHUNK_BYTES + length, to % CHUNK_BYTES);
+            let (source, target) =
+                (from % CHUNK_BYTES..from % CHUNK_BYTES + length, to % CHUNK_BYTES);
             match self.chunks.get_disjoint_mut([from / CHUNK_BYTES, to / CHUNK_BYTES]) {
                 Ok([old, new]) => new[target..][..length].copy_from_slice(&old[source]),
                 Err(_) => self.chunks[to / CHUNK_BYTES].copy_within(source, target),

@@ -36,7 +36,7 @@ impl State {
     /// By its key in a snapshot.
     fn large(&self, key: &[u8]) -> Option<Large> {
         let (key, field) = split_field_key(&self.secret, key.get(1..)?).ok()?;
-        let partition = self.partitions.get(self.partition_id(key.hash()) as usize)?.as_ref()?;
+        let partition = self.held(self.partition_id(key.hash()))?;
         partition.read(&key).large(field).cloned()
     }
 }
