@@ -80,6 +80,7 @@ impl Optimistic {
             Vec::from_iter(deferred.filter(|it| it.history.waits > 0).map(|it| it.request));
         waiting.sort_unstable();
         for some in transactions.chunks(TUNING.state.prefetch_batch) {
+            some.iter().for_each(|packed| cx.policy.seen.prefetch(packed.request));
             cx.state.warm(some.iter().map(|packed| packed.root.hash()));
             some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
         }

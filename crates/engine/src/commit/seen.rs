@@ -13,6 +13,7 @@
 
 use std::collections::VecDeque;
 
+use crate::model::prefetch::prefetch;
 use crate::tuning::TUNING;
 use crate::{Epoch, RequestHash};
 
@@ -89,6 +90,11 @@ impl SeenRequests {
 
     pub(crate) fn wants_check(&self) -> bool {
         self.checks_left > 0
+    }
+
+    /// Prefetches what [`insert`](Self::insert) would wait for.
+    pub(crate) fn prefetch(&self, request: RequestHash) {
+        prefetch(&self.slots[slot_and_tag(request.short()).0]);
     }
 
     /// Returns whether it was there already.
