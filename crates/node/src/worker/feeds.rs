@@ -13,9 +13,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use epochwright_cluster::worker::{Event, Now, Settings, Worker};
-use epochwright_cluster::{
-    FedOutput, FedParts, Feed, Handshake, Member, Subscription, ViewNumber,
-};
+use epochwright_cluster::{FedOutput, FedParts, Feed, Handshake, Member, Subscription, ViewNumber};
 use epochwright_engine::Epoch;
 use epochwright_link::{Link, Links, PolledLink};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};

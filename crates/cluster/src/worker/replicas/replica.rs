@@ -154,7 +154,8 @@ impl Replica {
         let last = loop {
             self.at += 1;
             let cut = history.accepted(self.at).expect("cuts are kept for every replica").cut();
-            while let Some((name, part)) = self.parts.pop_front_if(|(name, _)| name.0 <= cut.epoch) {
+            while let Some((name, part)) = self.parts.pop_front_if(|(name, _)| name.0 <= cut.epoch)
+            {
                 *room = room.saturating_sub(part.len());
                 parts.extend((name == (cut.epoch, cut.view) && !part.is_empty()).then_some(part));
             }

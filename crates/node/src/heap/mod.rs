@@ -15,6 +15,8 @@
 
 #![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
 
+mod recent;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ops::RangeInclusive;
@@ -27,6 +29,8 @@ use mimalloc::MiMalloc;
 use nix::libc::{MADV_DONTNEED, MADV_POPULATE_WRITE, PR_SET_THP_DISABLE, c_ulong, madvise, prctl};
 use nix::time::{ClockId, clock_gettime};
 
+use self::recent::Class;
+pub(crate) use self::recent::keep_freed_blocks;
 use crate::tuning::TUNING;
 
 const PAGE_BYTES: usize = 4 << 10;
@@ -53,32 +57,41 @@ static IS_PAUSED: AtomicBool = AtomicBool::new(false);
 const HOLE_BYTES: RangeInclusive<usize> = 16 << 10..=512 << 10;
 
 /// mimalloc, except that near the memory limit a large block is returned to the system when it is
-/// freed. mimalloc only returns its own pages whole, so one live block would keep up to 4 MB.
+/// freed. mimalloc only returns its own pages whole, so one live block would keep up to 4 MB. The
+/// engine's thread also gets back first the small blocks that it has just freed.
 pub struct Allocator;
 
 fn should_give_back(layout: Layout) -> bool {
     HOLE_BYTES.contains(&layout.size()) && IS_TIGHT.load(Relaxed)
 }
 
+fn rounded(layout: Layout) -> Layout {
+    let bytes = Class::of(layout).map_or(layout.size(), |class| class.bytes);
+    Layout::from_size_align(bytes, layout.align()).unwrap_or(layout)
+}
+
 // SAFETY: mimalloc allocates and frees every block. Only bytes of a block that is being freed are
-// discarded.
+// discarded. A block whose layout has a class is always allocated with that class's size.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller's promises are passed on.
-        unsafe { MiMalloc.alloc(layout) }
+        Class::of(layout).map_or_else(|| unsafe { MiMalloc.alloc(layout) }, Class::allocate)
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller's promises are passed on.
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { MiMalloc.alloc_zeroed(rounded(layout)) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: The range lies within the block, which is still ours and will not be read again.
         unsafe {
+            if let Some(class) = Class::of(layout) {
+                return class.free(block);
+            }
             if should_give_back(layout) {
                 let skipped = block.addr().next_multiple_of(PAGE_BYTES) - block.addr();
                 let length = (layout.size() - skipped) / PAGE_BYTES * PAGE_BYTES;
@@ -92,10 +105,15 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: The caller promises that the block has this layout, and that the new size is valid.
         unsafe {
-            if !should_give_back(layout) {
-                return MiMalloc.realloc(block, layout, size);
+            let new = Layout::from_size_align_unchecked(size, layout.align());
+            match (Class::of(layout), Class::of(new)) {
+                (Some(old), Some(new)) if old.bytes == new.bytes => return block,
+                (None, None) if !should_give_back(layout) => {
+                    return MiMalloc.realloc(block, layout, size);
+                }
+                _ => {}
             }
-            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            let moved = self.alloc(new);
             if !moved.is_null() {
                 moved.copy_from_nonoverlapping(block, size.min(layout.size()));
                 self.dealloc(block, layout);
@@ -127,6 +145,7 @@ pub(crate) fn release_own_pages() {
     }
     let is_wanted = IS_TIGHT.load(Relaxed) || HAS_SHRUNK.load(Relaxed);
     if is_wanted && MAY_RELEASE_AT.get().is_none_or(|at| at <= Instant::now()) {
+        recent::release();
         // SAFETY: Any thread may call it at any time.
         unsafe { mi_collect(false) };
         MAY_RELEASE_AT.set(Some(Instant::now() + TUNING.heap.tick));
