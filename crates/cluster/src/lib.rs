@@ -43,7 +43,7 @@ pub use health::liveness::{Liveness, ProgressCounter, Tick};
 pub use health::quarantine::{CrashKind, CrashReport, Quarantine, QuarantineDecisions};
 pub use health::strikes::ScreenedBatch;
 pub use health::wait::{CheckpointPart, EngineState, Position, StoreTest, Wait};
-pub use messages::feed::{FedOutput, FedParts, Feed, Subscription};
+pub use messages::feed::{FedOutput, FedParts, Feed, IndexedOutput, Subscription};
 pub use messages::handshake::Handshake;
 pub use messages::preview::{Preview, shard_reader};
 pub use messages::read_batch::ReadBatch;

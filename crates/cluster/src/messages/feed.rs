@@ -8,6 +8,8 @@
 //! was run only once.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,10 +38,35 @@ pub struct FedOutput {
     pub writes: Writes,
 }
 
+/// An output in a feed, with the place of each partition's part, so that no subscriber has to read the rest.
+pub struct IndexedOutput {
+    output: FedOutput,
+    /// In ascending order.
+    places: Vec<(PartitionId, Range<usize>)>,
+}
+
+impl IndexedOutput {
+    fn new(output: FedOutput) -> Self {
+        let first = output.writes.encoded().as_ptr().addr();
+        let places = output.writes.by_partition().map(|(id, part)| {
+            let start = part.as_ptr().addr() - first;
+            (id, start..start + part.len())
+        });
+        let places = Vec::from_iter(places);
+        assert!(places.is_sorted_by(|a, b| a.0 < b.0), "an output lists its partitions in order");
+        Self { output, places }
+    }
+
+    fn part(&self, id: PartitionId) -> Option<&[u8]> {
+        let at = self.places.binary_search_by_key(&id, |(id, _)| *id).ok()?;
+        Some(&self.output.writes.encoded()[self.places[at].1.clone()])
+    }
+}
+
 /// An owner's latest outputs.
 pub struct Feed {
     /// Each with the time when it was added.
-    outputs: VecDeque<(FedOutput, Duration)>,
+    outputs: VecDeque<(Arc<IndexedOutput>, Duration)>,
     /// The number of the first of them.
     first: u64,
     bytes: usize,
@@ -63,25 +90,25 @@ impl Feed {
     pub fn push(&mut self, output: FedOutput, now: Duration) {
         self.bytes += output.writes.bytes();
         self.expire(now);
-        self.outputs.push_back((output, now));
+        self.outputs.push_back((Arc::new(IndexedOutput::new(output)), now));
     }
 
     pub fn expire(&mut self, now: Duration) {
         while let Some((oldest, _)) = self.outputs.pop_front_if(|(_, added)| {
             self.bytes > self.max_bytes || *added + TUNING.standbys.feed_time < now
         }) {
-            (self.first, self.bytes) = (self.first + 1, self.bytes - oldest.writes.bytes());
+            (self.first, self.bytes) = (self.first + 1, self.bytes - oldest.output.writes.bytes());
         }
     }
 
     /// The subscriber's next output, if there is one. It skips those that have expired.
-    pub fn next(&self, subscription: &mut Subscription) -> Option<FedOutput> {
+    pub fn next(&self, subscription: &mut Subscription) -> Option<Arc<IndexedOutput>> {
         subscription.next = subscription.next.max(self.first);
         loop {
-            let (output, _) = self.outputs.get((subscription.next - self.first) as usize)?;
+            let (indexed, _) = self.outputs.get((subscription.next - self.first) as usize)?;
             subscription.next += 1;
-            if output.epoch > subscription.after {
-                return Some(output.clone());
+            if indexed.output.epoch > subscription.after {
+                return Some(Arc::clone(indexed));
             }
         }
     }
@@ -99,9 +126,9 @@ impl Subscription {
     }
 
     /// The owner's message for the output that [`Feed::next`] has just returned.
-    pub fn message(&self, FedOutput { view, epoch, writes }: &FedOutput) -> Vec<u8> {
-        let wanted =
-            writes.by_partition().filter(|(id, _)| self.partitions.binary_search(id).is_ok());
+    pub fn message(&self, indexed: &IndexedOutput) -> Vec<u8> {
+        let FedOutput { view, epoch, .. } = &indexed.output;
+        let wanted = self.partitions.iter().filter_map(|id| Some((*id, indexed.part(*id)?)));
         let message: Message = (
             self.next,
             *view,
