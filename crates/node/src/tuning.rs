@@ -92,8 +92,8 @@ pub(crate) struct NetworkTuning {
     pub(crate) buffer_bytes: usize,
     /// The buffer at each end of a feed. It holds a usual message, which then takes one system call.
     pub(crate) feed_buffer_bytes: usize,
-    /// How long messages gather in a feed's socket: briefly while they could fill it, and otherwise for a
-    /// part of the time that they would wait for a sweep anyway.
+    /// How long messages gather in a feed's socket: briefly while they could fill it, and otherwise for as
+    /// long as they would wait for a sweep anyway.
     pub(crate) feed_gaps: [Duration; 2],
     /// What is read from one feed at a time. A step may have to wait for that.
     pub(crate) feed_turn_bytes: usize,

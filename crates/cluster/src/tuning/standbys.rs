@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 pub(crate) struct Standbys {
-    /// Writes gather for this long before they are applied, since a batch has fewer cache misses. A
-    /// failure takes longer to notice, so its promotions have little left to apply.
+    /// Writes gather for this long before they are applied, since a batch has fewer cache misses. It is
+    /// also about what a promotion has left to apply.
     pub(crate) sweep_gap: Duration,
-    /// The same while a view is planned. It is about what that view's promotions will have left to apply.
-    pub(crate) planned_sweep_gap: Duration,
     /// The writes that a worker applies at a time while it waits for a step. They take about 0.2 ms.
     pub(crate) slice_bytes: usize,
     /// A worker that has been too busy for its standbys for this long lets its steps wait for them.
@@ -35,8 +33,7 @@ pub(crate) struct Standbys {
 }
 
 pub(super) const STANDBYS: Standbys = Standbys {
-    sweep_gap: Duration::from_millis(50),
-    planned_sweep_gap: Duration::from_millis(20),
+    sweep_gap: Duration::from_millis(20),
     slice_bytes: 32 << 10,
     max_delay: Duration::from_millis(100),
     urgent_slice_bytes: 256 << 10,

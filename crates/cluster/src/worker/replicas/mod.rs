@@ -100,7 +100,7 @@ impl Replicas {
         self.checks.schema.take_if(|_| cx.is_clusters_version());
         if !self.all.is_empty() {
             self.read_cut(cx.history.last_cut().expect("one was just accepted"));
-            self.sweep.wake_by(Sweep::next_after_now(cx));
+            self.sweep.wake_by(cx.now.elapsed + TUNING.standbys.sweep_gap);
         }
     }
 
@@ -129,7 +129,7 @@ impl Replicas {
                 self.add(id, fed.epoch, fed.view, part);
             }
         }
-        self.sweep.wake_by(Sweep::next_after_now(cx));
+        self.sweep.wake_by(cx.now.elapsed + TUNING.standbys.sweep_gap);
     }
 
     pub(super) fn add(&mut self, id: PartitionId, epoch: Epoch, view: ViewNumber, part: Bytes) {

@@ -31,12 +31,6 @@ pub(super) struct Sweep {
 }
 
 impl Sweep {
-    /// When writes that arrive now are to be applied.
-    pub(super) fn next_after_now(cx: &Context) -> Duration {
-        let (usual, planned) = (TUNING.standbys.sweep_gap, TUNING.standbys.planned_sweep_gap);
-        cx.now.elapsed + if cx.planned_view.is_some() { planned } else { usual }
-    }
-
     pub(super) fn wake_by(&mut self, time: Duration) {
         self.due = Some(self.due.map_or(time, |due| due.min(time)));
     }
@@ -99,7 +93,7 @@ impl Replicas {
         }
         // The first replicas have not seen what arrived during the sweep.
         let was_divided = std::mem::take(&mut self.sweep.next) > 0;
-        self.sweep.due = was_divided.then(|| Sweep::next_after_now(cx));
+        self.sweep.due = was_divided.then(|| cx.now.elapsed + TUNING.standbys.sweep_gap);
         self.finish_sweep(cx);
     }
 
