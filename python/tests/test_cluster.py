@@ -118,10 +118,10 @@ def test_replicated_without_a_launcher_says_what_to_do(tmp_path: Path) -> None:
 
 
 @pytest.mark.slow
-def test_larkspur_passes_the_checker_on_kafka_and_ceph(tmp_path: Path) -> None:
+def test_larkspur_passes_the_checker_on_replicas_and_ceph(tmp_path: Path) -> None:
     launcher = TOOLS.with_name("epochwright-infra")
     with up(LARKSPUR, tmp_path, "--replicated", "--launcher", str(launcher)) as cluster:
-        assert "kafka" in cluster.node("log-2")["command"]
+        assert "--replicas" in cluster.node("log-2")["command"]
         test_larkspur_passes_the_checker(cluster, "mixed")
 
 

@@ -39,27 +39,12 @@ pub(crate) struct QuorumPorts {
 
 /// The first port of each replica.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 pub(crate) enum LogPorts {
-    Kafka([u16; 3]),
     Embedded([u16; 3]),
-}
-
-/// The log of a replicated cluster.
-#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
-pub(crate) enum LogKind {
-    #[default]
-    Kafka,
-    Embedded,
-}
-
-impl LogPorts {
-    pub(crate) fn kind(self) -> LogKind {
-        match self {
-            Self::Kafka(_) => LogKind::Kafka,
-            Self::Embedded(_) => LogKind::Embedded,
-        }
-    }
+    /// That of an earlier release, until the folder has [left it](crate::leave_kafka).
+    Kafka([u16; 3]),
+    LeavingKafka([u16; 3]),
 }
 
 impl Folder {
@@ -88,7 +73,6 @@ impl Folder {
         &self,
         partitions: Option<u32>,
         replicated: bool,
-        log: Option<LogKind>,
     ) -> anyhow::Result<Option<DataLayout>> {
         let Some(layout) = read_json::<DataLayout>(&self.path.join(LAYOUT_FILE))? else {
             return Ok(None);
@@ -105,16 +89,18 @@ impl Folder {
             "the data in {dir} is in the embedded log and store; \
              leave out --replicated, or choose another --dir"
         );
-        ensure!(
-            log.zip(layout.replicated).is_none_or(|(asked, ports)| asked == ports.log.kind()),
-            "the data in {dir} is in the other kind of log; leave out --replicated-log and \
-             EPOCHWRIGHT_REPLICATED_LOG, or choose another --dir"
-        );
         Ok(Some(layout))
     }
 
     pub(crate) fn write_layout(&self, layout: &DataLayout) -> anyhow::Result<()> {
         write_json(&self.path.join(LAYOUT_FILE), layout)
+    }
+
+    /// Records that a replicated cluster's log has changed.
+    pub(crate) fn set_log(&self, log: LogPorts) -> anyhow::Result<()> {
+        let mut layout = self.read_layout(None, true)?.context("the folder has no cluster")?;
+        layout.replicated.iter_mut().for_each(|ports| ports.log = log);
+        self.write_layout(&layout)
     }
 }
 
@@ -173,19 +159,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_keeps_its_kind_of_log() {
+    fn an_earlier_releases_layout_is_read_and_keeps_all_but_its_log() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Folder::lock(dir.path()).unwrap();
-        let kinds = [("kafka", LogKind::Kafka), ("embedded", LogKind::Embedded)];
-        for (name, kind) in kinds {
-            let ports = format!(r#"{{"{name}":[1,2,3],"monitors":[4,5,6]}}"#);
-            let layout = format!(r#"{{"partitions":8,"replicated":{ports}}}"#);
-            fs::write(dir.path().join(LAYOUT_FILE), layout).unwrap();
-            let layout = folder.read_layout(None, true, None).unwrap().unwrap();
-            assert_eq!(layout.replicated.unwrap().log.kind(), kind);
-            for (_, asked) in kinds {
-                assert_eq!(folder.read_layout(None, true, Some(asked)).is_ok(), asked == kind);
-            }
-        }
+        let (folder, file) = (Folder::lock(dir.path()).unwrap(), dir.path().join(LAYOUT_FILE));
+        let layout = |log| format!(r#"{{"partitions":8,"replicated":{{"{log}":[1,2,3],"monitors":[4,5,6]}}}}"#);
+        fs::write(&file, layout("kafka")).unwrap();
+        let ports = folder.read_layout(None, true).unwrap().unwrap().replicated.unwrap();
+        assert_eq!(ports.log, LogPorts::Kafka([1, 2, 3]));
+        folder.set_log(LogPorts::LeavingKafka([1, 2, 3])).unwrap();
+        let written: String = fs::read_to_string(&file).unwrap().split_whitespace().collect();
+        assert_eq!(written, layout("leaving_kafka"));
     }
 }

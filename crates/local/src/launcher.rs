@@ -1,9 +1,9 @@
-//! The program that runs Kafka and Ceph for `up --replicated`.
+//! The program that runs Ceph for `up --replicated`, and Kafka for a folder that is still on it.
 //!
 //! A replicated cluster on one machine is only for tests and benchmarks, so applications do not
-//! include the code that installs and starts Kafka and Ceph. A separate program does that; this
-//! repository has one in `testing/infra`. `up` chooses the addresses, supervises the launcher's
-//! `kafka` and `ceph` subcommands like any other node, and sends it [`LauncherRequest`]s.
+//! include the code that installs and starts those. A separate program does that; this repository has
+//! one in `testing/infra`. `up` chooses the addresses, supervises the launcher's `ceph` and `kafka`
+//! subcommands like any other node, and sends it [`LauncherRequest`]s.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -30,19 +30,19 @@ pub const DEFAULT_STORE_GIB: u32 = 32;
 pub const SUBCOMMAND: &str = "replicas";
 
 const ADVICE: &str = "\
---replicated starts a Kafka and a Ceph for tests, and this program has no launcher for them. Either
+--replicated starts a Ceph for tests, and this program has no launcher for it. Either
   - leave out --replicated, to use the embedded log and a folder as the store; or
   - run `cargo build --release -p epochwright-infra` in a clone of Epochwright, and add
     `--launcher CLONE/target/release/epochwright-infra`; or
-  - start the roles yourself, with your own Kafka and S3, as docs/operations/deploying.md describes.
-For the last two, a Rust application needs the features `kafka` and `s3` of `epochwright`";
+  - start the roles yourself, with your own S3, as docs/operations/deploying.md describes.
+For the last two, a Rust application needs the feature `s3` of `epochwright`";
 
 /// A request from `up` to a launcher. An exit status of zero means yes, or done.
 #[derive(Serialize, Deserialize)]
 pub enum LauncherRequest {
-    /// Install Kafka and Ceph if they are missing, and print a [`Prepared`] as JSON.
+    /// Install Ceph if it is missing, and print a [`Prepared`] as JSON.
     Prepare {
-        /// Where to install them, if not in the launcher's default folder.
+        /// Where to install it, if not in the launcher's default folder.
         tools: Option<String>,
         /// The cluster's folder.
         dir: PathBuf,
@@ -68,7 +68,7 @@ pub enum LauncherRequest {
 /// The answer to [`LauncherRequest::Prepare`].
 #[derive(Serialize, Deserialize)]
 pub struct Prepared {
-    /// The absolute path of the folder that Kafka and Ceph are installed in.
+    /// The absolute path of the folder that Ceph is installed in.
     pub tools: String,
     /// The store's address, for a worker's `--store`.
     pub store: String,
@@ -92,7 +92,7 @@ pub(crate) struct Launcher(pub Program);
 
 impl Launcher {
     /// Finds the launcher that was `named`, or else this program. Fails if this program lacks the
-    /// features `kafka` and `s3`.
+    /// feature `s3`.
     pub(crate) fn find(named: Option<&Path>, build: Build) -> anyhow::Result<Self> {
         let program = match named {
             Some(path) => Program::from(&path.canonicalize().with_context(|| {
@@ -101,16 +101,12 @@ impl Launcher {
             None if build.is_launcher => Program::own()?,
             None => bail!(ADVICE),
         };
-        let missing = match (build.kafka, build.s3) {
-            (true, true) => return Ok(Self(program)),
-            (false, true) => "the feature `kafka`",
-            (true, false) => "the feature `s3`",
-            (false, false) => "the features `kafka` and `s3`",
-        };
-        bail!(
-            "this program was built without {missing}; for --replicated, give `epochwright` \
-             `features = [\"kafka\", \"s3\"]` in Cargo.toml"
-        )
+        ensure!(
+            build.s3,
+            "this program was built without the feature `s3`; for --replicated, give `epochwright` \
+             `features = [\"s3\"]` in Cargo.toml"
+        );
+        Ok(Self(program))
     }
 
     pub(crate) fn prepare(
@@ -126,7 +122,7 @@ impl Launcher {
         let output = output.with_context(|| format!("cannot run the launcher {launcher}"))?;
         ensure!(
             output.status.success(),
-            "the launcher {launcher} could not prepare Kafka and Ceph"
+            "the launcher {launcher} could not prepare Ceph"
         );
         serde_json::from_slice(&output.stdout)
             .with_context(|| format!("{launcher} is not a launcher: its output cannot be parsed"))
@@ -162,11 +158,10 @@ mod tests {
             found.err().map(|error| error.to_string())
         };
         assert_eq!(refusal(None, true, true, true), None);
-        assert_eq!(refusal(Some("/bin/sh"), false, true, true), None);
+        assert_eq!(refusal(Some("/bin/sh"), false, false, true), None);
         for (refusal, reason) in [
             (refusal(None, false, true, true), "--launcher"),
             (refusal(Some("/no/such"), true, true, true), "cannot find the launcher /no/such"),
-            (refusal(Some("/bin/sh"), false, false, true), "without the feature `kafka`"),
             (refusal(None, true, true, false), "without the feature `s3`"),
         ] {
             assert!(refusal.as_ref().is_some_and(|text| text.contains(reason)), "{refusal:?}");

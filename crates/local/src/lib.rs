@@ -5,8 +5,8 @@
 //! Once calls can commit, the [`Manifest`] is published as `cluster.json`. After that, [`scale`] or
 //! the autoscaler may change the number of workers, and an upgrade may [`relaunch`] them.
 //!
-//! The cluster uses the embedded log and a folder as its store, unless a [`launcher`] runs Kafka
-//! and Ceph.
+//! The cluster uses the embedded log and a folder as its store. A replicated one has three replicas of
+//! that log, and a [`launcher`] runs Ceph.
 //!
 //! Invariants:
 //! - A node is fully defined by its command line. Running it from anywhere gives the same node, so
@@ -23,6 +23,7 @@ pub mod folder;
 mod gateway_args;
 mod interrupt;
 pub mod launcher;
+mod leave_kafka;
 mod manifest;
 pub mod ports;
 pub mod processes;

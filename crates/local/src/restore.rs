@@ -6,9 +6,7 @@
 //! which would otherwise found an empty cluster. Each of those steps can be repeated after a crash.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
-use std::{fs, io, mem, thread};
+use std::{fs, io, mem};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -16,11 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::folder::{self, Folder, LAYOUT_FILE, read_json, write_json};
 use crate::interrupt::Interrupt;
 use crate::manifest::{Process, Role};
-use crate::readiness::Check;
 use crate::supervisor::Supervisor;
 use crate::topology::Topology;
 use crate::tuning::TUNING;
-use crate::up::await_ready;
+use crate::up::{await_ready, await_work};
 
 const MARKER_FILE: &str = "restore.json";
 
@@ -115,17 +112,11 @@ pub(crate) fn finish(
         return Ok(false);
     }
 
-    // It runs on a thread, so that this one goes on restarting nodes and watching for signals.
     let worker = topology.processes.iter().find(|it| it.role == Role::Worker);
     let (worker, filled) = (worker.context("it has no workers")?.clone(), folder::store(dir));
-    let finishing = Arc::new(thread::spawn(move || finish_restore(&worker, &filled)));
-    let watched = Arc::clone(&finishing);
-    let check = Check::new("the restored state to be stored", move || watched.is_finished());
-    if !await_ready(supervisor, vec![check], Duration::MAX, interrupt)? {
-        return Ok(false);
-    }
-    let finished = Arc::into_inner(finishing).expect("the check has been dropped").join();
-    finished.expect("finishing a restore does not panic").context("cannot finish the restore")?;
+    let (subject, work) = ("the restored state to be stored", move || finish_restore(&worker, &filled));
+    let Some(finished) = await_work(supervisor, subject, work, interrupt)? else { return Ok(false) };
+    finished.context("cannot finish the restore")?;
 
     if topology.layout.replicated.is_some() {
         remove_store(dir)?;

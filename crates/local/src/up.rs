@@ -2,6 +2,8 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -11,7 +13,7 @@ use epochwright_link::{SecurityArgs, TokenArgs};
 use tracing::{info, warn};
 
 use crate::autoscaler::{Autoscaler, WorkerRange};
-use crate::folder::{self, Folder, LogKind};
+use crate::folder::{self, Folder, LogPorts};
 use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
@@ -20,10 +22,10 @@ use crate::requests::Requests;
 use crate::restore::{self, FinishRestore};
 use crate::supervisor::{ReplayRefused, Supervisor};
 use crate::time_watch::TimeWatch;
-use crate::topology::{Host, Topology};
+use crate::topology::{BothLogs, Host, Topology};
 use crate::tuning::TUNING;
 use crate::worker_manager::WorkerManager;
-use crate::{Program, builds};
+use crate::{Program, builds, leave_kafka};
 
 pub const DEFAULT_PARTITIONS: u32 = 1024;
 
@@ -56,25 +58,22 @@ pub struct UpArgs {
     /// For tests: run three replicas of the log, and have a launcher run three of Ceph; fixed by the first run
     #[arg(long)]
     pub(crate) replicated: bool,
-    /// With --replicated, which log to run; fixed by the first run [default: kafka]
-    #[arg(long, value_name = "KIND", env = "EPOCHWRIGHT_REPLICATED_LOG")]
-    pub(crate) replicated_log: Option<LogKind>,
-    /// With --replicated, the program that installs and runs Kafka and Ceph [default: this one, if it can]
+    /// With --replicated, run the log on three Kafka brokers, so that a test can use a cluster on Kafka
+    #[arg(long, hide = true)]
+    pub(crate) on_kafka: bool,
+    /// With --replicated, the program that installs and runs Ceph [default: this one, if it can]
     #[arg(long, value_name = "PROGRAM", env = "EPOCHWRIGHT_LAUNCHER")]
     pub(crate) launcher: Option<PathBuf>,
-    /// With --replicated, where to install Kafka and Ceph [default: .tools in the launcher's checkout]
+    /// With --replicated, where to install Ceph [default: .tools in the launcher's checkout]
     #[arg(long, value_name = "DIR", env = "EPOCHWRIGHT_TOOLS")]
     pub(crate) tools: Option<String>,
     /// With --replicated, how much each store replica holds; keep it twice the live data
     #[arg(long, default_value_t = DEFAULT_STORE_GIB)]
     pub(crate) store_gib: u32,
-    /// With --replicated, detect failures only by Kafka's own timeouts, as your own Kafka would
-    #[arg(long)]
-    pub(crate) no_kafka_watchdog: bool,
     /// Do not restart dead nodes; run a node's `command` from cluster.json to restart it
     #[arg(long)]
     pub(crate) no_restart: bool,
-    /// How long a topic keeps an event; on Kafka, set each topic's delete.retention.ms [default: 1day]
+    /// How long a topic keeps an event [default: 1day]
     #[arg(long, value_name = "TIME")]
     pub(crate) event_retention: Option<humantime::Duration>,
     /// For benchmarks: make each step take this much longer on average, as a network would
@@ -112,19 +111,39 @@ pub fn run(
         let launch = Launch { program: program.clone(), purpose };
         run_once(args, build, finish_restore, drain, &folder, &interrupt, launch)
     };
-    let Err(error) = run(&own, Purpose::Serve { version }) else { return Ok(()) };
-    let Some(needed) = error.downcast_ref().and_then(ReplayRefused::needed_version) else {
-        return Err(error);
+    let is_interrupted = || interrupt.comes_within(Duration::ZERO);
+    let run_own = |purpose| {
+        let Err(error) = run(&own, purpose) else { return Ok(()) };
+        let Some(needed) = error.downcast_ref().and_then(ReplayRefused::needed_version) else {
+            return Err(error);
+        };
+        let Some(previous) = builds::find(folder.path(), needed)? else { return Err(error) };
+        let command = previous.words().join(" ");
+        info!("the cluster crashed under another version; recovering first with `{command}`");
+        run(&previous, Purpose::Recover)
+            .with_context(|| format!("the previous version, `{command}`, has failed"))?;
+        if is_interrupted() { Ok(()) } else { run(&own, purpose) }
     };
-    let Some(previous) = builds::find(folder.path(), needed)? else { return Err(error) };
-    let command = previous.words().join(" ");
-    info!("the cluster crashed under another version; recovering first with `{command}`");
-    run(&previous, Purpose::Recover)
-        .with_context(|| format!("the previous version, `{command}`, has failed"))?;
-    if interrupt.comes_within(Duration::ZERO) {
-        return Ok(());
+    loop {
+        let layout = folder.read_layout(args.partitions, args.replicated)?;
+        match layout.and_then(|it| it.replicated).map(|it| (it, it.log)) {
+            Some((_, LogPorts::Kafka(ports))) if !args.on_kafka => {
+                info!("this cluster's log is on Kafka; it takes a last checkpoint there first");
+                run_own(Purpose::Recover)?;
+                if is_interrupted() {
+                    return Ok(());
+                }
+                folder.set_log(LogPorts::LeavingKafka(ports))?;
+            }
+            Some((ports, LogPorts::LeavingKafka(_))) => {
+                let plan = || BothLogs::new(args, build, folder.path(), own.clone(), ports);
+                if !leave_kafka::copy(&folder, &interrupt, plan)? {
+                    return Ok(());
+                }
+            }
+            _ => return run_own(Purpose::Serve { version }),
+        }
     }
-    run(&own, Purpose::Serve { version })
 }
 
 struct Launch {
@@ -154,7 +173,8 @@ fn run_once(
     Manifest::withdraw(dir)?;
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
     let restored = restore::waiting_partitions(dir, args.partitions)?;
-    let known = folder.read_layout(args.partitions, args.replicated, args.replicated_log)?;
+    let known = folder.read_layout(args.partitions, args.replicated)?;
+    leave_kafka::adopt_replicas(dir)?;
     let partitions = restored.or(args.partitions);
     // The program that recovers is another one.
     let build = Build { has_actions: build.has_actions && purpose != Purpose::Recover, ..build };
@@ -268,6 +288,24 @@ pub(crate) fn await_ready(
         }
     }
     Ok(true)
+}
+
+/// Does `work` on another thread, so that this one goes on restarting nodes and watching for signals.
+/// Returns `None` if interrupted first.
+pub(crate) fn await_work<T: Send + 'static>(
+    supervisor: &mut Supervisor,
+    subject: &str,
+    work: impl FnOnce() -> T + Send + 'static,
+    interrupt: &Interrupt,
+) -> anyhow::Result<Option<T>> {
+    let working = Arc::new(thread::spawn(work));
+    let watched = Arc::clone(&working);
+    let check = Check::new(subject, move || watched.is_finished());
+    if !await_ready(supervisor, vec![check], Duration::MAX, interrupt)? {
+        return Ok(None);
+    }
+    let outcome = Arc::into_inner(working).expect("the check has been dropped").join();
+    Ok(Some(outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))))
 }
 
 fn keep_running(

@@ -9,7 +9,7 @@ use std::time::Instant;
 use epochwright_link::Links;
 
 use crate::tuning::TUNING;
-use crate::{Log, embedded};
+use crate::{Log, embedded, moving};
 
 const DEFAULT_PREFIX: &str = "epochwright";
 
@@ -101,9 +101,17 @@ pub async fn connect_over(
     links: &Links,
     address: &LogAddress,
 ) -> Result<Arc<dyn Log>, ConnectError> {
-    let mut reported = Instant::now();
-    loop {
-        let attempt = match address {
+    let log = connect_unmoved(links, address).await?;
+    until_connected(address, || moving::open(log.clone())).await
+}
+
+/// The log as it counts its own offsets, whether or not a cluster has moved into it or out of it.
+pub(crate) async fn connect_unmoved(
+    links: &Links,
+    address: &LogAddress,
+) -> Result<Arc<dyn Log>, ConnectError> {
+    let attempt = || async move {
+        match address {
             LogAddress::Embedded(server) => embedded::connect(links, server).await,
             #[cfg(feature = "kafka")]
             LogAddress::Kafka { brokers, prefix, security } => {
@@ -114,8 +122,18 @@ pub async fn connect_over(
                 "cannot use the log {address}: this program was built without the feature \
                  `kafka`; add it to the features of `epochwright` in Cargo.toml"
             ))),
-        };
-        match attempt {
+        }
+    };
+    until_connected(address, attempt).await
+}
+
+async fn until_connected<F: Future<Output = Result<Arc<dyn Log>, AttemptError>>>(
+    address: &LogAddress,
+    attempt: impl Fn() -> F,
+) -> Result<Arc<dyn Log>, ConnectError> {
+    let mut reported = Instant::now();
+    loop {
+        match attempt().await {
             Ok(log) => return Ok(log),
             Err(AttemptError::Permanent(reason)) => return Err(ConnectError(reason)),
             Err(AttemptError::Transient(reason))

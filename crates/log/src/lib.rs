@@ -2,7 +2,7 @@
 //!
 //! Both implement [`Log`], whose documentation states the guarantees, and one conformance suite
 //! tests both. [`connect`] chooses one by its address. Kafka needs the Cargo feature `kafka`.
-//! Each also keeps the application's events, in [`Topics`].
+//! Each also keeps the application's events, in [`Topics`]. A [`Move`] takes a cluster from one log to another.
 
 mod address;
 mod attachment;
@@ -10,6 +10,7 @@ pub mod embedded;
 mod feed;
 #[cfg(feature = "kafka")]
 mod kafka;
+mod moving;
 mod replica_status;
 mod topics;
 mod tuning;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
 pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
+pub use moving::{KeyOf, Move};
 pub use replica_status::{ReplicaState, ReplicaStatus};
 pub use topics::{
     DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,

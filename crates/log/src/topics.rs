@@ -61,6 +61,7 @@ pub(crate) fn filler() -> Bytes {
 /// A topic has one or more partitions. Each is an ordered sequence with one record for each message.
 ///
 /// A topic's name has only ASCII letters, digits, `.`, `_` and `-`, and starts with a letter or a digit.
+/// Those that start with `_` are [a move's](crate::Move).
 #[async_trait]
 pub trait Topics: Send + Sync {
     /// Tells this log's offsets from those of any other.

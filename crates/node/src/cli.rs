@@ -58,6 +58,8 @@ enum Command<S: Subcommands> {
     Backup(crate::backup::Args),
     /// Make a new cluster from a backup
     Restore(crate::backup::restore::Args),
+    /// Move a stopped cluster from one log to another, with its events and cursors
+    MoveLog(crate::move_log::Args),
     /// Make a cluster's certificates and tokens, or renew the certificates
     Credentials(epochwright_link::IssueArgs),
     /// Add, revoke or list named tokens
@@ -163,6 +165,7 @@ fn run<S: Subcommands>(
         Command::AcceptLoss(args) => crate::topics::accept_loss::run(args),
         Command::Backup(args) => crate::backup::run(args),
         Command::Restore(args) => crate::backup::restore::run(args, &*application),
+        Command::MoveLog(args) => crate::move_log::run(args),
         Command::Scale(args) => epochwright_local::scale::run(&args),
         Command::Credentials(args) => args.run(),
         Command::Token(args) => args.run(),

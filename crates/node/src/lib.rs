@@ -17,6 +17,7 @@ mod function_table;
 mod health;
 mod heap;
 mod logging;
+mod move_log;
 mod paced_store;
 mod purge;
 mod remote;

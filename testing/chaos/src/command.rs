@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use epochwright_infra::tools::Tools;
-use epochwright_infra::{Cluster, ceph, kafka};
+use epochwright_infra::{Cluster, ceph};
 use epochwright_local::{Interrupt, Program};
 use larkspur_bench::Workload;
 use serde_json::{Value, json};
@@ -60,7 +60,7 @@ pub struct ChaosArgs {
     /// How many gateways to run
     #[arg(long, default_value_t = 2)]
     gateways: u16,
-    /// Use Kafka and Ceph, and inject faults into their replicas too
+    /// Replicate the log and the store, and inject faults into their replicas too
     #[arg(long)]
     replicated: bool,
     /// Another version of Larkspur to run, such as python/examples/larkspur.py [default: this one]
@@ -128,7 +128,6 @@ impl ChaosArgs {
         let mut options = vec!["--no-restart", "--workers", &workers, "--gateways", &gateways];
         if self.replicated {
             // Install now, because the cluster's own network cannot reach the package registries.
-            kafka::install(&self.tools.dir)?;
             ceph::install(&self.tools.dir)?;
             options.extend(["--replicated", "--launcher", &own.path, "--tools", tools]);
         }

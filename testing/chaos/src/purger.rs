@@ -14,7 +14,7 @@ use epochwright_local::Program;
 use crate::promises::Promise;
 
 const COMMANDS: [&[&str]; 2] = [&["export", "--entity", "wallet"], &["purge"]];
-/// After the faults, up to three commands must finish within this time. A purge waits 40 s for Kafka.
+/// After the faults, up to three commands must finish within this time.
 const TIMEOUT: Duration = Duration::from_secs(180);
 const TICK: Duration = Duration::from_millis(100);
 

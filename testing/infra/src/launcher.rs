@@ -36,11 +36,7 @@ fn answer(question: LauncherRequest) -> anyhow::Result<()> {
     match question {
         LauncherRequest::Prepare { tools, dir, gateways } => {
             let tools = std::path::absolute(tools.map_or_else(tools::default_dir, PathBuf::from))?;
-            std::thread::scope(|scope| {
-                let ceph = scope.spawn(|| ceph::install(&tools));
-                kafka::install(&tools)?;
-                ceph.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-            })?;
+            ceph::install(&tools)?;
             let (tools, store) =
                 (tools.display().to_string(), ceph::store_address(&gateways, &dir)?);
             println!("{}", serde_json::to_string(&Prepared { tools, store })?);

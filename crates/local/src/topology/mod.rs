@@ -11,9 +11,10 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 
+pub(crate) use self::replicated::{BothLogs, new_replica};
 pub(crate) use self::worker_factory::WorkerFactory;
-use crate::folder::{self, DataLayout, LogKind};
-use crate::launcher::{Build, Launcher};
+use crate::folder::{self, DataLayout};
+use crate::launcher::Build;
 use crate::manifest::{Process, Role};
 use crate::ports::Ports;
 use crate::program::Program;
@@ -71,17 +72,7 @@ impl<'a> Topology<'a> {
         known: Option<DataLayout>,
         partitions: Option<u32>,
     ) -> anyhow::Result<Self> {
-        let mut builder = TopologyBuilder {
-            args,
-            dir,
-            program,
-            security: Security::resolve(&args.security, &args.tokens, dir)?,
-            ports: Ports::from(args.port),
-            runners: 0,
-            processes: Vec::new(),
-            checks: Vec::new(),
-            replica_checks: Vec::new(),
-        };
+        let mut builder = TopologyBuilder::new(args, dir, program)?;
         ensure!(
             builder.ports.reserve(args.port),
             "port {} is in use; stop what listens there, or choose another --port",
@@ -102,12 +93,7 @@ impl<'a> Topology<'a> {
             },
         };
         let storage = match layout.replicated {
-            Some(ports) => {
-                // Only a cluster on Kafka needs that feature.
-                let kafka = build.kafka || ports.log.kind() == LogKind::Embedded;
-                let build = Build { kafka, ..build };
-                builder.replicated(&Launcher::find(args.launcher.as_deref(), build)?, ports)?
-            }
+            Some(ports) => builder.replicated(build, ports)?,
             None => builder.embedded()?,
         };
         let coordinators = builder.coordinators(&layout, &storage)?;
@@ -132,7 +118,21 @@ impl<'a> Topology<'a> {
     }
 }
 
-impl TopologyBuilder<'_> {
+impl<'a> TopologyBuilder<'a> {
+    fn new(args: &'a UpArgs, dir: &'a Path, program: Program) -> anyhow::Result<Self> {
+        Ok(Self {
+            args,
+            dir,
+            program,
+            security: Security::resolve(&args.security, &args.tokens, dir)?,
+            ports: Ports::from(args.port),
+            runners: 0,
+            processes: Vec::new(),
+            checks: Vec::new(),
+            replica_checks: Vec::new(),
+        })
+    }
+
     fn embedded(&mut self) -> anyhow::Result<Storage> {
         let name = "log-0";
         let listen = self.free_address(name, 1)?.to_string();

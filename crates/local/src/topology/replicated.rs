@@ -1,34 +1,82 @@
 //! The replicas of a topology's log and store.
 
 use std::net::SocketAddr;
+use std::path::Path;
 
 use anyhow::ensure;
+use epochwright_link::Links;
 use epochwright_log::embedded::are_replicas_healthy;
 use tracing::info;
 
 use super::{Storage, TopologyBuilder};
-use crate::folder::{LogKind, LogPorts, QuorumPorts};
-use crate::launcher::{KAFKA_PORTS, Launcher, LauncherRequest, OSD_PORTS};
-use crate::manifest::Role;
+use crate::Program;
+use crate::folder::{LogPorts, QuorumPorts};
+use crate::launcher::{Build, KAFKA_PORTS, Launcher, LauncherRequest, OSD_PORTS};
+use crate::manifest::{Process, Role};
 use crate::readiness::Check;
+use crate::up::UpArgs;
+
+/// The brokers of a folder that is [leaving Kafka](crate::leave_kafka), and the replicas that follow them.
+pub(crate) struct BothLogs {
+    pub processes: Vec<Process>,
+    /// These checks pass once all six have every record of their log.
+    pub checks: Vec<Check>,
+    pub links: Links,
+    /// The old log's, and the new one's.
+    pub addresses: [String; 2],
+    /// Those of the brokers.
+    pub ports: [u16; 3],
+}
+
+/// A replica's name, and so its folder's, until it takes a broker's place.
+pub(crate) fn new_replica(index: usize) -> String {
+    format!("new-log-{index}")
+}
+
+impl BothLogs {
+    pub(crate) fn new(
+        args: &UpArgs,
+        build: Build,
+        dir: &Path,
+        program: Program,
+        quorum: QuorumPorts,
+    ) -> anyhow::Result<Self> {
+        let mut builder = TopologyBuilder::new(args, dir, program)?;
+        builder.reserve_quorum_ports(quorum)?;
+        let (launcher, (ports, _)) = (builder.launcher(build, quorum.log)?, quorum.log.ranges());
+        let old = builder.kafka(&launcher, ports);
+        let temporary = builder.take_three(1)?;
+        let new = builder.embedded_replicas(temporary, new_replica);
+        let TopologyBuilder { processes, replica_checks: checks, security, .. } = builder;
+        Ok(Self { processes, checks, links: security.links, addresses: [old, new], ports })
+    }
+}
+
+impl LogPorts {
+    /// Each replica's first port, and how many it has.
+    fn ranges(self) -> ([u16; 3], u16) {
+        match self {
+            Self::Embedded(ports) => (ports, 1),
+            Self::Kafka(ports) | Self::LeavingKafka(ports) => (ports, KAFKA_PORTS),
+        }
+    }
+}
 
 impl TopologyBuilder<'_> {
     pub(super) fn choose_quorum_ports(&mut self) -> anyhow::Result<QuorumPorts> {
-        let mut three = |width| -> anyhow::Result<_> {
-            Ok([self.ports.take(width)?, self.ports.take(width)?, self.ports.take(width)?])
+        let log = match self.args.on_kafka {
+            true => LogPorts::Kafka(self.take_three(KAFKA_PORTS)?),
+            false => LogPorts::Embedded(self.take_three(1)?),
         };
-        let log = match self.args.replicated_log.unwrap_or_default() {
-            LogKind::Kafka => LogPorts::Kafka(three(KAFKA_PORTS)?),
-            LogKind::Embedded => LogPorts::Embedded(three(1)?),
-        };
-        Ok(QuorumPorts { log, monitors: three(1)? })
+        Ok(QuorumPorts { log, monitors: self.take_three(1)? })
+    }
+
+    fn take_three(&mut self, width: u16) -> anyhow::Result<[u16; 3]> {
+        Ok([self.ports.take(width)?, self.ports.take(width)?, self.ports.take(width)?])
     }
 
     pub(super) fn reserve_quorum_ports(&mut self, ports: QuorumPorts) -> anyhow::Result<()> {
-        let (log, width) = match ports.log {
-            LogPorts::Kafka(ports) => (ports, KAFKA_PORTS),
-            LogPorts::Embedded(ports) => (ports, 1),
-        };
+        let (log, width) = ports.log.ranges();
         let (first, last) = (log[0], ports.monitors[2]);
         for port in log.into_iter().flat_map(|first| first..first + width).chain(ports.monitors) {
             ensure!(
@@ -45,15 +93,17 @@ impl TopologyBuilder<'_> {
         Ok(())
     }
 
-    pub(super) fn replicated(
-        &mut self,
-        launcher: &Launcher,
-        ports: QuorumPorts,
-    ) -> anyhow::Result<Storage> {
+    fn launcher(&self, build: Build, log: LogPorts) -> anyhow::Result<Launcher> {
         ensure!(
-            self.args.event_retention.is_none() || ports.log.kind() != LogKind::Kafka,
-            "--event-retention cannot be used with Kafka; set each topic's delete.retention.ms"
+            build.kafka || matches!(log, LogPorts::Embedded(_)),
+            "this cluster's log is on Kafka, and this program was built without the feature `kafka`; \
+             keep that feature of `epochwright` in Cargo.toml until `up` has moved the log"
         );
+        Launcher::find(self.args.launcher.as_deref(), build)
+    }
+
+    pub(super) fn replicated(&mut self, build: Build, ports: QuorumPorts) -> anyhow::Result<Storage> {
+        let launcher = &self.launcher(build, ports.log)?;
         let (mut osds, mut gateways) = (Vec::new(), Vec::new());
         for index in 0..ports.monitors.len() {
             osds.push(self.free_address(&format!("store-{index}"), OSD_PORTS)?);
@@ -61,20 +111,20 @@ impl TopologyBuilder<'_> {
         }
         let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways)?;
         let log = match ports.log {
-            LogPorts::Kafka(ports) => self.kafka(launcher, ports, &prepared.tools),
-            LogPorts::Embedded(ports) => self.embedded_replicas(ports),
+            LogPorts::Embedded(ports) => self.embedded_replicas(ports, |at| format!("log-{at}")),
+            LogPorts::Kafka(ports) | LogPorts::LeavingKafka(ports) => self.kafka(launcher, ports),
         };
         let monitors = self.addresses("store-monitor", ports.monitors);
         self.ceph(launcher, [&monitors, &osds, &gateways], &prepared.tools);
         Ok(Storage { log, store: prepared.store })
     }
 
-    fn embedded_replicas(&mut self, ports: [u16; 3]) -> String {
+    fn embedded_replicas(&mut self, ports: [u16; 3], name: fn(usize) -> String) -> String {
         let addresses = self.addresses("log", ports);
         let (replicas, links) = (list(&addresses), self.security.links.clone());
         for (index, listen) in addresses.iter().enumerate() {
             let options = ["--listen", &listen.to_string(), "--replicas", &replicas];
-            self.add_log(&format!("log-{index}"), &options);
+            self.add_log(&name(index), &options);
         }
         let address = format!("embedded://{replicas}");
         let are_healthy = move || are_replicas_healthy(&links, &replicas);
@@ -82,12 +132,13 @@ impl TopologyBuilder<'_> {
         address
     }
 
-    fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3], tools: &str) -> String {
+    fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3]) -> String {
+        let tools = self.args.tools.as_ref().map(|tools| format!("--tools={tools}"));
         let peers = list(&self.addresses("log", ports));
         for index in 0..ports.len() {
             let id = index.to_string();
-            let mut words = vec!["kafka", "--node-id", &id, "--peers", &peers, "--tools", tools];
-            words.extend(self.args.no_kafka_watchdog.then_some("--no-watchdog"));
+            let mut words = vec!["kafka", "--node-id", &id, "--peers", &peers];
+            words.extend(tools.as_deref());
             self.add_running(
                 &launcher.0,
                 &format!("log-{index}"),
@@ -98,7 +149,7 @@ impl TopologyBuilder<'_> {
         }
         let address = format!("kafka://{peers}");
         let request = LauncherRequest::IsLogComplete { peers };
-        self.replica_checks.push(launcher.check("all three log replicas", request));
+        self.replica_checks.push(launcher.check("all three Kafka brokers", request));
         address
     }
 

@@ -78,7 +78,7 @@ impl Channel {
     /// A topic's name becomes that of a folder.
     pub(super) fn topic(name: String) -> Result<Channel, LogError> {
         let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-        let is_name = name.starts_with(char::is_alphanumeric) && name.bytes().all(is_legal);
+        let is_name = name.starts_with(|it| it != '.' && it != '-') && name.bytes().all(is_legal);
         let topic = (is_name && name.len() <= 255).then_some(Channel::Topic(name));
         topic.ok_or_else(|| LogError::unavailable("that is not a topic's name"))
     }

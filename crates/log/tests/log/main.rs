@@ -9,6 +9,7 @@ mod kafka_cluster;
 mod kafka_erasure;
 mod kafka_security;
 mod kafka_topics;
+mod moving;
 mod reader_memory;
 mod replica_chaos;
 mod replica_congestion;

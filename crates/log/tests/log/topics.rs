@@ -26,7 +26,7 @@ pub(crate) async fn publish(topics: &dyn Topics, topic: &str, messages: &[Messag
 }
 
 /// The numbers of all that a topic holds, by group.
-async fn read_all(topics: &dyn Topics, topic: &str) -> BTreeMap<u32, Vec<u32>> {
+pub(crate) async fn read_all(topics: &dyn Topics, topic: &str) -> BTreeMap<u32, Vec<u32>> {
     let bounds = topics.bounds(topic).await.unwrap();
     let mut batches = topics.read(topic, &Vec::from_iter(bounds.iter().map(|it| it.start)));
     let (mut left, mut groups) =

@@ -5,7 +5,7 @@
 
 mod lease;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -113,10 +113,7 @@ pub(crate) struct Addresses {
 impl Addresses {
     /// Waits for as long as the log is unavailable.
     pub(crate) async fn connect_log(&self) -> anyhow::Result<Arc<dyn Log>> {
-        let links = match &self.credentials {
-            Some(dir) => Links::mutual(&Credentials::in_folder(dir))?,
-            None => Links::default(),
-        };
+        let links = links(self.credentials.as_deref())?;
         Ok(epochwright_log::connect_over(&links, &self.log).await?)
     }
 
@@ -128,6 +125,14 @@ impl Addresses {
             credentials: worker.option("--credentials").ok().map(PathBuf::from),
         })
     }
+}
+
+/// The links of a command that has this folder of credentials, if any.
+pub(crate) fn links(credentials: Option<&Path>) -> anyhow::Result<Links> {
+    Ok(match credentials {
+        Some(dir) => Links::mutual(&Credentials::in_folder(dir))?,
+        None => Links::default(),
+    })
 }
 
 pub(crate) struct Cluster {

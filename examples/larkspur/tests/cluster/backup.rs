@@ -103,8 +103,8 @@ fn a_restored_cluster_has_exactly_the_history_up_to_the_backup() {
 }
 
 #[test]
-#[ignore = "slow: runs Kafka and Ceph twice"]
-fn a_backup_in_a_bucket_is_restored_into_kafka_and_ceph() {
+#[ignore = "slow: runs Ceph twice"]
+fn a_backup_in_a_bucket_is_restored_into_replicas_and_ceph() {
     restore_after_faults(&["--replicated"], 2);
 }
 

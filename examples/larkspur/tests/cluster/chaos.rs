@@ -17,7 +17,7 @@ fn chaos(options: &str) -> Value {
 }
 
 #[test]
-#[ignore = "slow: Kafka and Ceph, under faults for half a minute"]
+#[ignore = "slow: Ceph, under faults for half a minute"]
 fn random_faults_break_no_promise() {
     let line = chaos("--replicated --duration 30s --seed 1");
     assert_ne!(line["figures"]["rounds"][0], Value::Null);
@@ -42,11 +42,11 @@ fn a_worker_that_no_gateway_reaches_still_answers() {
     }
 }
 
-/// Each node in turn, since only one that leads a partition matters. The cut lasts until commits
+/// Each node in turn, since only the leader matters. The cut lasts until commits
 /// have resumed, or the promise is broken.
 #[test]
-#[ignore = "slow: Kafka and Ceph, and three faults with load before and after"]
-fn a_kafka_node_that_nobody_can_reach_gives_up_its_partitions() {
+#[ignore = "slow: Ceph, and three faults with load before and after"]
+fn a_log_replica_that_nobody_can_reach_hands_over() {
     chaos("--replicated --fault cut-log-inbound --repeat 3 --hold 1s");
 }
 

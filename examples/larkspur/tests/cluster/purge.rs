@@ -177,6 +177,12 @@ fn a_purge_leaves_no_trace_in_the_embedded_log_or_a_folder() {
 #[test]
 #[ignore = "slow: Kafka and Ceph, and Kafka closes a segment only after half a minute"]
 fn a_purge_leaves_no_trace_in_kafka_or_ceph() {
+    purge_leaves_no_trace(&["--workers", "3", "--partitions", "8", "--replicated", "--on-kafka"]);
+}
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_purge_leaves_no_trace_in_the_replicated_log_or_ceph() {
     purge_leaves_no_trace(&["--workers", "3", "--partitions", "8", "--replicated"]);
 }
 
@@ -247,8 +253,7 @@ fn a_purge_drops_events_only_up_to_a_cursor() {
 #[test]
 #[ignore = "slow: Kafka and Ceph, and Kafka closes a segment only after half a minute"]
 fn dropped_events_stay_dropped_after_a_restart_of_all_brokers() {
-    let kafka = ["--replicated", "--replicated-log", "kafka"];
-    drop_events_and_restart(&[&["--workers", "1", "--partitions", "1"], &kafka[..]].concat());
+    drop_events_and_restart(&["--workers", "1", "--partitions", "1", "--replicated", "--on-kafka"]);
 }
 
 fn drop_events_and_restart(options: &[&str]) {
@@ -290,7 +295,7 @@ fn drop_events_and_restart(options: &[&str]) {
 
     // On Kafka the dropped events share a segment with the last one.
     let is_erased = purge(format!("tickets={}", cursor(1)));
-    assert_eq!(is_erased, !options.contains(&"kafka"));
+    assert_eq!(is_erased, !options.contains(&"--on-kafka"));
     if is_erased {
         let fans = fans.each_ref().map(String::as_str);
         assert_eq!(in_files(&dir.path().join("log-0"), &[], &fans), [fans[2]].into());

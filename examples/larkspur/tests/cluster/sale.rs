@@ -19,7 +19,7 @@ fn sell(cluster: &mut Cluster, disturb: impl FnOnce(&mut Cluster)) -> Report {
     let mut options = Options::new(cluster.manifest().gateways.clone());
     options.rate = RATE;
     options.duration = Duration::from_secs(SECONDS);
-    // Calls wait for a restart, and a small machine takes its time over Kafka and Ceph.
+    // Calls wait for a restart, and a small machine takes its time over Ceph.
     options.give_up_after = Duration::from_secs(300);
 
     let (under_way, reached) = mpsc::sync_channel(1);
@@ -102,8 +102,8 @@ fn on_the_embedded_log_and_store_through_a_crash_of_everything() {
 }
 
 #[test]
-#[ignore = "slow: runs Kafka and Ceph"]
-fn on_kafka_and_ceph_and_then_through_a_crash_of_everything() {
+#[ignore = "slow: runs Ceph"]
+fn on_replicas_and_ceph_and_then_through_a_crash_of_everything() {
     let (_dir, mut cluster) = start(&["--replicated", "--workers", "8", "--no-restart"]);
     let replicas = [Role::Log, Role::Store].map(|role| cluster.manifest().with_role(role).count());
     assert_eq!(replicas, [3, 3]);
@@ -122,7 +122,7 @@ fn on_kafka_and_ceph_and_then_through_a_crash_of_everything() {
 #[test]
 #[ignore = "slow: runs Kafka and Ceph"]
 fn a_kafka_node_whose_sidecar_is_killed_crashes_and_can_come_back() {
-    let (_dir, mut cluster) = start(&["--replicated", "--workers", "2", "--no-restart"]);
+    let (_dir, mut cluster) = start(&["--replicated", "--on-kafka", "--workers", "2", "--no-restart"]);
     sell(&mut cluster, |cluster| {
         cluster.kill_sidecar("log-1").unwrap();
         let deadline = Instant::now() + Duration::from_secs(30);

@@ -50,6 +50,9 @@ impl Publisher {
         messages: &[Message],
         time: Option<Duration>,
     ) -> Result<Vec<Offset>, LogError> {
+        if messages.is_empty() {
+            return Ok(vec![0; self.partitions]);
+        }
         let deliveries: &Arc<DeliveryContext> = self.producer.context();
         *deliveries.progress.lock() =
             Progress { awaited: messages.len(), ends: vec![0; self.partitions], error: None };

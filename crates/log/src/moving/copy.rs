@@ -1,0 +1,155 @@
+//! Copies a log's records into another, from wherever an earlier attempt has stopped, and compares them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use futures::TryStreamExt;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::KeyOf;
+use super::notes::TopicOrigin;
+use crate::tuning::TUNING;
+use crate::{Log, LogError, Message, Offset, Record, Stream, TopicRecords, Topics};
+
+/// How much is on its way into the new log at a time, each record counted with some overhead.
+const BYTES_IN_FLIGHT: usize = 4 << 20;
+const RECORD_OVERHEAD: usize = 256;
+
+/// The offsets that a log holds.
+#[derive(Clone, PartialEq)]
+pub(super) struct Contents {
+    pub(super) streams: BTreeMap<Stream, Range<Offset>>,
+    pub(super) topics: BTreeMap<String, Vec<Range<Offset>>>,
+}
+
+impl Contents {
+    pub(super) async fn of(log: &dyn Log) -> Result<Contents, LogError> {
+        let (mut streams, mut topics) = (BTreeMap::new(), BTreeMap::new());
+        for stream in Stream::all(log.shards()) {
+            streams.insert(stream, log.bounds(stream).await?);
+        }
+        for topic in super::of_applications(log.topics().names().await?) {
+            topics.insert(topic.clone(), log.topics().confirmed_bounds(&topic).await?);
+        }
+        Ok(Contents { streams, topics })
+    }
+
+    pub(super) fn was_never_used(&self) -> bool {
+        self.streams.values().chain(self.topics.values().flatten()).all(|kept| kept.end == 0)
+    }
+
+    /// A hash of these records in `log`, for each stream and each partition.
+    pub(super) async fn hashes(&self, log: &dyn Log) -> Result<Vec<u128>, LogError> {
+        let add = |hash: &mut Xxh3, record: &Record| {
+            hash.update(&record.bytes.len().to_le_bytes());
+            hash.update(&record.bytes);
+        };
+        let mut hashes = Vec::new();
+        for (&stream, kept) in &self.streams {
+            let hash = hashes.push_mut(Xxh3::new());
+            each_record(log, stream, kept.clone(), async |record| Ok(add(hash, &record))).await?;
+        }
+        for (topic, kept) in &self.topics {
+            let lowest = hashes.len();
+            hashes.resize(lowest + kept.len(), Xxh3::new());
+            let add_all = async |batch: TopicRecords| {
+                batch.iter().for_each(|(at, record)| add(&mut hashes[lowest + at], record));
+                Ok(())
+            };
+            each_batch(&*log.topics(), topic, kept.clone(), add_all).await?;
+        }
+        Ok(hashes.iter().map(Xxh3::digest128).collect())
+    }
+}
+
+/// `to` must count offsets as `from` does.
+pub(super) async fn stream(
+    from: &dyn Log,
+    to: &dyn Log,
+    stream: Stream,
+    end: Offset,
+) -> Result<(), LogError> {
+    let missing = to.bounds(stream).await?.end..end;
+    let (mut pending, mut bytes) = (VecDeque::new(), 0);
+    let append = async |record: Record| {
+        let size = record.bytes.len() + RECORD_OVERHEAD;
+        while bytes + size > BYTES_IN_FLIGHT
+            && let Some((append, size)) = pending.pop_front()
+        {
+            append.await?;
+            bytes -= size;
+        }
+        pending.push_back((to.append(stream, record.bytes), size));
+        bytes += size;
+        Ok(())
+    };
+    each_record(from, stream, missing, append).await?;
+    for (append, _) in pending {
+        append.await?;
+    }
+    Ok(())
+}
+
+/// `to` is the new log's own view of its topics, in which `origin` names the parts.
+pub(super) async fn topic(
+    (from, to): (&dyn Topics, &dyn Topics),
+    (topic, origin): (&str, &TopicOrigin),
+    missing: Vec<Range<Offset>>,
+    key_of: KeyOf,
+) -> Result<(), LogError> {
+    let publish = async |batch: TopicRecords| {
+        let (mut messages, mut bytes) = (Vec::new(), 0);
+        let mut records = batch.into_iter().peekable();
+        while let Some((partition, Record { bytes: value, .. })) = records.next() {
+            bytes += value.len() + RECORD_OVERHEAD;
+            messages.push(Message { group: partition as u32, key: key_of(&value), value });
+            if bytes > BYTES_IN_FLIGHT || records.peek().is_none() {
+                origin.publish(to, messages.iter().cloned()).await?;
+                (messages, bytes) = (Vec::new(), 0);
+            }
+        }
+        Ok(())
+    };
+    each_batch(from, topic, missing, publish).await
+}
+
+async fn each_record(
+    log: &dyn Log,
+    stream: Stream,
+    wanted: Range<Offset>,
+    mut take: impl AsyncFnMut(Record) -> Result<(), LogError>,
+) -> Result<(), LogError> {
+    let mut records = log.read(stream, wanted.start);
+    for _ in wanted {
+        let record = timeout(TUNING.timeout, records.try_next()).await;
+        take(record.map_err(LogError::unavailable)??.ok_or_else(ended)?).await?;
+    }
+    Ok(())
+}
+
+async fn each_batch(
+    topics: &dyn Topics,
+    topic: &str,
+    mut wanted: Vec<Range<Offset>>,
+    mut take: impl AsyncFnMut(TopicRecords) -> Result<(), LogError>,
+) -> Result<(), LogError> {
+    let mut batches = topics.peek(topic, &Vec::from_iter(wanted.iter().map(|it| it.start)));
+    while !wanted.iter().all(Range::is_empty) {
+        let next = async {
+            loop {
+                let mut batch = batches.try_next().await?.ok_or_else(ended)?;
+                batch.retain(|(at, _)| wanted[*at].next().is_some());
+                if !batch.is_empty() {
+                    return Ok::<_, LogError>(batch);
+                }
+            }
+        };
+        take(timeout(TUNING.timeout, next).await.map_err(LogError::unavailable)??).await?;
+    }
+    Ok(())
+}
+
+fn ended() -> LogError {
+    LogError::unavailable("a reader has ended")
+}

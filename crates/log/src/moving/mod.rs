@@ -1,0 +1,235 @@
+//! Moves a stopped cluster from one log to another, of any kind.
+//!
+//! The records are [copied](copy) through [`Log`], as bytes. But cuts, checkpoints and cursors name
+//! records by their offsets, and Kafka cannot begin a partition at an offset of our choice. So the new
+//! log counts from 0, and keeps a [note](notes) of where the old one was. Whoever connects to it gets
+//! it [with the old offsets](moved), identity and partitions, and no other code knows of moves.
+//!
+//! Invariants:
+//! - At most one of the two logs lets a node connect. The new one refuses from its first copied record
+//!   on. The old one refuses before the new one stops doing so.
+//! - Nothing is deleted from the old log, and the new one opens only after it was read back and compared.
+//! - Each step can be repeated, and goes on where an interrupted one has stopped.
+
+mod copy;
+mod moved;
+mod notes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use epochwright_link::Links;
+use futures::future::try_join_all;
+use tokio::time::{sleep, timeout};
+
+use self::copy::Contents;
+use self::moved::Moved;
+use self::notes::{Note, Notes, Origin, Part, TopicOrigin};
+use crate::address::{AttemptError, connect_unmoved};
+use crate::{Log, LogAddress, LogError, Stream, Topics};
+
+/// A running cluster appends a cut more often than this, also when it is idle.
+const QUIET: Duration = Duration::from_secs(3);
+
+/// How long a step waits for a log that is unavailable.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+const RUNNING: &str =
+    "the old log is still in use; stop all workers, coordinators and gateways, but not the logs";
+const START_OVER: &str = "The old log is intact; move it into a log that was never used";
+
+/// An event's key for Kafka's own consumers, which a log's readers do not get.
+pub type KeyOf = fn(event: &[u8]) -> Bytes;
+
+/// The log as a node must see it.
+pub(crate) async fn open(log: Arc<dyn Log>) -> Result<Arc<dyn Log>, AttemptError> {
+    let notes = Notes::read(&*log).await.map_err(|it| AttemptError::Transient(it.to_string()))?;
+    if notes.left_to.is_some() {
+        let reason = "`move-log` has moved this log's cluster; give --log the new log's address";
+        Err(AttemptError::Permanent(reason.into()))
+    } else if notes.is_arriving() {
+        Err(AttemptError::Transient("a move into it has not finished; run `move-log` again".into()))
+    } else {
+        Ok(view(log, notes))
+    }
+}
+
+fn view(log: Arc<dyn Log>, notes: Notes) -> Arc<dyn Log> {
+    notes.origin.into_iter().fold(log, Moved::over)
+}
+
+/// Leaves out the topics that a move keeps for itself.
+fn of_applications(mut topics: Vec<String>) -> Vec<String> {
+    topics.retain(|name| !name.starts_with('_'));
+    topics
+}
+
+/// Two logs, as they count their own offsets.
+pub struct Move {
+    old: Arc<dyn Log>,
+    new: Arc<dyn Log>,
+    key_of: KeyOf,
+}
+
+impl Move {
+    /// Connects to both logs.
+    pub async fn between(
+        links: &Links,
+        [old, new]: [&LogAddress; 2],
+        key_of: KeyOf,
+    ) -> anyhow::Result<Move> {
+        let connect = async |address| {
+            let log = timeout(PATIENCE, connect_unmoved(links, address)).await;
+            anyhow::Ok(log.ok().with_context(|| format!("the log {address} does not answer"))??)
+        };
+        let (old, new) = tokio::try_join!(connect(old), connect(new))?;
+        ensure!(identity(&*old) != identity(&*new), "both addresses are those of one log");
+        Ok(Move { old, new, key_of })
+    }
+
+    /// Moves the cluster, and closes the old log to nodes. Returns false if that was done already.
+    pub async fn run(&self) -> anyhow::Result<bool> {
+        let to = identity(&*self.new);
+        match patiently(async || Notes::read(&*self.old).await).await?.left_to {
+            Some(other) if other != to => bail!("the old log's cluster has moved to another log"),
+            Some(_) if patiently(async || Notes::read(&*self.new).await).await?.has_arrived => {
+                return Ok(false);
+            }
+            _ => {}
+        }
+        let copied = self.copy().await?;
+        patiently(async || Note::Left { to }.write(&*self.old).await).await?;
+        self.finish(copied).await.map(|()| true)
+    }
+
+    /// The same for a caller that owns the old log, and will delete it. That is left as it is.
+    pub async fn run_from_disposable(&self) -> anyhow::Result<()> {
+        self.finish(self.copy().await?).await
+    }
+
+    async fn finish(&self, copied: Contents) -> anyhow::Result<()> {
+        let old = self.old_view().await?;
+        ensure!(patiently(async || Contents::of(&*old).await).await? == copied, RUNNING);
+        Ok(patiently(async || Note::Arrived.write(&*self.new).await).await?)
+    }
+
+    async fn old_view(&self) -> anyhow::Result<Arc<dyn Log>> {
+        let notes = patiently(async || Notes::read(&*self.old).await).await?;
+        ensure!(!notes.is_arriving(), "a move into the old log has not finished");
+        Ok(view(self.old.clone(), notes))
+    }
+
+    async fn copy(&self) -> anyhow::Result<Contents> {
+        let old = self.old_view().await?;
+        let survey = async |log: &dyn Log| patiently(async || Contents::of(log).await).await;
+        let contents = survey(&*old).await?;
+        ensure!(!contents.was_never_used(), "the old log is empty; are the two mixed up?");
+        sleep(QUIET).await;
+        ensure!(survey(&*old).await? == contents, RUNNING);
+
+        let origin = self.begin(&*old, &contents).await?;
+        let new = Moved::over(self.new.clone(), origin.clone());
+        try_join_all(contents.streams.iter().map(|(&stream, kept)| {
+            let (old, new) = (&*old, &*new);
+            patiently(async move || copy::stream(old, new, stream, kept.end).await)
+        }))
+        .await?;
+        for (topic, kept) in &contents.topics {
+            tracing::info!(topic, "copying events");
+            let copy = async || {
+                let copied = new.topics().confirmed_bounds(topic).await?;
+                let missing = copied.iter().zip(kept).map(|(it, kept)| it.end..kept.end).collect();
+                let (from, to) = (old.topics(), self.new.topics());
+                copy::topic((&*from, &*to), (topic, &origin.topics[topic]), missing, self.key_of).await
+            };
+            patiently(copy).await.with_context(|| format!("cannot copy the topic `{topic}`"))?;
+        }
+
+        tracing::info!("comparing the two logs");
+        let hashes = async |log: &dyn Log| patiently(async || contents.hashes(log).await).await;
+        let is_same = survey(&*new).await? == contents && {
+            let (old, new) = tokio::try_join!(hashes(&*old), hashes(&*new))?;
+            old == new
+        };
+        ensure!(is_same, "the copy differs from the old log. {START_OVER}");
+        Ok(contents)
+    }
+
+    /// Closes the new log to nodes, and notes there what the old one is like.
+    async fn begin(&self, old: &dyn Log, contents: &Contents) -> anyhow::Result<Origin> {
+        let (from, shards) = (identity(&*self.old), old.shards());
+        ensure!(self.new.shards() >= shards, "the new log needs {shards} shards, as the old has");
+        let notes = patiently(async || Notes::read(&*self.new).await).await?;
+        let is_free = match &notes.origin {
+            Some(origin) => origin.from == from && !notes.has_arrived,
+            None => patiently(async || Contents::of(&*self.new).await).await?.was_never_used(),
+        };
+        ensure!(is_free, "the new log has been used, and a move never overwrites a cluster");
+
+        let (old, new, mut topics) = (old.topics(), self.new.topics(), BTreeMap::new());
+        for (topic, kept) in &contents.topics {
+            let origin = patiently(async || prepare_topic(&*old, &*new, topic, kept).await).await?;
+            topics.insert(topic.clone(), origin);
+        }
+        let streams = Stream::all(shards).map(|it| (it, contents.streams[&it].start)).collect();
+        let origin = Origin { from, identity: old.identity(), streams, topics };
+        match notes.origin {
+            Some(noted) => {
+                ensure!(noted == origin, "the cluster has run since this move began. {START_OVER}")
+            }
+            None => patiently(async || Note::Arriving(origin.clone()).write(&*self.new).await).await?,
+        }
+        Ok(origin)
+    }
+}
+
+fn identity(log: &dyn Log) -> u64 {
+    log.topics().identity()
+}
+
+/// Makes as many topics in the `new` log as the partitions need. To publish nothing creates a topic, and
+/// tells how many of its partitions take events.
+async fn prepare_topic(
+    old: &dyn Topics,
+    new: &dyn Topics,
+    topic: &str,
+    kept: &[std::ops::Range<u64>],
+) -> Result<TopicOrigin, LogError> {
+    let incarnation = async |topics: &dyn Topics, name: &str| {
+        topics.incarnation(name).await?.ok_or(LogError::unavailable(format!("{name} is missing")))
+    };
+    let (mut parts, mut placed) = (Vec::new(), 0);
+    while placed < kept.len() {
+        let name = if placed == 0 { topic.into() } else { format!("_{placed}.{topic}") };
+        let partitions = placed..kept.len().min(placed + new.publish(&name, &[]).await?.len());
+        placed = partitions.end;
+        parts.push(Part { incarnation: incarnation(new, &name).await?, name, partitions });
+    }
+    Ok(TopicOrigin {
+        incarnation: incarnation(old, topic).await?,
+        firsts: kept.iter().map(|kept| kept.start).collect(),
+        in_use: old.publish(topic, &[]).await?.len(),
+        first_starts: old.first_starts(topic, kept).await?,
+        retention: old.retention(topic).await?,
+        parts,
+    })
+}
+
+/// Repeats a step while a log is unavailable. The pause lets an append of the failed attempt arrive.
+async fn patiently<T>(step: impl AsyncFn() -> Result<T, LogError>) -> Result<T, LogError> {
+    let mut deadline = None;
+    loop {
+        match step().await {
+            Err(LogError::Unavailable(reason))
+                if Instant::now() < *deadline.get_or_insert(Instant::now() + PATIENCE) =>
+            {
+                tracing::info!(reason, "waiting for a log");
+                sleep(QUIET / 3).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
