@@ -2,7 +2,7 @@
 #
 #     docker build -f deploy/Dockerfile --build-arg BINARY=larkspur -t larkspur .
 #
-# The application must turn on the features `kafka` and `s3` of the crate `epochwright`.
+# The application must turn on the feature `s3` of the crate `epochwright`, and `kafka` to use Kafka.
 
 FROM rust:1.95-bookworm AS build
 ARG BINARY=larkspur
@@ -17,7 +17,8 @@ FROM debian:bookworm-slim
 # hadolint ignore=DL3008
 RUN apt-get update \
     && apt-get install --yes --no-install-recommends ca-certificates tini zlib1g \
-    && rm -rf /var/lib/apt/lists/*
+    && rm -rf /var/lib/apt/lists/* \
+    && install -d -o 10001 -g 10001 /data
 COPY --from=build /application /app/application
 USER 10001:10001
 # The kernel gives process 1 no default action for SIGTERM, so the node must not be process 1.

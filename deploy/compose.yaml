@@ -1,4 +1,4 @@
-# A whole cluster on one Docker host, for development: Kafka, an S3 store, and every role.
+# A whole cluster on one Docker host, for development: a replicated log, an S3 store, and every role.
 #
 #     docker compose -f deploy/compose.yaml up --build
 #     curl localhost:7400/v1/call/wallet/ada/deposit -d '{"amount": 100}'
@@ -21,41 +21,43 @@ x-worker: &worker
   # A worker that is told to stop first hands its partitions over.
   stop_grace_period: 3m
 
-x-kafka: &kafka
-  image: apache/kafka:4.4.0
-  restart: unless-stopped
-
-x-kafka-settings: &kafka-settings
-  CLUSTER_ID: ZXBvY2h3cmlnaHQtZGV2MQ
-  KAFKA_HEAP_OPTS: -Xmx1g
-  KAFKA_PROCESS_ROLES: broker,controller
-  KAFKA_LISTENERS: PLAINTEXT://:9092,CONTROLLER://:9093
-  KAFKA_CONTROLLER_LISTENER_NAMES: CONTROLLER
-  KAFKA_CONTROLLER_QUORUM_VOTERS: 1@kafka-1:9093,2@kafka-2:9093,3@kafka-3:9093
-  KAFKA_LOG_DIRS: /var/lib/kafka/data
-  KAFKA_AUTO_CREATE_TOPICS_ENABLE: "false"
-  # With Kafka's defaults, a frozen broker stops commits for over a minute.
-  KAFKA_BROKER_SESSION_TIMEOUT_MS: "2000"
-  KAFKA_BROKER_HEARTBEAT_INTERVAL_MS: "400"
-  KAFKA_CONTROLLER_QUORUM_FETCH_TIMEOUT_MS: "1000"
-  KAFKA_CONTROLLER_QUORUM_REQUEST_TIMEOUT_MS: "700"
-  KAFKA_REPLICA_LAG_TIME_MAX_MS: "2000"
-  KAFKA_REPLICA_FETCH_WAIT_MAX_MS: "100"
-  KAFKA_AUTO_LEADER_REBALANCE_ENABLE: "false"
-
 services:
-  gateway:
+  log-0:
     <<: *node
     build:
       context: ..
       dockerfile: deploy/Dockerfile
+    command:
+      - log
+      - --replica=0
+      - --dir=/data/log-0
+      - &log-listen --listen=0.0.0.0:7200
+      - &replicas --replicas=log-0:7200,log-1:7200,log-2:7200
+    # The host's memory outlasts a container, and holds a replica's proof that it has only crashed.
+    volumes: ["log-0:/data", &memory "/dev/shm:/dev/shm"]
+
+  log-1:
+    <<: *node
+    depends_on: [log-0]
+    command: [log, --replica=1, --dir=/data/log-1, *log-listen, *replicas]
+    volumes: ["log-1:/data", *memory]
+
+  log-2:
+    <<: *node
+    depends_on: [log-0]
+    command: [log, --replica=2, --dir=/data/log-2, *log-listen, *replicas]
+    volumes: ["log-2:/data", *memory]
+
+  gateway:
+    <<: *node
+    depends_on: [log-0]
     ports: ["127.0.0.1:7400:7400"]
     command:
       - gateway
       - --listen=0.0.0.0:7400
       - --behind-loopback
       - &store --store=s3://development?endpoint=http://store:7070
-      - &log --log=kafka://kafka-1:9092,kafka-2:9092,kafka-3:9092/development
+      - &log --log=embedded://log-0:7200,log-1:7200,log-2:7200
 
   coordinator:
     <<: *node
@@ -101,32 +103,8 @@ services:
     init: true
     volumes: ["store:/data"]
 
-  kafka-1:
-    <<: *kafka
-    environment:
-      <<: *kafka-settings
-      KAFKA_NODE_ID: "1"
-      KAFKA_ADVERTISED_LISTENERS: PLAINTEXT://kafka-1:9092
-    volumes: ["kafka-1:/var/lib/kafka/data"]
-
-  kafka-2:
-    <<: *kafka
-    environment:
-      <<: *kafka-settings
-      KAFKA_NODE_ID: "2"
-      KAFKA_ADVERTISED_LISTENERS: PLAINTEXT://kafka-2:9092
-    volumes: ["kafka-2:/var/lib/kafka/data"]
-
-  kafka-3:
-    <<: *kafka
-    environment:
-      <<: *kafka-settings
-      KAFKA_NODE_ID: "3"
-      KAFKA_ADVERTISED_LISTENERS: PLAINTEXT://kafka-3:9092
-    volumes: ["kafka-3:/var/lib/kafka/data"]
-
 volumes:
   store:
-  kafka-1:
-  kafka-2:
-  kafka-3:
+  log-0:
+  log-1:
+  log-2:

@@ -14,7 +14,7 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   *_HOSTS  names, separated by commas: 3 for the log, and 3 or more for Ceph
 
   LARKSPUR      the program [target/release/larkspur]
-  LOG_KIND      kafka, or embedded for three replicas of our own log; the same on every machine [kafka]
+  LOG_KIND      embedded, or kafka, which a release up to cd38d0cb needs; the same on every machine [embedded]
   LOGS          the folder for the processes' output [FOLDER/logs]
   PREFIX        a new one gives an empty cluster in the same folders [sales]
   WORKERS_EACH  workers on each worker machine [8]
@@ -22,7 +22,8 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   SHARDS        of a new embedded log; as many as worker machines gives each a reader [8]
   SPIN          the --spin of the first SPINNERS workers on each machine; the first is its hub [0s]
   SPINNERS      [all]
-  KAFKA_FLAGS   such as --no-watchdog
+  KAFKA_FLAGS   such as --properties FILE
+  ZONE          this machine's zone; give it to all Ceph and worker machines, or to none
 USAGE
     exit 2
 fi
@@ -32,10 +33,11 @@ IFS=, read -ra ceph <<<"$5"
 IFS=, read -ra gateways <<<"$6"
 IFS=, read -ra workers <<<"$7"
 larkspur=${LARKSPUR:-target/release/larkspur} logs=${LOGS:-$folder/logs}
-prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8} kind=${LOG_KIND:-kafka}
+prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8} kind=${LOG_KIND:-embedded}
 
 # The test store's fixed keys.
 export EPOCHWRIGHT_INSECURE=1 AWS_ACCESS_KEY_ID=epochwright AWS_SECRET_ACCESS_KEY=not-a-secret
+[ -z "${ZONE:-}" ] || export EPOCHWRIGHT_ZONE=$ZONE
 mkdir -p "$folder" "$logs"
 
 # start NAME ARGUMENTS...

@@ -1,4 +1,4 @@
-"""The services of `compose.yaml`, as processes. The chart's tests use its Kafka and store too."""
+"""The services of `compose.yaml`, as processes. The chart's tests use its store too."""
 
 import json
 import os
@@ -22,28 +22,14 @@ ENTRYPOINT = json.loads((DEPLOY / "Dockerfile").read_text().split("\nENTRYPOINT"
 #: The folder with the workspace's programs.
 PROGRAMS = Path(os.environ["PROGRAMS"])
 
-#: What Kafka's image does, with Kafka's own class for turning the environment into settings.
-KAFKA = """
-mkdir /tmp/defaults /tmp/mounted /tmp/final
-touch /tmp/defaults/server.properties /tmp/defaults/log4j2.yaml /tmp/defaults/tools-log4j2.yaml
-java -cp '/image/libs/*' kafka.docker.KafkaDockerWrapper setup \
-    --default-configs-dir /tmp/defaults --mounted-configs-dir /tmp/mounted \
-    --final-configs-dir /tmp/final
-exec java $KAFKA_HEAP_OPTS -cp '/image/libs/*' kafka.Kafka /tmp/final/server.properties
-"""
-
 
 def start_service(network: Network, name: str) -> Container:
     service = COMPOSE[name]
     mounts = {"/tmp": network.new_folder(f"{name}-tmp")}
     for volume in service.get("volumes", []):
         source, target = volume.split(":")
-        mounts[target] = network.new_folder(source)
-    if service["image"].startswith("apache/kafka:"):
-        kafka = Path(os.environ["KAFKA"])
-        assert kafka.name == "kafka-" + service["image"].split(":")[1]
-        command, mounts["/image"] = ["sh", "-ec", KAFKA], kafka
-    elif service["image"].startswith("versity/versitygw:"):
+        mounts[target] = network.new_folder(source.replace("/", "-"))
+    if service["image"].startswith("versity/versitygw:"):
         command = service["entrypoint"]
         mounts["/image/versitygw"] = Path(shutil.which("versitygw") or "")
     else:
@@ -54,7 +40,7 @@ def start_service(network: Network, name: str) -> Container:
 
 @pytest.fixture(scope="session")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    """A network on which Kafka and the store are starting."""
+    """A network on which the store is starting."""
     network = Network(tmp_path_factory.mktemp("containers"))
     for name in COMPOSE:
         network.address(name)

@@ -12,6 +12,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 SUBNET = "10.213.0"
+PATH = "/usr/sbin:/usr/bin:/sbin:/bin:/image"
 FROM_THE_HOST = ["bin", "dev", "etc", "lib", "lib64", "sbin", "sys", "usr"]
 
 
@@ -68,7 +69,7 @@ class Network:
             process = subprocess.Popen(
                 ["unshare", "--net", "--mount", "--uts", "--pid", "--fork", "--kill-child"]
                 + ["sh", "-ec", "\n".join(script)],
-                env={"PATH": "/usr/sbin:/usr/bin:/sbin:/bin:/image", **environment},
+                env={"PATH": PATH, **environment},
                 stdin=subprocess.PIPE,
                 stdout=output,
                 stderr=output,
@@ -107,8 +108,15 @@ class Container:
 
     def terminate(self) -> None:
         """Sends SIGTERM to the container's process 1."""
-        first = subprocess.check_output(["pgrep", "--parent", str(self.process.pid)])
-        os.kill(int(first), signal.SIGTERM)
+        os.kill(self._first(), signal.SIGTERM)
+
+    def run(self, command: Sequence[str], environment: Mapping[str, str]) -> int:
+        """Runs another program in the container, and returns its exit status."""
+        enter = ["nsenter", f"--target={self._first()}", "--net", "--mount", "--pid", "--root"]
+        return subprocess.call([*enter, *command], env={"PATH": PATH, **environment})
+
+    def _first(self) -> int:
+        return int(subprocess.check_output(["pgrep", "--parent", str(self.process.pid)]))
 
     def kill(self) -> None:
         self.process.kill()

@@ -39,6 +39,7 @@ class Pod:
             "metadata.name": self.name,
             "status.podIP": network.address(host),
             "spec.nodeName": machine,
+            "metadata.labels['apps.kubernetes.io/pod-index']": suffix,
             # Kubernetes gives an empty text for a label that the pod lacks.
             "metadata.labels['topology.kubernetes.io/zone']": "",
         }
@@ -58,6 +59,9 @@ class Pod:
             else network.new_folder(f"{self.name}-{volume['name']}")
             for volume in spec["volumes"]
         }
+        for claim in owner["spec"].get("volumeClaimTemplates", []):
+            name = claim["metadata"]["name"]
+            volumes[name] = network.new_folder(f"{name}-{self.name}")
         mounts = {mount["mountPath"]: volumes[mount["name"]] for mount in self.spec["volumeMounts"]}
         # The program's file name selects its version.
         program = f"/app/{self.spec['image']}"
@@ -65,6 +69,7 @@ class Pod:
         self.container = network.start(
             host, [*ENTRYPOINT[:-1], program, *args], environment, mounts
         )
+        self.environment = environment
         self.grace = spec.get("terminationGracePeriodSeconds", 30)
 
     def url(self, port: str = "http") -> str:
@@ -76,6 +81,10 @@ class Pod:
         request = self.spec[probe]["httpGet"]
         assert request["scheme"] == "HTTPS"
         return http(self.url(request["port"]) + request["path"]) is not None
+
+    def has_started(self) -> bool:
+        command = self.spec["startupProbe"]["exec"]["command"]
+        return self.container.run(command, self.environment) == 0
 
     def is_ready(self) -> bool:
         return self.passes("readinessProbe")

@@ -1,5 +1,6 @@
 import json
 import re
+import shutil
 import subprocess
 import threading
 import urllib.parse
@@ -16,7 +17,6 @@ from pods import Pod, find, render
 
 VALUES: dict[str, Any] = {
     "image": "first",
-    "log": "kafka://kafka-1:9092,kafka-2:9092,kafka-3:9092/chart",
     "store": "s3://development/chart?endpoint=http://store:7070",
     "partitions": 64,
     "secrets": {"credentials": "keys", "environment": "aws"},
@@ -29,6 +29,7 @@ VALUES: dict[str, Any] = {
     "changes",
     [
         {},
+        {"log": "kafka://a:9092/sales", "ipv6": True},
         {"insecure": True, "secrets": {}, "environment": {"EPOCHWRIGHT_CALL_MEMORY": 512}},
         {
             "workers": {"autoscaling": {"enabled": True}},
@@ -45,6 +46,29 @@ def test_the_manifests_are_valid(changes: dict[str, Any], tmp_path: Path) -> Non
         yaml.safe_dump(find(manifests, "PrometheusRule")["spec"])
     )
     subprocess.run(["promtool", "check", "rules", file], check=True)
+
+
+def test_a_log_of_your_own_replaces_the_replicas() -> None:
+    manifests = render("sales", VALUES | {"log": "kafka://a:9092/sales"})
+    assert "sales-log" not in manifests and manifests.count("--log=kafka://a:9092/sales") == 4
+
+
+def test_no_node_is_bound_to_ipv4_in_an_ipv6_cluster() -> None:
+    manifests = render("sales", VALUES | {"ipv6": True})
+    assert "0.0.0.0" not in manifests and "--advertise=[$(POD_IP)]:7500" in manifests
+
+
+def test_every_role_is_spread_and_the_replicas_can_be_held_to_their_zones() -> None:
+    zone = "topology.kubernetes.io/zone"
+    manifests = render("sales", VALUES | {"logs": {"oneForEach": zone}})
+
+    def rules(kind: str, role: str) -> list[str]:
+        pod = find(manifests, kind, role)["spec"]["template"]["spec"]
+        spread = pod["topologySpreadConstraints"]
+        return [it["whenUnsatisfiable"] for it in spread if it["topologyKey"] == zone]
+
+    assert rules("Deployment", "worker") == rules("Deployment", "gateway") == ["ScheduleAnyway"]
+    assert rules("StatefulSet", "log") == ["ScheduleAnyway", "DoNotSchedule"]
 
 
 def test_a_release_without_credentials_is_refused() -> None:
@@ -72,6 +96,7 @@ class Release:
             (self.secrets["aws"] / name).write_text("development")
         self.token = (self.secrets["keys"] / "admin.token").read_text().strip()
         self.manifests = render("sales", VALUES)
+        self.logs = self.start("StatefulSet", "log", "")
         self.coordinators = self.start("StatefulSet", "coordinator", "")
         self.workers = self.start("Deployment", "worker", "first-")
         self.gateways = self.start("Deployment", "gateway", "first-")
@@ -125,6 +150,18 @@ def test_workers_join_when_they_are_ready_and_leave_gracefully(release: Release)
     wait_for("the gateway to see it", lambda: extra.name in release.members())
     assert extra.delete() == 0
     wait_for("the rest", lambda: release.members() == {pod.name for pod in release.workers})
+
+
+def test_the_logs_replicas_are_replaced_in_the_order_of_a_rolling_update(release: Release) -> None:
+    owner = find(release.manifests, "StatefulSet", "log")
+    for index in (2, 1, 0):
+        old = release.logs[index]
+        wait_for("all three replicas", old.has_started)
+        old.delete()
+        assert not release.logs[index - 1].has_started(), "the probe misses a replica that is away"
+        shutil.rmtree(release.network.folder / f"{old.name}-memory")
+        release.logs[index] = Pod(release.network, owner, str(index), release.secrets)
+        wait_for("the new pod", release.logs[index - 1].has_started)
 
 
 def test_prometheus_scrapes_the_pods_and_every_panel_has_data(release: Release) -> None:

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
-use epochwright_infra::{kafka, tools};
+use epochwright_infra::tools;
 
 use crate::run;
 
@@ -52,8 +52,7 @@ pub(crate) fn test() -> anyhow::Result<()> {
         .args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"])
         .args(["pytest", "-p", "no:cacheprovider", "deploy/tests"])
         .env("PATH", path)
-        .env("PROGRAMS", crate::target_dir()?.join("debug"))
-        .env("KAFKA", kafka::install(&tools)?.folder()))
+        .env("PROGRAMS", crate::target_dir()?.join("debug")))
 }
 
 /// Returns the folder that has the program.

@@ -66,6 +66,8 @@ enum Command<S: Subcommands> {
     Token(epochwright_link::NamedTokenArgs),
     /// Run the embedded log's server, alone or as one of three replicas
     Log(epochwright_log::embedded::ServerArgs),
+    /// Succeed if all three replicas of the embedded log are up to date
+    CheckLog(crate::check_log::Args),
     /// Serve the HTTP API
     Gateway(epochwright_gateway::Args),
     /// Run a worker, which holds partitions and runs their functions
@@ -170,6 +172,7 @@ fn run<S: Subcommands>(
         Command::Credentials(args) => args.run(),
         Command::Token(args) => args.run(),
         Command::Log(args) => epochwright_log::embedded::serve(args),
+        Command::CheckLog(args) => crate::check_log::run(args),
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),

@@ -4,6 +4,7 @@
 
 mod actions;
 mod backup;
+mod check_log;
 mod cli;
 mod client_commands;
 mod confirm_time;

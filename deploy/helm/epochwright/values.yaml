@@ -3,7 +3,8 @@
 image: ""
 imagePullSecrets: []
 
-# Such as kafka://kafka-0:9092,kafka-1:9092,kafka-2:9092/sales. Required.
+# Leave it empty, and the chart runs three replicas of the embedded log. Or name a log of your own,
+# such as kafka://kafka-0:9092,kafka-1:9092,kafka-2:9092/sales. Change it only with `move-log`.
 log: ""
 # Such as s3://sales or s3://sales?endpoint=https://s3.example.com. Required.
 store: ""
@@ -21,6 +22,9 @@ secrets:
 
 # Run without TLS and tokens. Anyone who can reach a pod can then read and change everything.
 insecure: false
+
+# Set it if the pods' first or only addresses are IPv6.
+ipv6: false
 
 # More environment variables for every node, such as EPOCHWRIGHT_CALL_TIME.
 environment: {}
@@ -64,6 +68,23 @@ coordinators:
   resources:
     requests: { cpu: 100m, memory: 128Mi }
     limits: { memory: 512Mi }
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+
+# The embedded log's three replicas, unless `log` is set.
+logs:
+  # Each replica's volume. docs/operations/replicated-log.md says how much it needs.
+  storage: 50Gi
+  # Choose one whose syncs are quick. Empty means the cluster's default.
+  storageClassName: ""
+  eventRetention: 1day
+  # No two replicas run on nodes with the same value of this label. A volume stays in its first zone, so
+  # with three zones set topology.kubernetes.io/zone before you install. Empty allows a single node.
+  oneForEach: kubernetes.io/hostname
+  resources:
+    requests: { cpu: "1", memory: 1Gi }
+    limits: { memory: 2Gi }
   nodeSelector: {}
   tolerations: []
   affinity: {}

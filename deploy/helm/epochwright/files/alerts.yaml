@@ -8,7 +8,7 @@ groups:
           unless max by (cluster) (changes(epochwright_epoch{cluster!=""}[1m])) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Calls get `retry`, and no epoch has committed for a minute. Check Kafka, and then the coordinators' logs."
+          summary: "Calls get `retry`, and no epoch has committed for a minute. Check the log, and then the coordinators' logs."
       - alert: EpochwrightCallsRefused
         expr: >-
           sum by (cluster) (rate(epochwright_gateway_replies_total{cluster!="",outcome="retry"}[1m]))
@@ -87,7 +87,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Appends to Kafka are slow, often because of one broker's disk."
+          summary: "Appends to the log are slow, often because of its disks."
       - alert: EpochwrightValuesSlow
         expr: >-
           sum by (cluster) (rate(epochwright_worker_value_fetch_seconds_sum{cluster!=""}[2m]))

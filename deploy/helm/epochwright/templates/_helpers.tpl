@@ -1,4 +1,4 @@
-{{/* Each of these takes a list of the chart's root and a role: worker, gateway, coordinator or upgrade. */}}
+{{/* Each of these takes a list of the chart's root and a role: worker, gateway, coordinator, log or upgrade. */}}
 
 {{- define "epochwright.selector" -}}
 app.kubernetes.io/name: epochwright
@@ -32,6 +32,11 @@ securityContext:
 volumes:
   - name: scratch
     emptyDir: {}
+  {{- if eq (last .) "log" }}
+  # It outlasts a container, and holds a replica's proof that it has only crashed.
+  - name: memory
+    emptyDir: { medium: Memory, sizeLimit: 1Mi }
+  {{- end }}
   {{- if not $root.Values.insecure }}
   - name: credentials
     secret:
@@ -58,6 +63,10 @@ securityContext:
   capabilities: { drop: [ALL] }
 volumeMounts:
   - { name: scratch, mountPath: /tmp }
+  {{- if eq (last .) "log" }}
+  - { name: data, mountPath: /data }
+  - { name: memory, mountPath: /dev/shm }
+  {{- end }}
   {{- if not $values.insecure }}
   - { name: credentials, mountPath: /run/secrets/credentials, readOnly: true }
   {{- end }}
@@ -76,27 +85,33 @@ env:
   {{- end }}
 {{- end }}
 
-{{/* Prefers to put a role's pods in different zones, and on different machines. */}}
+{{/* Prefers to put a role's pods in different zones, and on different machines. A rollout's new pods
+are spread by themselves, since the old ones will go. */}}
 {{- define "epochwright.spread" -}}
 topologySpreadConstraints:
+  {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
   - maxSkew: 1
-    topologyKey: topology.kubernetes.io/zone
+    topologyKey: {{ . }}
     whenUnsatisfiable: ScheduleAnyway
+    matchLabelKeys: [pod-template-hash]
     labelSelector:
       matchLabels:
-        {{- include "epochwright.selector" . | nindent 8 }}
-  - maxSkew: 1
-    topologyKey: kubernetes.io/hostname
-    whenUnsatisfiable: ScheduleAnyway
-    labelSelector:
-      matchLabels:
-        {{- include "epochwright.selector" . | nindent 8 }}
+        {{- include "epochwright.selector" $ | nindent 8 }}
+  {{- end }}
 {{- end }}
 
 {{/* These take only the chart's root. */}}
 
+{{- define "epochwright.anyAddress" -}}
+{{ ternary "[::]" "0.0.0.0" .Values.ipv6 }}
+{{- end }}
+
+{{- define "epochwright.logReplicas" -}}
+{{ printf "%s-log-0.%[1]s-log:7200,%[1]s-log-1.%[1]s-log:7200,%[1]s-log-2.%[1]s-log:7200" .Release.Name }}
+{{- end }}
+
 {{- define "epochwright.log" -}}
-{{ print "--log=" (required "set log to a kafka:// address" .Values.log) | quote }}
+{{ print "--log=" (.Values.log | default (print "embedded://" (include "epochwright.logReplicas" .))) | quote }}
 {{- end }}
 
 {{- define "epochwright.store" -}}

@@ -34,7 +34,7 @@ spec:
         - {{ include "epochwright.container" $me | nindent 10 | trim }}
           args:
             - coordinator
-            - --listen=0.0.0.0:7300
+            - "--listen={{ include "epochwright.anyAddress" . }}:7300"
             - {{ include "epochwright.log" . }}
             - --partitions={{ .Values.partitions }}
           ports:

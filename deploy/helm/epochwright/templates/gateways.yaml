@@ -38,7 +38,7 @@ spec:
             {{- if .Values.gateways.browse }}
             - {{ include "epochwright.store" . }}
             {{- end }}
-            - --listen=0.0.0.0:7400
+            - "--listen={{ include "epochwright.anyAddress" . }}:7400"
             - {{ include "epochwright.log" . }}
           ports:
             - { name: http, containerPort: 7400 }

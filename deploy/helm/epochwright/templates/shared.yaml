@@ -3,7 +3,7 @@ kind: ServiceAccount
 metadata:
   name: {{ .Release.Name }}
   annotations: {{ toJson .Values.serviceAccount.annotations }}
-{{- range list "worker" "gateway" "coordinator" }}
+{{- range compact (list "worker" "gateway" "coordinator" (ternary "log" "" (not .Values.log))) }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -24,6 +24,7 @@ spec:
         {{- include "epochwright.selector" $me | nindent 8 }}
     spec:
       {{- include "epochwright.pod" $me | nindent 6 }}
+      {{- include "epochwright.spread" $me | nindent 6 }}
       terminationGracePeriodSeconds: {{ .Values.workers.terminationGracePeriodSeconds }}
       containers:
         - {{ include "epochwright.container" $me | nindent 10 | trim }}
@@ -35,9 +36,9 @@ spec:
           args:
             - worker
             - --name=$(POD_NAME)
-            - --listen=0.0.0.0:7500
-            - --advertise=$(POD_IP):7500
-            - --metrics-listen=0.0.0.0:7600
+            - "--listen={{ include "epochwright.anyAddress" . }}:7500"
+            - "--advertise={{ ternary "[$(POD_IP)]" "$(POD_IP)" .Values.ipv6 }}:7500"
+            - "--metrics-listen={{ include "epochwright.anyAddress" . }}:7600"
             - {{ include "epochwright.log" . }}
             - {{ include "epochwright.store" . }}
             - --coordinators={{ join "," $coordinators }}

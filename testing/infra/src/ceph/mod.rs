@@ -89,6 +89,9 @@ pub struct NodeArgs {
     /// All the monitors, in the same order for every node
     #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',', required = true)]
     monitors: Vec<SocketAddr>,
+    /// This node's zone. If a new store's monitors have one, each copy goes to an OSD in another zone
+    #[arg(long, env = "EPOCHWRIGHT_ZONE")]
+    zone: Option<String>,
     #[command(flatten)]
     tools: Tools,
     #[command(flatten)]
@@ -114,7 +117,7 @@ impl CephNode {
         let cli = CephCli::open(&site.tools.dir, &site.dir, &site.monitors)?;
         match self {
             Self::Mon(_) => monitor::prepare(&cli, node_dir, site),
-            Self::Osd { name, gib, .. } => osd::prepare(cli, node_dir, site.listen, name, *gib),
+            Self::Osd { name, gib, .. } => osd::prepare(cli, node_dir, site, name, *gib),
             Self::Gateway { first, .. } => {
                 gateway::prepare(&cli, site.listen, *first).map(Daemon::new)
             }

@@ -23,6 +23,9 @@ use crate::daemon::Daemon;
 use crate::disk::lengths::{self, Lengths};
 use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
 
+/// The monitors read it once, when they make the first map. Type 9 is Ceph's `zone`.
+const ONE_COPY_FOR_EACH_ZONE: &str = "--osd-crush-chooseleaf-type=9";
+
 pub(super) fn prepare(
     cli: &CephCli,
     mut node_dir: NodeDir,
@@ -65,6 +68,7 @@ pub(super) fn prepare(
     let keep_lengths = lengths::keep(&node_dir, measure);
     let mut daemon = monitor(&data);
     daemon.arg("--foreground");
+    daemon.args(site.zone.as_ref().map(|_| ONE_COPY_FOR_EACH_ZONE));
     let mut daemon = node_dir.hand_over(daemon)?;
     daemon.add_sidecar_task(keep_lengths);
     Ok(daemon)

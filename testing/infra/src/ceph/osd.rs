@@ -4,7 +4,6 @@
 //! new one. Ceph fills that from the other OSDs before relying on it.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
@@ -17,14 +16,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::cli::{CephCli, output};
 use super::roster::{Entry, Stage};
-use super::{damage, garbage, watchdog};
+use super::{NodeArgs, damage, garbage, watchdog};
 use crate::daemon::Daemon;
 use crate::disk::{NodeDir, Trust, counter};
 
 pub(super) fn prepare(
     cli: CephCli,
     mut node_dir: NodeDir,
-    listen: SocketAddr,
+    NodeArgs { listen, zone, .. }: &NodeArgs,
     name: &str,
     gib: u32,
 ) -> anyhow::Result<Daemon> {
@@ -76,6 +75,7 @@ pub(super) fn prepare(
     daemon.args(["--foreground", "--public-addr", &ip, "--cluster-addr", &ip]);
     daemon.args(["--ms-bind-port-min", &port.to_string()]);
     daemon.args(["--ms-bind-port-max", &port.saturating_add(OSD_PORTS - 1).to_string()]);
+    daemon.args(zone.as_ref().map(|zone| format!("--crush-location=root=default zone={zone}")));
     daemon.arg("--admin-socket").arg(socket);
     let mut daemon = node_dir.hand_over(daemon)?;
     daemon.add_sidecar_task(counter::keep(&node_dir, &block));
