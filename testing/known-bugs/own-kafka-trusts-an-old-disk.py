@@ -11,7 +11,7 @@ def deposit():
         could_not_run("a deposit did not commit")
 
 with Replicated() as cluster:
-    cluster.begin()
+    cluster.begin("--on-kafka")
     cluster.kill("log-2")
     deposit()
     folder, ours = cluster.nodes["log-0"]["data_dir"], cluster.named("worker", "coordinator", "gateway")

@@ -1,4 +1,4 @@
-"""H30: in a Kafka without our watchdog, one broker's syncs take 10 s. Calls must go on committing within 30 s.
+"""H30: on Kafka, one broker's syncs take 10 s. Calls must go on committing within 30 s.
 
 That broker has just been restarted, so it leads no partition, which is all that an election could achieve."""
 import subprocess
@@ -19,7 +19,7 @@ def follows():
     return subprocess.run(["grep", "-rqs", wallet, cluster.data("log-0")]).returncode == 0
 
 with Replicated() as cluster:
-    cluster.begin("--no-kafka-watchdog")
+    cluster.begin("--on-kafka")
     switch, library, settings = (f"{cluster.dir}/{name}" for name in ["slow", "slow.so", "kafka.properties"])
     subprocess.run(["cc", "-shared", "-fPIC", f'-DSWITCH="{switch}"', "-xc", "-", "-o", library], input=SLOW, text=True, check=True)
     with open(settings, "w") as file:
@@ -29,6 +29,9 @@ with Replicated() as cluster:
     cluster.nodes["log-0"]["command"][:0] = ["env", f"LD_PRELOAD={library}"]
     cluster.kill(*cluster.named("log"))
     cluster.revive("log-1", "log-2")
+    time.sleep(5)
+    for name in ["log-1", "log-2"]:  # as a Kafka without our launcher, which would wait for the third
+        open(f"{cluster.nodes[name]['data_dir']}/force-trust", "w").close()
     if cluster.insist("wallet", "w", "deposit", {"amount": 1}, patience=60)["outcome"] != "committed":
         could_not_run("two brokers did not go on")
     cluster.revive("log-0")

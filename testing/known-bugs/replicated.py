@@ -1,4 +1,4 @@
-"""A cluster with the bundled Kafka and Ceph, whose nodes are killed and started one by one."""
+"""A cluster with a replicated log and Ceph, whose nodes are killed and started one by one."""
 import json, os, subprocess, time
 import rig
 

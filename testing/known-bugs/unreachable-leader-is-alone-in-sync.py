@@ -1,4 +1,4 @@
-"""H30: in a Kafka without our watchdog, nobody can connect to one broker. Commits must resume within 30 s.
+"""H30: on Kafka, nobody can connect to one broker. Commits must resume within 30 s.
 
 That fails if the broker drops its followers before the nodes elect one. So the nodes are paused for the first seconds of the cut.
 It also takes a record that no follower has confirmed, so the other brokers are paused just before."""
@@ -29,7 +29,7 @@ def send(number, pids):
         os.kill(pid, number)
 
 with Replicated() as cluster:
-    cluster.begin("--no-kafka-watchdog")
+    cluster.begin("--on-kafka")
     for _ in range(8):
         threading.Thread(target=load, daemon=True).start()
     ours = cluster.pids(*cluster.named("worker", "coordinator", "gateway"))

@@ -162,7 +162,9 @@ mod tests {
     fn an_earlier_releases_layout_is_read_and_keeps_all_but_its_log() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, file) = (Folder::lock(dir.path()).unwrap(), dir.path().join(LAYOUT_FILE));
-        let layout = |log| format!(r#"{{"partitions":8,"replicated":{{"{log}":[1,2,3],"monitors":[4,5,6]}}}}"#);
+        let layout = |log| {
+            format!(r#"{{"partitions":8,"replicated":{{"{log}":[1,2,3],"monitors":[4,5,6]}}}}"#)
+        };
         fs::write(&file, layout("kafka")).unwrap();
         let ports = folder.read_layout(None, true).unwrap().unwrap().replicated.unwrap();
         assert_eq!(ports.log, LogPorts::Kafka([1, 2, 3]));

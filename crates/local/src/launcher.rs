@@ -120,10 +120,7 @@ impl Launcher {
         let launcher = &self.0.path;
         let output = self.command(&request).stderr(Stdio::inherit()).output();
         let output = output.with_context(|| format!("cannot run the launcher {launcher}"))?;
-        ensure!(
-            output.status.success(),
-            "the launcher {launcher} could not prepare Ceph"
-        );
+        ensure!(output.status.success(), "the launcher {launcher} could not prepare Ceph");
         serde_json::from_slice(&output.stdout)
             .with_context(|| format!("{launcher} is not a launcher: its output cannot be parsed"))
     }

@@ -14,7 +14,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use epochwright_log::Move;
+use epochwright_log::{Meanings, Move};
 use tracing::info;
 
 use crate::folder::{self, Folder, LogPorts};
@@ -40,8 +40,8 @@ pub(crate) fn copy(
     let work = move || {
         let runtime = tokio::runtime::Runtime::new()?;
         let moved = runtime.block_on(async {
-            let (addresses, no_key) = ([&old.parse()?, &new.parse()?], |_: &[u8]| Default::default());
-            Move::between(&links, addresses, no_key).await?.run_from_disposable().await
+            let addresses = [&old.parse()?, &new.parse()?];
+            Move::between(&links, addresses, Meanings::UNKNOWN).await?.run_from_disposable().await
         });
         runtime.shutdown_background();
         moved

@@ -114,8 +114,11 @@ pub(crate) fn finish(
 
     let worker = topology.processes.iter().find(|it| it.role == Role::Worker);
     let (worker, filled) = (worker.context("it has no workers")?.clone(), folder::store(dir));
-    let (subject, work) = ("the restored state to be stored", move || finish_restore(&worker, &filled));
-    let Some(finished) = await_work(supervisor, subject, work, interrupt)? else { return Ok(false) };
+    let (subject, work) =
+        ("the restored state to be stored", move || finish_restore(&worker, &filled));
+    let Some(finished) = await_work(supervisor, subject, work, interrupt)? else {
+        return Ok(false);
+    };
     finished.context("cannot finish the restore")?;
 
     if topology.layout.replicated.is_some() {

@@ -78,6 +78,35 @@ impl fmt::Display for LogAddress {
     }
 }
 
+/// One topic of any Kafka: `kafka://HOST:PORT,HOST:PORT/TOPIC[?security=FILE]`.
+#[derive(Clone, Debug)]
+pub struct KafkaAddress {
+    pub brokers: Vec<String>,
+    pub topic: String,
+    /// As for a log.
+    pub security: Option<PathBuf>,
+}
+
+impl FromStr for KafkaAddress {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let has_topic = text.split('?').next().is_some_and(|it| it.matches('/').count() == 3);
+        match text.parse() {
+            Ok(LogAddress::Kafka { brokers, prefix: topic, security }) if has_topic => {
+                Ok(Self { brokers, topic, security })
+            }
+            _ => Err("write kafka://HOST:PORT,.../TOPIC[?security=FILE]"),
+        }
+    }
+}
+
+impl fmt::Display for KafkaAddress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "kafka://{}/{}", self.brokers.join(","), self.topic)
+    }
+}
+
 /// A permanent reason why a log cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -163,6 +192,13 @@ mod tests {
         ] {
             assert_eq!(text.parse::<LogAddress>().unwrap().to_string(), text);
         }
+    }
+
+    #[test]
+    fn a_topics_address_must_name_it() {
+        let parse = |text: &str| text.parse::<KafkaAddress>().map(|it| it.topic).ok();
+        assert_eq!(parse("kafka://a:1/sold?security=/a/b").as_deref(), Some("sold"));
+        assert_eq!(["kafka://a:1?security=/a", "embedded://a:1"].map(parse), [None, None]);
     }
 
     #[test]

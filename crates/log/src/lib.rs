@@ -25,9 +25,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
-pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
+pub use address::{AddressError, ConnectError, KafkaAddress, LogAddress, connect, connect_over};
 pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
-pub use moving::{KeyOf, Move};
+#[cfg(feature = "kafka")]
+pub use kafka::KafkaForwarder;
+pub use moving::{Meanings, Move};
 pub use replica_status::{ReplicaState, ReplicaStatus};
 pub use topics::{
     DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,

@@ -152,7 +152,9 @@ pub(crate) struct KafkaTuning {
     pub(crate) unreachable_for: Duration,
     /// The pause between checks that the brokers can be reached. It can add to that wait.
     pub(crate) doubt_pause: Duration,
-    /// A topic's producer has threads and connections, so it is closed after this long without use.
+    /// How many producers of events a process keeps for all its topics. Each has six threads.
+    pub(crate) publishers: usize,
+    /// A producer of events has threads and connections, so it is closed after this long without use.
     pub(crate) idle_publisher: Duration,
     /// How much longer than its settings say a broker may take to delete a segment. By default, one that
     /// has just started deletes none for 30 s.
@@ -236,6 +238,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         follower_for: Duration::from_secs(30),
         unreachable_for: Duration::from_secs(3),
         doubt_pause: Duration::from_millis(500),
+        publishers: 4,
         idle_publisher: Duration::from_secs(300),
         late_deletion: Duration::from_secs(60),
         publisher_search_interval: Duration::from_millis(100),

@@ -85,7 +85,9 @@ enum Command<S: Subcommands> {
     #[command(flatten)]
     Ask(crate::client_commands::ClientCommand),
     /// Post a topic's events to a URL, each at least once
-    Webhook(crate::webhook::Args),
+    Webhook(crate::relay::webhook::Args),
+    /// Publish a topic's events to any Kafka, each at least once
+    Forward(crate::relay::kafka::Args),
     /// Print the application's HTTP API as an OpenAPI document
     Openapi,
     /// Print the application's version
@@ -183,7 +185,8 @@ fn run<S: Subcommands>(
             Ok(())
         }
         Command::Ask(question) => question.run(),
-        Command::Webhook(args) => crate::webhook::run(args),
+        Command::Webhook(args) => crate::relay::webhook::run(args),
+        Command::Forward(args) => crate::relay::kafka::run(args),
         Command::Own(own) => own.run(),
         Command::Openapi => {
             let document = epochwright_gateway::openapi(&*application);

@@ -21,11 +21,11 @@ mod logging;
 mod move_log;
 mod paced_store;
 mod purge;
+mod relay;
 mod remote;
 mod topics;
 mod tuning;
 mod upgrade;
-mod webhook;
 mod worker;
 
 use std::time::{Instant, SystemTime};

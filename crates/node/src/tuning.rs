@@ -408,6 +408,11 @@ pub(crate) struct WebhookTuning {
     pub(crate) window_events: usize,
     /// The same in bytes, which bounds its memory.
     pub(crate) window_bytes: usize,
+    /// How many events are read while the last ones are being delivered.
+    pub(crate) read_ahead: usize,
+    /// The most that goes to Kafka in one batch.
+    #[cfg(feature = "kafka")]
+    pub(crate) batch_bytes: usize,
     /// A request that takes longer has failed. Receivers commonly expect 15 to 30 s.
     pub(crate) request_timeout: Duration,
     /// The pause before an event's first retry. It doubles with each.
@@ -445,6 +450,9 @@ pub(crate) const TUNING: Tuning = Tuning {
     webhook: WebhookTuning {
         window_events: 4096,
         window_bytes: 64 << 20,
+        read_ahead: 4096,
+        #[cfg(feature = "kafka")]
+        batch_bytes: 4 << 20,
         request_timeout: Duration::from_secs(30),
         first_backoff: Duration::from_millis(250),
         max_backoff: Duration::from_secs(30),

@@ -20,7 +20,6 @@ use std::time::Duration;
 pub use cluster::Cluster;
 pub use daemon::{Daemon, Spawned};
 pub use disk::downtime::{await_stop, hide_changes};
-pub use disk::memory::folder as notes_folder;
 pub use launcher::Launcher;
 pub use lease::Lease;
 

@@ -102,7 +102,11 @@ impl TopologyBuilder<'_> {
         Launcher::find(self.args.launcher.as_deref(), build)
     }
 
-    pub(super) fn replicated(&mut self, build: Build, ports: QuorumPorts) -> anyhow::Result<Storage> {
+    pub(super) fn replicated(
+        &mut self,
+        build: Build,
+        ports: QuorumPorts,
+    ) -> anyhow::Result<Storage> {
         let launcher = &self.launcher(build, ports.log)?;
         let (mut osds, mut gateways) = (Vec::new(), Vec::new());
         for index in 0..ports.monitors.len() {

@@ -6,7 +6,7 @@
 //! shows that either, so these settings are read, and the caller waits.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rdkafka::admin::{ConfigResource, ResourceSpecifier};
 
@@ -56,12 +56,23 @@ pub(super) struct Delays {
 pub(super) async fn delays(admin: &Arc<Client>, topic: &str) -> Result<Delays, LogError> {
     let mut check = Duration::ZERO;
     for broker in brokers(admin, topic).await? {
-        let config = describe(admin, ResourceSpecifier::Broker(broker)).await?;
-        let interval = millis(&config, "log.retention.check.interval.ms");
-        check = check.max(interval.unwrap_or(DEFAULT_CHECK_INTERVAL));
+        check = check.max(check_interval(admin, broker).await?);
     }
     let config = describe(admin, ResourceSpecifier::Topic(topic)).await?;
     Ok(Delays { check, delete: duration(&config, "file.delete.delay.ms")? })
+}
+
+/// A query that fails gives no settings, just as one that is not allowed. So it is asked again.
+async fn check_interval(admin: &Client, broker: i32) -> Result<Duration, LogError> {
+    let deadline = Instant::now() + TUNING.timeout;
+    loop {
+        let config = describe(admin, ResourceSpecifier::Broker(broker)).await?;
+        match millis(&config, "log.retention.check.interval.ms") {
+            Some(interval) => return Ok(interval),
+            None if Instant::now() > deadline => return Ok(DEFAULT_CHECK_INTERVAL),
+            None => tokio::time::sleep(TUNING.kafka.late).await,
+        }
+    }
 }
 
 /// The IDs of the brokers that are running.

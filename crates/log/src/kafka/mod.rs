@@ -19,6 +19,7 @@ mod brokers;
 mod deletion;
 mod election;
 mod events;
+mod forwarder;
 mod leader_search;
 mod reader;
 mod replicas;
@@ -46,6 +47,7 @@ use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
 use events::KafkaTopics;
+pub use forwarder::KafkaForwarder;
 use leader_search::LeaderCache;
 
 /// The Kafka partition that holds a stream.

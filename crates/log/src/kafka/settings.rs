@@ -52,7 +52,8 @@ pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
         .set("enable.idempotence", "true")
         .set("acks", "all")
         .set("compression.type", "lz4")
-        .set("linger.ms", "0")
+        // Records that arrive together then share a request, and so its syncs.
+        .set("linger.ms", "0.5")
         .set("batch.size", MAX_RECORD_BYTES.to_string())
         // A broker serves a connection's requests one at a time, so a second one would only queue.
         .set("max.in.flight.requests.per.connection", "1")

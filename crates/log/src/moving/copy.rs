@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::KeyOf;
 use super::notes::TopicOrigin;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Message, Offset, Record, Stream, TopicRecords, Topics};
+use crate::{Log, LogError, Message, Offset, Record, Stream, TopicRecords, Topics, attach};
 
 /// How much is on its way into the new log at a time, each record counted with some overhead.
 const BYTES_IN_FLIGHT: usize = 4 << 20;
@@ -40,7 +40,7 @@ impl Contents {
     }
 
     /// A hash of these records in `log`, for each stream and each partition.
-    pub(super) async fn hashes(&self, log: &dyn Log) -> Result<Vec<u128>, LogError> {
+    pub(super) async fn hashes(&self, log: &dyn Log, with_attachments: bool) -> Result<Vec<u128>, LogError> {
         let add = |hash: &mut Xxh3, record: &Record| {
             hash.update(&record.bytes.len().to_le_bytes());
             hash.update(&record.bytes);
@@ -84,7 +84,7 @@ pub(super) async fn stream(
         bytes += size;
         Ok(())
     };
-    each_record(from, stream, missing, append).await?;
+    each_record(from, (stream, to.takes_attachments()), missing, append).await?;
     for (append, _) in pending {
         append.await?;
     }
@@ -114,13 +114,21 @@ pub(super) async fn topic(
     each_batch(from, topic, missing, publish).await
 }
 
-async fn each_record(
+pub(super) async fn each_record(
     log: &dyn Log,
-    stream: Stream,
+    (stream, with_attachments): (Stream, bool),
     wanted: Range<Offset>,
     mut take: impl AsyncFnMut(Record) -> Result<(), LogError>,
 ) -> Result<(), LogError> {
     let mut records = log.read(stream, wanted.start);
+    if with_attachments && stream == Stream::Control && log.takes_attachments() {
+        let join = |(record, attachment): (Result<Record, _>, Result<Record, LogError>)| {
+            let (Record { offset, bytes }, attachment) = (record?, attachment?.bytes);
+            let parts = Vec::from_iter((!attachment.is_empty()).then_some(attachment));
+            Ok(Record { offset, bytes: attach(bytes, &parts) })
+        };
+        records = records.zip(log.read_attachments(wanted.start)).map(join).boxed();
+    }
     for _ in wanted {
         let record = timeout(TUNING.timeout, records.try_next()).await;
         take(record.map_err(LogError::unavailable)??.ok_or_else(ended)?).await?;

@@ -29,7 +29,7 @@ use self::copy::Contents;
 use self::moved::Moved;
 use self::notes::{Note, Notes, Origin, Part, TopicOrigin};
 use crate::address::{AttemptError, connect_unmoved};
-use crate::{Log, LogAddress, LogError, Stream, Topics};
+use crate::{Log, LogAddress, LogError, Record, Stream, Topics};
 
 /// A running cluster appends a cut more often than this, also when it is idle.
 const QUIET: Duration = Duration::from_secs(3);
@@ -39,10 +39,25 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 const RUNNING: &str =
     "the old log is still in use; stop all workers, coordinators and gateways, but not the logs";
+const NOT_DRAINED: &str = "Kafka cannot hold what this cluster needs to recover from a crash; start \
+    its nodes on the old log, and stop them while `drain` is running";
 const START_OVER: &str = "The old log is intact; move it into a log that was never used";
 
-/// An event's key for Kafka's own consumers, which a log's readers do not get.
-pub type KeyOf = fn(event: &[u8]) -> Bytes;
+type KeyOf = fn(event: &[u8]) -> Bytes;
+
+/// The two things that a move must know of what records mean. Only a move to Kafka asks.
+#[derive(Clone, Copy)]
+pub struct Meanings {
+    /// An event's key for Kafka's own consumers, which a log's readers do not get.
+    pub key_of: KeyOf,
+    /// Whether a cluster with this control log can do without its attachments.
+    pub is_drained: fn(control: &[Record]) -> bool,
+}
+
+impl Meanings {
+    /// For a move that never asks.
+    pub const UNKNOWN: Self = Self { key_of: |_| Bytes::new(), is_drained: |_| false };
+}
 
 /// The log as a node must see it.
 pub(crate) async fn open(log: Arc<dyn Log>) -> Result<Arc<dyn Log>, AttemptError> {
@@ -71,7 +86,7 @@ fn of_applications(mut topics: Vec<String>) -> Vec<String> {
 pub struct Move {
     old: Arc<dyn Log>,
     new: Arc<dyn Log>,
-    key_of: KeyOf,
+    meanings: Meanings,
 }
 
 impl Move {
@@ -79,7 +94,7 @@ impl Move {
     pub async fn between(
         links: &Links,
         [old, new]: [&LogAddress; 2],
-        key_of: KeyOf,
+        meanings: Meanings,
     ) -> anyhow::Result<Move> {
         let connect = async |address| {
             let log = timeout(PATIENCE, connect_unmoved(links, address)).await;
@@ -87,7 +102,7 @@ impl Move {
         };
         let (old, new) = tokio::try_join!(connect(old), connect(new))?;
         ensure!(identity(&*old) != identity(&*new), "both addresses are those of one log");
-        Ok(Move { old, new, key_of })
+        Ok(Move { old, new, meanings })
     }
 
     /// Moves the cluster, and closes the old log to nodes. Returns false if that was done already.
@@ -129,6 +144,16 @@ impl Move {
         ensure!(!contents.was_never_used(), "the old log is empty; are the two mixed up?");
         sleep(QUIET).await;
         ensure!(survey(&*old).await? == contents, RUNNING);
+        if old.takes_attachments() && !self.new.takes_attachments() {
+            let mut control = Vec::new();
+            let keep = async |record| {
+                control.push(record);
+                Ok(())
+            };
+            let kept = contents.streams[&Stream::Control].clone();
+            copy::each_record(&*old, (Stream::Control, false), kept, keep).await?;
+            ensure!((self.meanings.is_drained)(&control), NOT_DRAINED);
+        }
 
         let origin = self.begin(&*old, &contents).await?;
         let new = Moved::over(self.new.clone(), origin.clone());
@@ -143,13 +168,14 @@ impl Move {
                 let copied = new.topics().confirmed_bounds(topic).await?;
                 let missing = copied.iter().zip(kept).map(|(it, kept)| it.end..kept.end).collect();
                 let (from, to) = (old.topics(), self.new.topics());
-                copy::topic((&*from, &*to), (topic, &origin.topics[topic]), missing, self.key_of).await
+                copy::topic((&*from, &*to), (topic, &origin.topics[topic]), missing, self.meanings.key_of)
+                    .await
             };
             patiently(copy).await.with_context(|| format!("cannot copy the topic `{topic}`"))?;
         }
 
         tracing::info!("comparing the two logs");
-        let hashes = async |log: &dyn Log| patiently(async || contents.hashes(log).await).await;
+        let hashes = async |log: &dyn Log| patiently(async || contents.hashes(log, self.new.takes_attachments()).await).await;
         let is_same = survey(&*new).await? == contents && {
             let (old, new) = tokio::try_join!(hashes(&*old), hashes(&*new))?;
             old == new
@@ -180,7 +206,9 @@ impl Move {
             Some(noted) => {
                 ensure!(noted == origin, "the cluster has run since this move began. {START_OVER}")
             }
-            None => patiently(async || Note::Arriving(origin.clone()).write(&*self.new).await).await?,
+            None => {
+                patiently(async || Note::Arriving(origin.clone()).write(&*self.new).await).await?
+            }
         }
         Ok(origin)
     }

@@ -70,6 +70,8 @@ fn shift_error(error: LogError, by: Offset) -> LogError {
     }
 }
 
+// A default method would hide what the log underneath can do.
+#[deny(clippy::missing_trait_methods)]
 #[async_trait]
 impl Log for Moved {
     fn shards(&self) -> u16 {
@@ -99,6 +101,14 @@ impl Log for Moved {
         from: Offset,
     ) -> BoxStream<'static, Result<Record, LogError>> {
         self.follow(stream, from, |from| self.log.read_slowly(stream, from))
+    }
+
+    fn takes_attachments(&self) -> bool {
+        self.log.takes_attachments()
+    }
+
+    fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.follow(Stream::Control, from, |from| self.log.read_attachments(from))
     }
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
@@ -189,8 +199,10 @@ impl TopicOrigin {
     /// Makes one list of the parts' answers for their partitions.
     fn join<T>(&self, answers: Vec<Vec<T>>) -> Result<Vec<T>, LogError> {
         let used = answers.into_iter().zip(&self.parts);
-        let all = Vec::from_iter(used.flat_map(|(it, part)| it.into_iter().take(part.partitions.len())));
-        let too_few = || LogError::unavailable("a moved topic was made again with fewer partitions");
+        let all =
+            Vec::from_iter(used.flat_map(|(it, part)| it.into_iter().take(part.partitions.len())));
+        let too_few =
+            || LogError::unavailable("a moved topic was made again with fewer partitions");
         (all.len() == self.firsts.len()).then_some(all).ok_or_else(too_few)
     }
 
@@ -212,6 +224,7 @@ impl TopicOrigin {
     }
 }
 
+#[deny(clippy::missing_trait_methods)]
 #[async_trait]
 impl Topics for MovedTopics {
     fn identity(&self) -> u64 {

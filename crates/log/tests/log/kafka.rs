@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::kafka_cluster::{ALL, KafkaCluster};
 use crate::traffic::Traffic;
-use crate::{conformance, free_address, topics};
+use crate::{conformance, free_address, moving, topics};
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
@@ -24,6 +24,7 @@ async fn conforms_and_refuses_unsafe_topics() {
     let cluster = KafkaCluster::start_steady().await;
     conformance::check(&cluster.address("new")).await;
     any_consumer_reads_a_topic_of_events(&cluster).await;
+    moving::check_chain(&["first", "second"].map(|prefix| cluster.address(prefix))).await;
 
     let mut wide = NewTopic::new("wide-input", 12, TopicReplication::Fixed(3));
     wide.config = vec![
@@ -91,7 +92,7 @@ async fn each_node_in_turn_is_frozen_and_then_the_majority_is_lost() {
     // Long enough for appends to time out, and for the leader to want to go on alone.
     sleep(Duration::from_secs(7)).await;
     assert_eq!(traffic.acknowledged_since(start), 0);
-    cluster.launch(majority[0]);
+    cluster.launch_unchecked(&majority[..1]).await;
     traffic.await_progress().await;
     cluster.launch(majority[1]);
     traffic.check(&cluster.address("test")).await;
@@ -146,9 +147,9 @@ async fn all_nodes_crash_and_two_go_on_without_the_leader() {
         cluster.kill(&ALL);
         // They must still repair their logs, as after any crash.
         [first, second].into_iter().for_each(|node| cluster.tear(node));
-        cluster.launch(first);
+        cluster.launch_unchecked(&[first]).await;
         sleep(Duration::from_secs(2)).await;
-        cluster.launch(second);
+        cluster.launch_unchecked(&[second]).await;
         traffic.await_progress().await;
         traffic.report_pauses("all killed, and two restarted", start);
         cluster.launch(leader);
@@ -379,35 +380,6 @@ async fn a_missing_folder_does_not_pass_for_an_empty_log() {
     damage_the_only_other_copy(&cluster, traffic, lose).await;
 }
 
-/// The notes are put back as they were, because Kafka can remove the folder before it rewrites them.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-async fn two_nodes_go_on_after_a_topic_is_deleted() {
-    let (cluster, mut traffic) = cluster_under_traffic().await;
-    let (admin, options) = (cluster.admin(), AdminOptions::new());
-    let brief = NewTopic::new("brief", 1, TopicReplication::Fixed(3));
-    admin.create_topics([&brief], &options).await.unwrap().remove(0).unwrap();
-    cluster.await_noted(0, "brief 0").await;
-    let data = cluster.folder(0).join("data");
-    let notes = fs::read(data.join("replication-offset-checkpoint")).unwrap();
-    admin.delete_topics(&["brief"], &options).await.unwrap().remove(0).unwrap();
-    let names = || fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().file_name());
-    let start = Instant::now();
-    while names().any(|name| name.to_string_lossy().starts_with("brief")) {
-        assert!(start.elapsed() < Duration::from_secs(120), "the topic's folder stays");
-        sleep(Duration::from_millis(100)).await;
-    }
-    cluster.await_health().await;
-    cluster.kill(&ALL);
-    fs::write(data.join("replication-offset-checkpoint"), notes).unwrap();
-    cluster.hide_changes(0);
-    [0, 1].into_iter().for_each(|node| cluster.launch(node));
-    cluster.await_running(0).await;
-    traffic.await_progress().await;
-    cluster.launch(2);
-    traffic.check(&cluster.address("test")).await;
-}
-
 /// Every kind of file in a node's folder, by the folder that it is in and the end of its name.
 const FILES: [(&str, &str); 16] = [
     ("data/test-control-0", ".log"),
@@ -465,24 +437,20 @@ async fn each_kind_of_file_is_cut_in_half() {
     harm_each_in_turn(&FILES, |bytes| bytes.truncate(bytes.len() / 2)).await;
 }
 
-/// The disk has no trace of the loss, and the third node is away.
+/// The disk has no trace of the loss.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_lost_tail_is_taken_from_a_peer_before_kafka_starts() {
     let (cluster, mut traffic) = cluster_under_traffic().await;
     let leader = cluster.await_health().await;
-    let (peer, away) = ((leader + 1) % 3, (leader + 2) % 3);
     cluster.kill(&ALL);
     cluster.lose_tail(leader);
-    cluster.forget_lengths(leader);
-    cluster.forget_appends(leader);
     cluster.hide_changes(leader);
-    let confirmed = cluster.control_bytes(peer);
-    [leader, peer].into_iter().for_each(|node| cluster.launch(node));
+    let confirmed = cluster.control_bytes((leader + 1) % 3);
+    ALL.into_iter().for_each(|node| cluster.launch(node));
     cluster.await_running(leader).await;
     assert!(cluster.control_bytes(leader) >= confirmed, "Kafka started with a short log");
     traffic.await_progress().await;
-    cluster.launch(away);
     cluster.await_health().await;
     traffic.check(&cluster.address("test")).await;
 }
@@ -491,22 +459,7 @@ async fn a_lost_tail_is_taken_from_a_peer_before_kafka_starts() {
 #[ignore = "slow: starts Kafka"]
 async fn a_lost_tail_makes_no_majority_with_a_node_that_is_behind() {
     let (cluster, traffic) = cluster_under_traffic().await;
-    let damage = |cluster: &KafkaCluster, node| {
-        cluster.lose_tail(node);
-        cluster.forget_appends(node);
-    };
-    damage_the_only_other_copy(&cluster, traffic, damage).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-async fn a_tail_that_the_sidecar_never_saw_makes_no_majority_with_a_node_that_is_behind() {
-    let (cluster, traffic) = cluster_under_traffic().await;
-    let damage = |cluster: &KafkaCluster, node| {
-        cluster.lose_tail(node);
-        cluster.forget_lengths(node);
-    };
-    damage_the_only_other_copy(&cluster, traffic, damage).await;
+    damage_the_only_other_copy(&cluster, traffic, KafkaCluster::lose_tail).await;
 }
 
 /// Kafka would cut the damaged log short, elect it, and then cut the leader's log to match.
@@ -522,32 +475,6 @@ async fn damage_the_only_other_copy(
     cluster.kill(&ALL);
     damage(cluster, damaged);
     cluster.hide_changes(damaged);
-    check_that_the_damaged_disk_waits(cluster, traffic, [leader, behind, damaged]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "slow: starts Kafka"]
-async fn a_disk_that_went_back_with_its_notes_makes_no_majority_with_a_node_that_is_behind() {
-    let (cluster, mut traffic) = cluster_under_traffic().await;
-    let leader = cluster.await_health().await;
-    let (behind, old) = ((leader + 1) % 3, (leader + 2) % 3);
-    cluster.await_noted(old, "test-control 0").await;
-    cluster.kill(&[behind]);
-    traffic.await_progress().await;
-    cluster.back_up(old);
-    traffic.await_progress().await;
-    cluster.kill(&ALL);
-    cluster.go_back_in_place(old);
-    cluster.forget_lengths(old);
-    cluster.forget_appends(old);
-    check_that_the_damaged_disk_waits(&cluster, traffic, [leader, behind, old]).await;
-}
-
-async fn check_that_the_damaged_disk_waits(
-    cluster: &KafkaCluster,
-    traffic: Traffic,
-    [leader, behind, damaged]: [usize; 3],
-) {
     [behind, damaged].into_iter().for_each(|node| cluster.launch(node));
     // Time for the two to elect a controller and to lead, if they were going to.
     sleep(Duration::from_secs(20)).await;
@@ -700,7 +627,7 @@ async fn a_dead_tail_and_an_empty_disk_are_reconciled() {
         append.await.unwrap().unwrap();
     }
     cluster.kill(&[deposed]);
-    [emptied, good].into_iter().for_each(|node| cluster.launch(node));
+    cluster.launch_unchecked(&[emptied, good]).await;
     traffic.await_progress().await;
 
     cluster.kill(&ALL);

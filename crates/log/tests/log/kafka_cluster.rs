@@ -140,15 +140,8 @@ impl KafkaCluster {
         let output = File::options().create(true).append(true).open(dir.with_extension("log"));
         let (output, node) = (output.unwrap(), self.nodes[node_id].clone());
         let properties = self.properties.as_ref().map(|all| all[node_id].clone());
-        let args = KafkaArgs {
-            dir,
-            node_id,
-            peers,
-            properties,
-            no_watchdog: true,
-            tools,
-            insecure: Default::default(),
-        };
+        let args =
+            KafkaArgs { dir, node_id, peers, properties, tools, insecure: Default::default() };
         *node.lock() = Node::Launching;
         std::thread::spawn(move || {
             let java = kafka::prepare(&args).unwrap();
@@ -157,6 +150,17 @@ impl KafkaCluster {
                 *node = Node::Running(java.spawn(&output).unwrap());
             }
         });
+    }
+
+    /// Starts nodes without waiting for the third, as a Kafka without our launcher would.
+    pub(crate) async fn launch_unchecked(&self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.launch(node));
+        let start = Instant::now();
+        while let Some(&node) = nodes.iter().find(|&&node| !self.is_running(node)) {
+            assert!(start.elapsed() < TIMEOUT, "node {node} was not let in");
+            fs::write(self.folder(node).join("force-trust"), "").unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
     pub(crate) fn is_running(&self, node: usize) -> bool {
@@ -200,29 +204,6 @@ impl KafkaCluster {
     /// Makes what was done to a dead node's files look like the work of the node or of its disk.
     pub(crate) fn hide_changes(&self, node: usize) {
         epochwright_infra::hide_changes(&self.folder(node)).unwrap();
-    }
-
-    /// Empties a dead node's note of lengths, as if all its records had come after the last one.
-    pub(crate) fn forget_lengths(&self, node: usize) {
-        let notes = epochwright_infra::notes_folder(&self.folder(node)).unwrap();
-        fs::write(notes.join("lengths.json"), "{}").unwrap();
-    }
-
-    /// Empties a dead node's note of its latest appends, as if other logs' appends had displaced them.
-    pub(crate) fn forget_appends(&self, node: usize) {
-        let notes = epochwright_infra::notes_folder(&self.folder(node)).unwrap();
-        ["appends", "appends.1"].iter().for_each(|file| fs::write(notes.join(file), "").unwrap());
-    }
-
-    /// Puts back, in place, a dead node's logs and notes as they were at its backup.
-    pub(crate) fn go_back_in_place(&self, node: usize) {
-        let (folder, mut shell) = (self.folder(node), Command::new("sh"));
-        epochwright_infra::await_stop(&folder).unwrap();
-        let script = r#"for file in data/*-checkpoint data/test-*/*.log; do
-            cat "$file" > "$0/$file"
-        done"#;
-        shell.args(["-ec", script]).arg(&folder).current_dir(folder.with_extension("old"));
-        assert!(shell.status().unwrap().success());
     }
 
     /// Flips a bit in a dead node's replica of the control stream, in the first batch of the last

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochwright_link::Links;
 use epochwright_log::embedded::Server;
-use epochwright_log::{Log, LogAddress, LogError, Move, Record, Stream, connect};
+use epochwright_log::{Log, LogAddress, LogError, Meanings, Move, Record, Stream, attach, connect};
 use futures::{StreamExt, TryStreamExt};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -21,7 +20,7 @@ async fn lone(shards: u16) -> (Server, TempDir) {
 }
 
 async fn move_log(old: &LogAddress, new: &LogAddress) -> anyhow::Result<bool> {
-    Move::between(&Links::default(), [old, new], |_| Bytes::new()).await?.run().await
+    Move::between(&Links::default(), [old, new], Meanings::UNKNOWN).await?.run().await
 }
 
 async fn refusal(old: &LogAddress, new: &LogAddress) -> String {
@@ -41,9 +40,12 @@ async fn use_log(log: &dyn Log, count: u32) {
         assert_eq!(offsets, Vec::from_iter(end..end + u64::from(count)));
         log.trim(stream, end + 7).await.unwrap();
     }
+    if log.takes_attachments() {
+        log.append(Stream::Control, attach("a cut".into(), &["outputs".into()])).await.unwrap();
+    }
     let topics = &*log.topics();
     let ends = publish(topics, "a.b", &Vec::from_iter((0..20).map(|n| message(n, 1)))).await;
-    publish(topics, "a.b", &Vec::from_iter((20..count).map(|n| message(n, 300)))).await;
+    publish(topics, "a.b", &Vec::from_iter((20..count).map(|n| message(n, 30)))).await;
     topics.trim("a.b", &ends).await.unwrap();
     let expected = (0..5).map(|group| (group, Vec::from_iter((20 + group..count).step_by(5))));
     assert_eq!(read_all(topics, "a.b").await, expected.collect());
@@ -57,6 +59,9 @@ async fn everything(log: &Arc<dyn Log>) -> impl PartialEq + use<> {
         let records = log.read(stream, kept.start).take(kept.clone().count());
         streams.push((kept, records.try_collect::<Vec<Record>>().await.unwrap()));
     }
+    let control = log.bounds(Stream::Control).await.unwrap();
+    let attachments = log.read_attachments(control.start).take(control.clone().count());
+    streams.push((control, attachments.try_collect().await.unwrap()));
     let topic = (
         topics.incarnation("a.b").await.unwrap(),
         topics.confirmed_bounds("a.b").await.unwrap(),

@@ -14,7 +14,11 @@ use crate::{LARKSPUR, start};
 fn sell(client: &Client, seats: std::ops::Range<u32>) {
     for n in seats {
         client.commit(&format!("d{n}"), &format!("wallet/{n}/deposit"), r#"{"amount": 7}"#);
-        client.commit(&format!("l{n}"), &format!("seat/{n}/list"), r#"{"price": 5, "promoter": "p"}"#);
+        client.commit(
+            &format!("l{n}"),
+            &format!("seat/{n}/list"),
+            r#"{"price": 5, "promoter": "p"}"#,
+        );
         let hold = json!({"fan": n.to_string(), "seat": n.to_string(), "seconds": 600}).to_string();
         client.commit(&format!("p{n}"), &format!("hold/{n}/place"), &hold);
         client.commit(&format!("c{n}"), &format!("hold/{n}/confirm"), "");
@@ -38,7 +42,8 @@ fn events(client: &Client, after: &str) -> (Vec<String>, String) {
 /// Cuts the second half off each of a broker's logs.
 fn lose_tails(broker: &Path) {
     let logs = fs::read_dir(broker.join("data")).unwrap().map(|it| it.unwrap().path());
-    let ours = logs.filter(|it| it.file_name().unwrap().to_str().unwrap().starts_with("epochwright"));
+    let ours =
+        logs.filter(|it| it.file_name().unwrap().to_str().unwrap().starts_with("epochwright"));
     let files = ours.flat_map(|log| fs::read_dir(log).unwrap()).map(|it| it.unwrap().path());
     let segments = Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "log")));
     assert!(segments.len() > 9);

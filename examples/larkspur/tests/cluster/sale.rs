@@ -122,7 +122,8 @@ fn on_replicas_and_ceph_and_then_through_a_crash_of_everything() {
 #[test]
 #[ignore = "slow: runs Kafka and Ceph"]
 fn a_kafka_node_whose_sidecar_is_killed_crashes_and_can_come_back() {
-    let (_dir, mut cluster) = start(&["--replicated", "--on-kafka", "--workers", "2", "--no-restart"]);
+    let (_dir, mut cluster) =
+        start(&["--replicated", "--on-kafka", "--workers", "2", "--no-restart"]);
     sell(&mut cluster, |cluster| {
         cluster.kill_sidecar("log-1").unwrap();
         let deadline = Instant::now() + Duration::from_secs(30);

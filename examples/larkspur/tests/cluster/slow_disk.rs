@@ -1,26 +1,21 @@
-//! A Kafka node whose disk is slow. Kafka alone would keep it in sync, and wait for it.
+//! A replica of the log whose disk stalls. No commit waits for it.
 
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochwright_infra::Cluster;
+use epochwright_local::wait_until;
 
 use crate::LARKSPUR;
+use crate::client::Client;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-fn eventually(what: &str, condition: impl Fn() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "{what}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
+/// Each in turn, so that one of them leads.
 #[test]
-#[ignore = "slow: starts Kafka and Ceph"]
-fn a_kafka_node_is_out_of_sync_while_its_disk_is_slow() {
+#[ignore = "slow: starts Ceph"]
+fn calls_commit_while_one_log_replicas_disk_stalls() {
     let dir = tempfile::tempdir().unwrap();
     let [library, flag] =
         ["slow.so", "slow"].map(|name| dir.path().join(name).display().to_string());
@@ -31,12 +26,18 @@ fn a_kafka_node_is_out_of_sync_while_its_disk_is_slow() {
         (["--replicated", "--workers", "1"], [("LD_PRELOAD", &*library), ("SLOW_DISK", &*flag)]);
     let cluster = Cluster::start_with(LARKSPUR, &dir.path().join("c"), &options, &environment);
     let cluster = cluster.unwrap();
-    eventually("the replicas did not start", || cluster.replicas_caught_up());
+    let client = Client::of(&cluster, 0);
 
-    fs::write(&flag, "/log-0/").unwrap();
-    let log = cluster.dir().join("logs/log-0.log");
-    eventually("it went unnoticed", || fs::read_to_string(&log).unwrap().contains("disk is slow"));
-    eventually("it stayed in sync", || !cluster.replicas_caught_up());
-    fs::remove_file(&flag).unwrap();
-    eventually("it was not let back in", || cluster.replicas_caught_up());
+    for replica in 0..3 {
+        assert!(wait_until(TIMEOUT, || cluster.replicas_caught_up()), "a replica stays behind");
+        fs::write(&flag, format!("/log-{replica}/")).unwrap();
+        for call in 0..20 {
+            client.commit(&format!("{replica}-{call}"), "wallet/ada/deposit", r#"{"amount": 1}"#);
+        }
+        let stalled = format!("{flag}.stalled");
+        assert!(wait_until(TIMEOUT, || fs::remove_file(&stalled).is_ok()), "no sync has stalled");
+        fs::remove_file(&flag).unwrap();
+    }
+    assert!(wait_until(TIMEOUT, || cluster.replicas_caught_up()), "a replica stays behind");
+    assert_eq!(client.call("sum", "wallet/ada/get", "").body["result"]["balance"], 60);
 }

@@ -73,7 +73,7 @@ impl TestStore {
                 let name = format!("{kind}-{index}");
                 let (monitors, tools) = (monitors.clone(), tools.clone());
                 let (dir, insecure) = (dir.path().join(&name), Default::default());
-                let site = NodeArgs { dir, listen, monitors, tools, insecure };
+                let site = NodeArgs { dir, listen, monitors, zone: None, tools, insecure };
                 nodes.push(Node {
                     name,
                     spec: spec(site),

@@ -95,11 +95,6 @@ pub(super) fn examine(dir: &Path, data: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Whether the last thing that a node's `notes` record is its stop.
-pub(super) fn has_stopped(notes: &Path) -> bool {
-    fs::read(notes.join(STOP_FILE)).is_ok_and(|lines| lines.ends_with(STOPPED.as_bytes()))
-}
-
 /// For tests: waits until the stop of the dead node in `dir` has been recorded.
 pub fn await_stop(dir: &Path) -> anyhow::Result<()> {
     let file = File::open(stop_file(dir)?)?;

@@ -11,8 +11,6 @@ use std::time::Duration;
 use nix::libc::geteuid;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::downtime;
-
 /// The notes are in the first of these that can be used. `TMPDIR` may differ between two starts.
 const PLACES: [&str; 2] = ["/dev/shm", "/tmp"];
 
@@ -23,7 +21,7 @@ const NODE: &str = "node";
 const KEEP_FOR: Duration = Duration::from_secs(3600);
 
 /// The folder for the notes of the node in `dir`. Making a new one removes those that are abandoned.
-pub fn folder(dir: &Path) -> io::Result<PathBuf> {
+pub(crate) fn folder(dir: &Path) -> io::Result<PathBuf> {
     // Nodes in different mount namespaces may have the same path.
     let (all, dir, inode) = (private_folder()?, dir.canonicalize()?, dir.metadata()?);
     let name = format!("{} {} {}", dir.display(), inode.dev(), inode.ino());
@@ -38,13 +36,6 @@ pub fn folder(dir: &Path) -> io::Result<PathBuf> {
         }
     }
     Ok(folder)
-}
-
-/// The notes of the nodes that have stopped, and whose own folders are gone or hidden.
-pub(crate) fn orphans() -> impl Iterator<Item = PathBuf> {
-    let all = private_folder().and_then(fs::read_dir).into_iter().flatten().flatten();
-    let is_gone = |notes: &PathBuf| matches!(notes.join(NODE).try_exists(), Ok(false));
-    all.map(|entry| entry.path()).filter(is_gone).filter(|notes| downtime::has_stopped(notes))
 }
 
 #[allow(unsafe_code)]

@@ -58,8 +58,6 @@ pub(crate) enum Trust {
 pub(crate) enum StartReason {
     OthersHoldEverything,
     AllThreeCompare,
-    /// The third replica stays away, and neither of the two has a reason to doubt its disk.
-    TwoCompare,
     /// Another replica's disk is empty, so that is the one disk that may have lost data.
     AnotherIsEmpty,
     ForcedByOperator,

@@ -1,4 +1,4 @@
-//! Serves this node's log files and its watchdog's report to the other nodes, both while the node
+//! Serves this node's log files to the other nodes, both while the node
 //! waits and while Kafka runs.
 //!
 //! Kafka's own protocol would not work here. A broker answers nothing until a majority of the
@@ -13,7 +13,6 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -24,13 +23,11 @@ use serde::{Deserialize, Serialize};
 
 use super::leadership::Leadership;
 use super::log::{CONTROLLERS, EPOCHS, Log, Part, is_part};
-use super::watchdog::{self, Report};
 use super::{Peer, damage, notes};
 use crate::daemon::Lifetime;
 
 /// How long either side may be silent.
 const TIMEOUT: Duration = Duration::from_secs(5);
-const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 const MAX_REQUEST_BYTES: u64 = 1024;
 
@@ -42,7 +39,6 @@ pub(super) const HIGH_WATERMARKS: &str = "replication-offset-checkpoint";
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Report,
     DiskInventory,
     File { log: String, file: String, size: u64 },
 }
@@ -55,8 +51,6 @@ pub(super) struct DiskInventory {
     pub(super) topic_ids: BTreeMap<String, u128>,
     pub(super) voters: BTreeMap<usize, u128>,
     pub(super) election: Option<Election>,
-    /// Whether the node runs, or could start with only one peer.
-    pub(super) is_trusted: bool,
 }
 
 /// The latest election that a controller knows of, in the form in which it stores it.
@@ -70,7 +64,6 @@ pub(super) struct Election {
 pub(super) struct LogServer {
     listener: TcpListener,
     data: PathBuf,
-    is_trusted: AtomicBool,
 }
 
 impl LogServer {
@@ -84,12 +77,7 @@ impl LogServer {
         });
         let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
-        Ok(LogServer { listener, data, is_trusted: AtomicBool::new(false) })
-    }
-
-    /// Tells the peers from now on that this node does not wait for a third.
-    pub(super) fn trust(&self) {
-        self.is_trusted.store(true, Ordering::SeqCst);
+        Ok(LogServer { listener, data })
     }
 
     pub(super) fn serve(&self, lifetime: &Lifetime) {
@@ -110,14 +98,9 @@ impl LogServer {
         let mut request = String::new();
         BufReader::new(socket.take(MAX_REQUEST_BYTES)).read_line(&mut request)?;
         match serde_json::from_str(&request)? {
-            Request::Report => {
-                socket.write_all(&serde_json::to_vec(&watchdog::report().clone())?)?
-            }
             Request::DiskInventory => {
                 // A large disk takes long to read. Spaces show progress, and JSON ignores them.
-                let is_trusted = self.is_trusted.load(Ordering::SeqCst);
                 let inventory = DiskInventory::take(&self.data, || socket.write_all(b" "));
-                let inventory = inventory.map(|it| DiskInventory { is_trusted, ..it });
                 let inventory = inventory.map_err(|error| format!("{error:#}"));
                 socket.write_all(&serde_json::to_vec(&inventory)?)?;
             }
@@ -215,10 +198,6 @@ pub(super) fn borrow(peer: &Peer, log: &str, part: &Part) -> anyhow::Result<Vec<
         ask(peer, &Request::File { log: log.to_owned(), file: file.clone(), size }, TIMEOUT)?;
     ensure!(Part::new(file, &bytes) == *part, "{} has changed at {peer}", part.file);
     Ok(bytes)
-}
-
-pub(super) fn report(peer: &Peer) -> Option<Report> {
-    serde_json::from_slice(&ask(peer, &Request::Report, REPORT_TIMEOUT).ok()?).ok()
 }
 
 fn ask(peer: &Peer, request: &Request, timeout: Duration) -> anyhow::Result<Vec<u8>> {

@@ -6,8 +6,8 @@
 //!   refills it.
 //! - If that cannot happen, because another node is waiting too or a partition needs this node, the
 //!   node first reconciles its disk from all three.
-//! - If the third node stays away, two may go on without it, unless either has a reason to doubt its
-//!   disk. Each reconciles its disk from those two.
+//!
+//! So no two nodes ever start without the third, and a disk that has lost records cannot shorten the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -26,8 +26,6 @@ use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
 
 /// How long a node that only crashed waits for two running peers to take over. Then it compares.
 const TAKEOVER_WAIT: Duration = Duration::from_secs(2);
-/// How long two nodes that only crashed wait for the third.
-const THIRD_NODE_WAIT: Duration = Duration::from_secs(1);
 
 /// How an empty node is formatted.
 #[derive(Serialize, Deserialize)]
@@ -53,7 +51,7 @@ pub(super) fn wait(
     // yet.
     DiskAnnouncer::hold(&args.peers, me, disk, |announcer| {
         let (mut startup, mut is_needed) = (StartupMode::Join, false);
-        let (began, mut paired_at) = (Instant::now(), None);
+        let began = Instant::now();
         let decide = || {
             let mut waiting = announcer.listen();
             is_needed |= !waiting.is_empty();
@@ -72,20 +70,8 @@ pub(super) fn wait(
                 startup = founder;
                 return Ok(StartReason::AllThreeCompare);
             }
-            let (mut disks, mut absence) = (Vec::new(), None);
-            for disk in peer_disks(args) {
-                disk.map_or_else(|reason| absence = Some(reason), |disk| disks.push(disk));
-            }
-            let reason = match absence {
-                None => StartReason::AllThreeCompare,
-                Some(absence) => {
-                    let is_paired = is_trusted && disks.iter().any(|it| it.inventory.is_trusted);
-                    paired_at = is_paired.then(|| paired_at.unwrap_or_else(Instant::now));
-                    paired_at.filter(|at| at.elapsed() > THIRD_NODE_WAIT).ok_or(absence)?;
-                    StartReason::TwoCompare
-                }
-            };
-            reconcile_disk((me, args.me()), node_dir, disks).map(|()| reason)
+            let disks = peer_disks(args).into_iter().collect::<anyhow::Result<_>>()?;
+            reconcile_disk((me, args.me()), node_dir, disks).map(|()| StartReason::AllThreeCompare)
         };
         node_dir.admit(decide, |data| discard(data, me))?;
         if node_dir.data().try_exists()? { Ok(()) } else { format(startup) }

@@ -42,8 +42,8 @@ impl KafkaTopics {
         let Some(latest) = latest.await? else { return Ok(()) };
         let time = latest + self.accept_any_time(&name).await? + TUNING.deletion_margin;
         let message = Message { group: partition as u32, key: "".into(), value: filler() };
-        let publisher = Publisher::start(&self.brokers, name, partition + 1).await?;
-        publisher.publish(&[message], Some(time)).await.map(drop)
+        let publisher = Publisher::start(&self.brokers, name.clone()).await?;
+        publisher.publish((&name, partition + 1), &[message], Some(time)).await.map(drop)
     }
 
     pub(super) async fn await_deleted_segments(&self, topic: &str) -> Result<(), LogError> {

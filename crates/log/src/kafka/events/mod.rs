@@ -23,6 +23,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use self::publisher::Publisher;
@@ -40,8 +41,11 @@ pub(super) struct KafkaTopics {
     identity: u64,
     /// Not the streams' own, whose questions must not wait behind those of readers.
     admin: Arc<Admin>,
-    /// By topic, each with the time when it was last used.
-    idle: Mutex<BTreeMap<String, (Publisher, Instant)>>,
+    /// By topic, how many partitions take events, and when that last proved right.
+    in_use: Mutex<BTreeMap<String, (u16, Instant)>>,
+    /// All topics share them, one at a time, since each has threads and connections.
+    idle: Mutex<Vec<(Publisher, Instant)>>,
+    turns: Semaphore,
     /// The cluster's time, and when it was told.
     time: Mutex<Option<(Duration, Instant)>>,
 }
@@ -53,7 +57,9 @@ impl KafkaTopics {
             admin: Arc::new(Admin::new(brokers.clone(), None)),
             brokers,
             prefix: format!("{prefix}-events-"),
+            in_use: Mutex::default(),
             idle: Mutex::default(),
+            turns: Semaphore::new(TUNING.kafka.publishers),
             time: Mutex::default(),
         }
     }
@@ -79,20 +85,27 @@ impl KafkaTopics {
     }
 
     async fn send(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
-        let idle = self.idle.lock().remove(topic);
+        let is_recent = |used: &Instant| used.elapsed() < TUNING.kafka.idle_publisher;
+        let (name, known) = (self.kafka_name(topic), self.in_use.lock().remove(topic));
+        let partitions = match known {
+            Some((partitions, _)) => partitions,
+            None => self.partitions_in_use(&name).await?,
+        };
+        // Topics that hang must not hold up the others for long, so one more producer starts then.
+        let _turn = timeout(TUNING.kafka.late, self.turns.acquire()).await;
+        let idle = self.idle.lock().pop();
         let publisher = match idle {
             Some((publisher, _)) => publisher,
-            None => {
-                let name = self.kafka_name(topic);
-                let partitions = self.partitions_in_use(&name).await?;
-                Publisher::start(&self.brokers, name, partitions.into()).await?
-            }
+            None => Publisher::start(&self.brokers, name.clone()).await?,
         };
         let time = self.time.lock().map(|(time, told)| time + told.elapsed());
-        let ends = publisher.publish(messages, time).await?;
-        let mut idle = self.idle.lock();
-        idle.retain(|_, (_, used)| used.elapsed() < TUNING.kafka.idle_publisher);
-        idle.insert(topic.into(), (publisher, Instant::now()));
+        let ends = publisher.publish((&name, partitions.into()), messages, time).await?;
+        let (mut idle, mut in_use) = (self.idle.lock(), self.in_use.lock());
+        idle.retain(|(_, used)| is_recent(used));
+        idle.truncate(TUNING.kafka.publishers - 1);
+        idle.push((publisher, Instant::now()));
+        in_use.retain(|_, (_, used)| is_recent(used));
+        in_use.insert(topic.into(), (partitions, Instant::now()));
         Ok(ends)
     }
 }

@@ -1,4 +1,4 @@
-//! One topic's producer, which sends one list of messages at a time.
+//! A producer of events, which sends one list of messages at a time, to any topic.
 //!
 //! It is idempotent and never gives up on a single message, so each partition gets its messages in
 //! order and without a gap. After any failure the whole producer is dropped.
@@ -23,22 +23,16 @@ use crate::{LogError, Message, Offset};
 
 pub(super) struct Publisher {
     producer: BackgroundDrop<ThreadedProducer<DeliveryContext>>,
-    topic: String,
-    partitions: usize,
 }
 
 impl Publisher {
-    pub(super) async fn start(
-        brokers: &Brokers,
-        topic: String,
-        partitions: usize,
-    ) -> Result<Self, LogError> {
+    pub(super) async fn start(brokers: &Brokers, topic: String) -> Result<Self, LogError> {
         let config = settings::event_producer(brokers);
         let start = move || {
             let producer: ThreadedProducer<_> =
                 config.create_with_context(DeliveryContext::default())?;
             leader_search::warm_up(producer.client(), &topic);
-            Ok::<_, KafkaError>(Self { producer: BackgroundDrop::new(producer), topic, partitions })
+            Ok::<_, KafkaError>(Self { producer: BackgroundDrop::new(producer) })
         };
         let started = tokio::task::spawn_blocking(start).await.map_err(LogError::unavailable)?;
         started.map_err(LogError::unavailable)
@@ -47,18 +41,19 @@ impl Publisher {
     /// Without a `time`, the messages get that of this machine.
     pub(super) async fn publish(
         &self,
+        (topic, partitions): (&str, usize),
         messages: &[Message],
         time: Option<Duration>,
     ) -> Result<Vec<Offset>, LogError> {
         if messages.is_empty() {
-            return Ok(vec![0; self.partitions]);
+            return Ok(vec![0; partitions]);
         }
         let deliveries: &Arc<DeliveryContext> = self.producer.context();
         *deliveries.progress.lock() =
-            Progress { awaited: messages.len(), ends: vec![0; self.partitions], error: None };
+            Progress { awaited: messages.len(), ends: vec![0; partitions], error: None };
         for Message { group, key, value } in messages {
-            let record = BaseRecord::to(&self.topic).key(&key[..]).payload(&value[..]);
-            let mut record = record.partition((*group as usize % self.partitions) as i32);
+            let record = BaseRecord::to(topic).key(&key[..]).payload(&value[..]);
+            let mut record = record.partition((*group as usize % partitions) as i32);
             record.timestamp = time.map(|time| time.as_millis() as i64);
             self.producer.send(record).map_err(|(error, _)| LogError::unavailable(error))?;
         }
@@ -74,7 +69,7 @@ impl Publisher {
                 _ => {}
             }
             if is_late {
-                let _ = self.producer.client().fetch_metadata(Some(&self.topic), Duration::ZERO);
+                let _ = self.producer.client().fetch_metadata(Some(topic), Duration::ZERO);
             }
         }
         Err(LogError::unavailable("Kafka has not confirmed the events in time"))

@@ -112,8 +112,8 @@ mod tests {
         let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
         let message = Message { group: 0, key: "k".into(), value: "v".into() };
         let publish = async || {
-            let publisher = Publisher::start(&brokers, "test-events-a".into(), 1).await?;
-            publisher.publish(&vec![message.clone(); 3], None).await
+            let publisher = Publisher::start(&brokers, "test-events-a".into()).await?;
+            publisher.publish(("test-events-a", 1), &vec![message.clone(); 3], None).await
         };
         while publish().await.is_err() {}
 

@@ -1,68 +1,58 @@
-//! The `webhook` subcommand, which posts a topic's events to a URL.
+//! Delivers a topic's events elsewhere: to a [`webhook`], or to [`kafka`].
 //!
 //! It is an ordinary reader of the HTTP API, in a process of its own. So a receiver that is slow or
 //! dead slows no commit and takes no worker's memory: its backlog is just the rest of the topic.
 //!
 //! Invariants:
 //!
-//! - An event is posted until the receiver accepts it, and one entity's next event only after that.
+//! - An event is sent until the receiver accepts it, and never before its entity's earlier ones.
 //! - The saved cursor is behind every event that has not been accepted. After a crash the events
-//!   since then are posted again, under the same IDs.
+//!   since then are sent again, under the same IDs.
 //! - It always reads from a cursor, which it saves before its first request. So it learns of every gap,
-//!   and posts nothing beyond one until an operator has accepted that very gap.
+//!   and sends nothing beyond one until an operator has accepted that very gap.
 //!
 //! Left out: giving up on an event. It would be lost, and a later one of its entity would overtake it.
 
 mod cursor_file;
+pub(crate) mod kafka;
 mod metrics;
-mod receiver;
+pub(crate) mod webhook;
 mod window;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use epochwright_client::{Client, Error, Event};
 use epochwright_gateway::{Access, serve_metrics};
 use epochwright_link::{SecurityArgs, Tokens, when_port_is_free};
+use serde::Serialize;
+use serde_json::value::RawValue;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 
 use self::cursor_file::CursorFile;
 use self::metrics::Metrics;
-use self::receiver::Receiver;
-use self::window::Window;
 use crate::client_commands::Cluster;
 use crate::tuning::TUNING;
 
 const EXPIRED: &str = "cursor_expired";
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example: webhook tickets https://example.com/hook --cursor-file tickets.cursor"
-)]
-pub(crate) struct Args {
-    /// The topic whose events to post
+struct Reading {
+    /// The topic whose events to deliver
     topic: String,
-    /// Where to post each event
-    url: reqwest::Url,
-    /// Where to keep the place in the topic. If this file is missing, every kept event is posted
+    /// Where to keep the place in the topic. If this file is missing, every kept event is sent
     #[arg(long, value_name = "FILE")]
     cursor_file: PathBuf,
-    /// If there is no cursor file yet, post only the events from now on
+    /// If there is no cursor file yet, send only the events from now on
     #[arg(long)]
     skip_existing: bool,
-    /// Give up the events that expired after this cursor, which the webhook's error names
+    /// Give up the events that expired after this cursor, which the error names
     #[arg(long, value_name = "CURSOR")]
     accept_gap: Option<String>,
-    /// A file with the secret that signs each request [default: $EPOCHWRIGHT_WEBHOOK_SECRET]
-    #[arg(long, value_name = "FILE")]
-    secret_file: Option<PathBuf>,
-    /// The most requests at a time; one entity's events are always posted one after another
-    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..=1024))]
-    concurrency: u16,
     /// Serve Prometheus metrics here, at /metrics; they need the cluster's token, if it has one
     #[arg(long, value_name = "HOST:PORT")]
     metrics_listen: Option<String>,
@@ -72,15 +62,29 @@ pub(crate) struct Args {
     cluster: Cluster,
 }
 
+/// Takes events, and tells the cursor up to which the receiver has accepted all.
+trait Deliver: AsyncFnOnce(mpsc::Receiver<Event>, &watch::Sender<String>) {}
+impl<T: AsyncFnOnce(mpsc::Receiver<Event>, &watch::Sender<String>)> Deliver for T {}
+
 /// Runs until the process is ended, which is safe at any moment.
-pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+fn run(
+    args: &Reading,
+    receiver: &str,
+    metrics: &Metrics,
+    deliver: impl Deliver,
+) -> anyhow::Result<()> {
     epochwright_engine::check_topic(&args.topic).map_err(anyhow::Error::msg)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args))
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(serve(args, receiver, metrics, deliver))
 }
 
-async fn serve(args: Args) -> anyhow::Result<()> {
-    let (client, metrics, topic) = (args.cluster.client()?, Metrics::default(), &args.topic);
-    let receiver = Arc::new(Receiver::new(&args, metrics.clone())?);
+async fn serve(
+    args: &Reading,
+    receiver: &str,
+    metrics: &Metrics,
+    deliver: impl Deliver,
+) -> anyhow::Result<()> {
+    let (client, topic) = (args.cluster.client()?, &args.topic);
     let file = Arc::new(CursorFile::lock(&args.cursor_file)?);
     if let Some(address) = &args.metrics_listen {
         let listener = when_port_is_free(address, || TcpListener::bind(address)).await;
@@ -90,21 +94,22 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         let metrics = metrics.clone();
         tokio::spawn(serve_metrics(listener, access, move || metrics.render(), || true));
     }
-    let cursor = first_cursor(&client, &args, file.load()?).await?;
+    let cursor = first_cursor(&client, args, file.load()?).await?;
     file.save(&cursor)?;
-    tracing::info!(topic, origin = args.url.origin().ascii_serialization(), "posting events");
-    let ((read, events), accepted) = (mpsc::channel(1), watch::Sender::new(cursor));
+    tracing::info!(topic, receiver, "delivering events");
+    let ((read, events), accepted) =
+        (mpsc::channel(TUNING.webhook.read_ahead), watch::Sender::new(cursor));
     tokio::select! {
-        error = follow(&client, topic, accepted.subscribe(), read, &metrics) => Err(error.into()),
+        error = follow(&client, topic, accepted.subscribe(), read, metrics) => Err(error.into()),
         error = save(file, accepted.subscribe()) => Err(error),
-        () = watch_backlog(&client, topic, accepted.subscribe(), &metrics) => Ok(()),
-        () = deliver(events, receiver, &accepted, &metrics) => Ok(()),
+        () = watch_backlog(&client, topic, accepted.subscribe(), metrics) => Ok(()),
+        () = deliver(events, &accepted) => Ok(()),
     }
 }
 
 async fn first_cursor(
     client: &Client,
-    args: &Args,
+    args: &Reading,
     saved: Option<String>,
 ) -> Result<String, Error> {
     let backlog = async |after: Option<&str>| loop {
@@ -130,7 +135,7 @@ async fn first_cursor(
 }
 
 /// Reads the topic up to its first gap. It returns only if the cluster rejects the request for another
-/// reason, since the events before a gap must still be posted, and the metrics must show it.
+/// reason, since the events before a gap must still be delivered, and the metrics must show it.
 async fn follow(
     client: &Client,
     topic: &str,
@@ -141,7 +146,17 @@ async fn follow(
     let mut events = client.events(topic).after(Some(accepted.borrow().clone()));
     let cause = loop {
         match events.next().await {
-            Ok(event) => drop(read.send(event.expect("the stream follows its topic")).await),
+            Ok(event) => {
+                let event = event.expect("the stream follows its topic");
+                // A large event waits for more room, so the queue's bytes are bounded too.
+                let share = TUNING.webhook.window_bytes / TUNING.webhook.read_ahead;
+                let room = read.max_capacity()
+                    - read.max_capacity() / (1 + event.value.get().len() / share)
+                    + 1;
+                if let Ok(Some(place)) = read.reserve_many(room).await.map(|mut it| it.next()) {
+                    place.send(event);
+                }
+            }
             Err(Error::Rejected(problem)) if problem.code == EXPIRED => break problem.message,
             Err(Error::Unreachable(cause)) => tracing::warn!(cause, "waiting for the cluster"),
             Err(error) => return error,
@@ -153,37 +168,10 @@ async fn follow(
             topic,
             cause,
             "events expired before they were posted, so no later ones are. To give them up, start \
-             the webhook again with --accept-gap={}",
+             this command again with --accept-gap={}",
             *accepted.borrow()
         );
         sleep(TUNING.webhook.warning_interval).await;
-    }
-}
-
-async fn deliver(
-    mut events: mpsc::Receiver<Event>,
-    receiver: Arc<Receiver>,
-    accepted: &watch::Sender<String>,
-    metrics: &Metrics,
-) {
-    let (mut window, mut posts) = (Window::default(), JoinSet::new());
-    loop {
-        let ready = tokio::select! {
-            Some(event) = events.recv(), if window.has_room() => window.add(event),
-            Some(posted) = posts.join_next() => window.accept(posted.expect("a post never panics")),
-            else => return,
-        };
-        if let Some(cursor) = window.advance() {
-            accepted.send_replace(cursor);
-        }
-        metrics.waiting_since(window.oldest());
-        if let Some((number, event)) = ready {
-            let receiver = receiver.clone();
-            posts.spawn(async move {
-                receiver.deliver(&event).await;
-                number
-            });
-        }
     }
 }
 
@@ -220,5 +208,43 @@ async fn watch_backlog(
         if let Ok(backlog) = client.backlog(topic, Some(&cursor)).await {
             metrics.backlog.set(backlog.events as i64);
         }
+    }
+}
+
+/// An event as a receiver gets it. It has no cursor, so it is the same for every repeat.
+fn body(topic: &str, event: &Event) -> String {
+    #[derive(Serialize)]
+    struct Body<'a> {
+        id: &'a str,
+        topic: &'a str,
+        position: &'a [i64],
+        index: u32,
+        entity: &'a str,
+        key: &'a str,
+        value: &'a RawValue,
+    }
+    let (id, Event { position, index, entity, key, value, .. }) = (&event.id(), event);
+    let body = Body { id, topic, position, index: *index, entity, key, value };
+    serde_json::to_string(&body).expect("an event is JSON")
+}
+
+/// The pauses between the attempts at one delivery.
+struct Backoff(Duration);
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self(TUNING.webhook.first_backoff)
+    }
+}
+
+impl Backoff {
+    async fn after(&mut self, metrics: &Metrics, failure: &anyhow::Error) {
+        metrics.failures.inc();
+        if metrics.may_warn() {
+            let backlog = metrics.backlog.get();
+            tracing::warn!(backlog, "the receiver has not accepted an event: {failure:#}");
+        }
+        sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
+        self.0 = TUNING.webhook.max_backoff.min(self.0 * 2);
     }
 }

@@ -1,4 +1,4 @@
-//! A webhook's Prometheus metrics.
+//! A webhook's or a forwarder's Prometheus metrics.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -13,6 +13,7 @@ use crate::tuning::TUNING;
 
 #[derive(Clone, Default)]
 pub(super) struct Metrics {
+    prefix: &'static str,
     pub(super) delivered: Counter,
     pub(super) failures: Counter,
     pub(super) gaps: Counter,
@@ -22,6 +23,10 @@ pub(super) struct Metrics {
 }
 
 impl Metrics {
+    pub(super) fn new(prefix: &'static str) -> Self {
+        Self { prefix, ..Self::default() }
+    }
+
     pub(super) fn waiting_since(&self, oldest: Option<Instant>) {
         *self.waiting_since.lock() = oldest;
     }
@@ -40,7 +45,7 @@ impl Metrics {
     }
 
     fn registry(&self) -> Registry {
-        let mut registry = Registry::with_prefix("epochwright_webhook");
+        let mut registry = Registry::with_prefix(self.prefix);
         for (name, help, counter) in [
             ("delivered", "Events that the receiver has accepted", &self.delivered),
             ("failures", "Requests that the receiver did not accept", &self.failures),
@@ -60,6 +65,9 @@ impl Metrics {
 mod tests {
     #[test]
     fn every_metric_is_documented() {
-        crate::documented::assert_documented(&super::Metrics::default().registry(), "Webhook");
+        crate::documented::assert_documented(
+            &super::Metrics::new("epochwright_webhook").registry(),
+            "Webhook",
+        );
     }
 }

@@ -1,8 +1,10 @@
-//! Posts one event until it is accepted.
+//! The `webhook` subcommand, which posts each event until it is accepted, and one entity's next only then.
 //!
 //! Requests are signed as the Standard Webhooks specification says, so a receiver can check them with
 //! any library that implements it.
 
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
@@ -13,20 +15,71 @@ use epochwright_client::Event;
 use reqwest::Url;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::redirect::Policy;
-use serde::Serialize;
-use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
 
-use super::Args;
-use super::metrics::Metrics;
+use super::window::Window;
+use super::{Backoff, Metrics, Reading};
 use crate::tuning::TUNING;
 
 const SECRET_VARIABLE: &str = "EPOCHWRIGHT_WEBHOOK_SECRET";
 /// The specification's lower limit.
 const MIN_SECRET_BYTES: usize = 24;
 
-pub(super) struct Receiver {
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example: webhook tickets https://example.com/hook --cursor-file tickets.cursor"
+)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    reading: Reading,
+    /// Where to post each event
+    url: Url,
+    /// A file with the secret that signs each request [default: $EPOCHWRIGHT_WEBHOOK_SECRET]
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    /// The most requests at a time; one entity's events are always posted one after another
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    concurrency: u16,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    let metrics = Metrics::new("epochwright_webhook");
+    let receiver = Arc::new(Receiver::new(&args, metrics.clone())?);
+    let origin = args.url.origin().ascii_serialization();
+    super::run(&args.reading, &origin, &metrics, async |events, accepted| {
+        deliver(events, receiver, accepted, &metrics).await
+    })
+}
+
+async fn deliver(
+    mut events: mpsc::Receiver<Event>,
+    receiver: Arc<Receiver>,
+    accepted: &watch::Sender<String>,
+    metrics: &Metrics,
+) {
+    let (mut window, mut posts) = (Window::default(), JoinSet::new());
+    loop {
+        let ready = tokio::select! {
+            Some(event) = events.recv(), if window.has_room() => window.add(event),
+            Some(posted) = posts.join_next() => window.accept(posted.expect("a post never panics")),
+            else => return,
+        };
+        if let Some(cursor) = window.advance() {
+            accepted.send_replace(cursor);
+        }
+        metrics.waiting_since(window.oldest());
+        if let Some((number, event)) = ready {
+            let receiver = receiver.clone();
+            posts.spawn(async move {
+                receiver.deliver(&event).await;
+                number
+            });
+        }
+    }
+}
+
+struct Receiver {
     http: reqwest::Client,
     url: Url,
     topic: String,
@@ -35,20 +88,8 @@ pub(super) struct Receiver {
     metrics: Metrics,
 }
 
-/// It has no cursor, so it is the same for every repeat of an event.
-#[derive(Serialize)]
-struct Body<'a> {
-    id: &'a str,
-    topic: &'a str,
-    position: &'a [i64],
-    index: u32,
-    entity: &'a str,
-    key: &'a str,
-    value: &'a RawValue,
-}
-
 impl Receiver {
-    pub(super) fn new(args: &Args, metrics: Metrics) -> anyhow::Result<Self> {
+    fn new(args: &Args, metrics: Metrics) -> anyhow::Result<Self> {
         let secret = match &args.secret_file {
             Some(file) => std::fs::read_to_string(file)
                 .with_context(|| format!("cannot read the secret from {}", file.display()))?,
@@ -67,29 +108,18 @@ impl Receiver {
         Ok(Self {
             http: http.timeout(TUNING.webhook.request_timeout).build()?,
             url: args.url.clone(),
-            topic: args.topic.clone(),
+            topic: args.reading.topic.clone(),
             key: key(&secret)?,
             requests: Semaphore::new(args.concurrency.into()),
             metrics,
         })
     }
 
-    pub(super) async fn deliver(&self, event: &Event) {
-        let (id, Event { position, index, entity, key, value, .. }) = (&event.id(), event);
-        let body = Body { id, topic: &self.topic, position, index: *index, entity, key, value };
-        let body = serde_json::to_string(&body).expect("an event is JSON");
-        let mut pause = TUNING.webhook.first_backoff;
-        while let Err(error) = self.post(id, &body).await {
-            self.metrics.failures.inc();
-            if self.metrics.may_warn() {
-                tracing::warn!(
-                    id,
-                    backlog = self.metrics.backlog.get(),
-                    "the receiver has not accepted an event: {error:#}"
-                );
-            }
-            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = TUNING.webhook.max_backoff.min(pause * 2);
+    async fn deliver(&self, event: &Event) {
+        let (id, body, mut pause) =
+            (event.id(), super::body(&self.topic, event), Backoff::default());
+        while let Err(error) = self.post(&id, &body).await {
+            pause.after(&self.metrics, &error.context(id.clone())).await;
         }
         self.metrics.delivered.inc();
     }

@@ -1,4 +1,4 @@
-//! The file in which a webhook keeps its place.
+//! The file in which a webhook or a forwarder keeps its place.
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
@@ -17,7 +17,9 @@ impl CursorFile {
         let unusable = || format!("cannot keep a cursor in {}", path.display());
         let lock = File::create(path.with_added_extension("lock")).with_context(unusable)?;
         match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another webhook is using {}", path.display()),
+            Err(TryLockError::WouldBlock) => {
+                bail!("another webhook or forwarder is using {}", path.display())
+            }
             locked => locked.with_context(unusable)?,
         }
         Ok(Self { path: path.into(), _lock: lock })
