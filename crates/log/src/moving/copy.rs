@@ -48,7 +48,11 @@ impl Contents {
         let mut hashes = Vec::new();
         for (&stream, kept) in &self.streams {
             let hash = hashes.push_mut(Xxh3::new());
-            each_record(log, stream, kept.clone(), async |record| Ok(add(hash, &record))).await?;
+            let add_one = async |record| {
+                add(hash, &record);
+                Ok(())
+            };
+            each_record(log, stream, kept.clone(), add_one).await?;
         }
         for (topic, kept) in &self.topics {
             let lowest = hashes.len();
