@@ -29,6 +29,8 @@ Our first design started each attempt afresh, by trimming the new log to its end
 
 Kafka has a retention for each topic, and the embedded log one for all. A move with the defaults would have cut a topic of 30 days to one. So the note keeps the old retention, until the operator sets one on the new log.
 
+The embedded log keeps each epoch's outputs as an attachment of its cut, which Kafka cannot do. A move copies them where it can. Towards Kafka it demands a drained cluster, which needs none of them.
+
 ## `up`
 
 Moving an old folder first and starting it afterwards looked simplest, and is wrong. Only the version that crashed can recover a cluster, and its copy in `builds` cannot read a moved log. So `up` runs the cluster on Kafka up to a last checkpoint, and moves it then. If the new version cannot start, Kafka's folders are still there.

@@ -40,7 +40,11 @@ impl Contents {
     }
 
     /// A hash of these records in `log`, for each stream and each partition.
-    pub(super) async fn hashes(&self, log: &dyn Log, with_attachments: bool) -> Result<Vec<u128>, LogError> {
+    pub(super) async fn hashes(
+        &self,
+        log: &dyn Log,
+        with_attachments: bool,
+    ) -> Result<Vec<u128>, LogError> {
         let add = |hash: &mut Xxh3, record: &Record| {
             hash.update(&record.bytes.len().to_le_bytes());
             hash.update(&record.bytes);
@@ -52,7 +56,7 @@ impl Contents {
                 add(hash, &record);
                 Ok(())
             };
-            each_record(log, stream, kept.clone(), add_one).await?;
+            each_record(log, (stream, with_attachments), kept.clone(), add_one).await?;
         }
         for (topic, kept) in &self.topics {
             let lowest = hashes.len();

@@ -168,14 +168,21 @@ impl Move {
                 let copied = new.topics().confirmed_bounds(topic).await?;
                 let missing = copied.iter().zip(kept).map(|(it, kept)| it.end..kept.end).collect();
                 let (from, to) = (old.topics(), self.new.topics());
-                copy::topic((&*from, &*to), (topic, &origin.topics[topic]), missing, self.meanings.key_of)
-                    .await
+                copy::topic(
+                    (&*from, &*to),
+                    (topic, &origin.topics[topic]),
+                    missing,
+                    self.meanings.key_of,
+                )
+                .await
             };
             patiently(copy).await.with_context(|| format!("cannot copy the topic `{topic}`"))?;
         }
 
         tracing::info!("comparing the two logs");
-        let hashes = async |log: &dyn Log| patiently(async || contents.hashes(log, self.new.takes_attachments()).await).await;
+        let hashes = async |log: &dyn Log| {
+            patiently(async || contents.hashes(log, self.new.takes_attachments()).await).await
+        };
         let is_same = survey(&*new).await? == contents && {
             let (old, new) = tokio::try_join!(hashes(&*old), hashes(&*new))?;
             old == new
