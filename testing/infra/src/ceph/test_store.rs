@@ -58,6 +58,12 @@ impl TestStore {
 
     /// Like [`start`](Self::start), with `count` OSDs, three of which hold each object.
     pub fn with_osds(count: usize) -> anyhow::Result<Self> {
+        Self::in_zones(&vec![None; count])
+    }
+
+    /// Has one OSD for each of these.
+    fn in_zones(zones: &[Option<&str>]) -> anyhow::Result<Self> {
+        let count = zones.len();
         let (dir, lease) = (tempfile::tempdir()?, Lease::acquire()?);
         let tools = Tools { dir: tools::default_dir() };
         let mut ports = Ports::from(lease.first);
@@ -73,7 +79,8 @@ impl TestStore {
                 let name = format!("{kind}-{index}");
                 let (monitors, tools) = (monitors.clone(), tools.clone());
                 let (dir, insecure) = (dir.path().join(&name), Default::default());
-                let site = NodeArgs { dir, listen, monitors, zone: None, tools, insecure };
+                let zone = zones[index].map(String::from);
+                let site = NodeArgs { dir, listen, monitors, zone, tools, insecure };
                 nodes.push(Node {
                     name,
                     spec: spec(site),
@@ -519,6 +526,27 @@ mod tests {
             ensure!(wait_until(TIMEOUT, || is_up() == Some(true)), "the slow OSD stays out");
             rados(&store, &["create", "with-the-slow-one"]).map(drop)
         })
+    }
+
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn no_two_copies_are_in_one_zone() -> anyhow::Result<()> {
+        let store = TestStore::in_zones(&["a", "b", "c", "a"].map(Some))?;
+        store.await_caught_up()?;
+        let id = |name| -> anyhow::Result<u64> {
+            Ok(fs::read_to_string(store.data_dir(name)?.join("data/whoami"))?.trim().parse()?)
+        };
+        let only_in_their_zones = [id("osd-1")?, id("osd-2")?];
+        for object in 0..30 {
+            let map = store.cli.ask(&["osd", "map", ".rgw.root", &object.to_string()]);
+            let map: serde_json::Value = serde_json::from_str(&map)?;
+            let copies: Vec<u64> = serde_json::from_value(map["up"].clone())?;
+            ensure!(
+                copies.len() == 3 && only_in_their_zones.iter().all(|it| copies.contains(it)),
+                "{map}"
+            );
+        }
+        Ok(())
     }
 
     /// This is the map after a power cut, if a new OSD had taken its place and had not booted.
