@@ -1,5 +1,7 @@
 //! A move between two logs, and the log that comes of it.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,9 +104,11 @@ async fn an_interrupted_move_opens_only_one_log_and_can_be_repeated() {
     let log = connect(&old).await.unwrap();
     use_log(&*log, 60_000).await;
     let before = everything(&log).await;
+    let segment = File::open(dir.path().join("control/00000000000000000000.segment")).unwrap();
     let copied = || {
-        let segment = std::fs::read(dir.path().join("control/00000000000000000000.segment"));
-        segment.unwrap().windows(200).any(|it| it == [b'0'; 200])
+        let mut start = [0; 4096];
+        let length = segment.read_at(&mut start, 0).unwrap();
+        start[..length].windows(100).any(|it| it == [b'0'; 100])
     };
     let is_under_way = async {
         while !copied() {
