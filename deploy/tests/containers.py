@@ -58,7 +58,7 @@ class Network:
         }
         script = [f"read connected; hostname {name.split('.')[0]}; mount -t tmpfs root {root}"]
         for target, source in mounts.items():
-            create = "mkdir" if source.is_dir() else "touch"
+            create = "mkdir -p" if source.is_dir() else "touch"
             script.append(f"mkdir -p $(dirname {root}{target}); {create} {root}{target}")
             script.append(f"mount --rbind {source} {root}{target}")
         script.append(f"mkdir {root}/proc; mount -t proc proc {root}/proc")
