@@ -531,9 +531,9 @@ mod tests {
     #[test]
     #[ignore = "slow: starts Ceph"]
     fn no_two_copies_are_in_one_zone() -> anyhow::Result<()> {
-        let store = TestStore::in_zones(&["a", "b", "c", "a"].map(Some))?;
+        let mut store = TestStore::in_zones(&["a", "b", "c", "a"].map(Some))?;
         store.await_caught_up()?;
-        let id = |name| -> anyhow::Result<u64> {
+        let mut id = |name| -> anyhow::Result<u64> {
             Ok(fs::read_to_string(store.data_dir(name)?.join("data/whoami"))?.trim().parse()?)
         };
         let only_in_their_zones = [id("osd-1")?, id("osd-2")?];
