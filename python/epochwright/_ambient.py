@@ -66,7 +66,7 @@ _IO_METHODS: dict[type, str] = {
     concurrent.futures.ThreadPoolExecutor: "submit",
     concurrent.futures.ProcessPoolExecutor: "submit",
     Pool: "apply_async map map_async starmap starmap_async imap imap_unordered",
-    Connection: "ask",
+    Connection: "start",
 }
 _FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _READING_METHODS = "read read1 readall readinto readinto1 readline readlines peek __next__ seek"

@@ -1,11 +1,13 @@
 """Turns the native client's tickets into futures."""
 
+import asyncio
 import contextlib
 import itertools
 import os
 import socket
 import threading
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from datetime import timedelta
@@ -15,13 +17,16 @@ import msgspec
 
 from . import _native
 from ._errors import OutcomeUnknown, Rejected, Unavailable
-from ._rooms import Room
+from ._rooms import AsyncRoom, Room
 
 T = TypeVar("T")
 
 _FAILURES = {"unknown": OutcomeUnknown, "id_expired": OutcomeUnknown, "unavailable": Unavailable}
 
-_Open = dict[int, tuple[Future[Any], Callable[[str], Any], Room | None]]
+#: Takes whether a request succeeded, and the JSON of its answer or of its failure.
+Settle = Callable[[bool, str], None]
+#: By ticket. A request with an event loop is settled there, and any other on the delivering thread.
+_Open = dict[int, tuple[Settle, asyncio.AbstractEventLoop | None]]
 
 
 class Connection:
@@ -58,24 +63,66 @@ class Connection:
         room: Room | None = None,
     ) -> Future[T]:
         """Calls a method of `native` with a new ticket. `read` gets the JSON of its answer."""
-        if os.getpid() != self._process:
-            raise RuntimeError("a client does not survive a fork; make one in each process")
+        self._check_process()
         future: Future[T] = Future()
         # A call that was sent cannot be taken back.
         future.set_running_or_notify_cancel()
         if room:
             # A future's callback runs on the one thread that could make room.
             room.enter(may_wait=threading.current_thread() is not self._thread)
-        ticket = next(self._tickets)
-        self._open[ticket] = (future, read, room)
+
+        def settle(succeeded: bool, text: str) -> None:
+            if room:
+                room.leave()
+            _resolve(future, read, succeeded, text)
+
         try:
-            question(ticket, *args)
+            self.start(settle, None, question, args)
         except Exception:
-            del self._open[ticket]
             if room:
                 room.leave()
             raise
         return future
+
+    async def ask_async(
+        self, room: AsyncRoom, read: Callable[[str], T], question: Callable[..., None], *args: Any
+    ) -> T:
+        """Like `ask`. A request keeps its place until it is answered, even if it is cancelled."""
+        self._check_process()
+        is_extra = False if room.try_enter() else await room.wait()
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[T] = loop.create_future()
+
+        def settle(succeeded: bool, text: str) -> None:
+            room.leave(is_extra)
+            if not future.cancelled():
+                _resolve(future, read, succeeded, text)
+
+        try:
+            self.start(settle, loop, question, args)
+        except BaseException:
+            room.leave(is_extra)
+            raise
+        return await future
+
+    def start(
+        self,
+        settle: Settle,
+        loop: asyncio.AbstractEventLoop | None,
+        question: Callable[..., None],
+        args: tuple[Any, ...],
+    ) -> None:
+        ticket = next(self._tickets)
+        self._open[ticket] = (settle, loop)
+        try:
+            question(ticket, *args)
+        except Exception:
+            del self._open[ticket]
+            raise
+
+    def _check_process(self) -> None:
+        if os.getpid() != self._process:
+            raise RuntimeError("a client does not survive a fork; make one in each process")
 
     def check_end(self, follow: bool) -> None:
         """Closing also ends a stream of events, which must not then pass for a complete one."""
@@ -104,19 +151,39 @@ def _batches(native: _native.Connection) -> Iterator[list[tuple[int, bool, str]]
 
 
 def _deliver(native: _native.Connection, questions: _Open) -> None:
+    """Wakes an event loop once for a batch of answers, since that costs more than a whole call."""
     for answers in _batches(native):
+        by_loop = defaultdict[asyncio.AbstractEventLoop, list[tuple[Settle, bool, str]]](list)
         for ticket, succeeded, text in answers:
-            future, read, room = questions.pop(ticket)
-            if room:
-                room.leave()
-            # A future runs its callbacks, and lets their `SystemExit` and the like through.
-            with contextlib.suppress(BaseException):
-                try:
-                    answer = _read(read, text) if succeeded else _fail(text)
-                except Exception as error:
-                    future.set_exception(error)
-                else:
-                    future.set_result(answer)
+            settle, loop = questions.pop(ticket)
+            if loop:
+                by_loop[loop].append((settle, succeeded, text))
+                continue
+            try:
+                settle(succeeded, text)
+            except BaseException:
+                # A future runs its callbacks, and lets their `SystemExit` and the like through.
+                pass
+        for loop, batch in by_loop.items():
+            # The loop may have been closed.
+            with contextlib.suppress(RuntimeError):
+                loop.call_soon_threadsafe(_settle_all, batch)
+
+
+def _settle_all(batch: list[tuple[Settle, bool, str]]) -> None:
+    for settle, succeeded, text in batch:
+        settle(succeeded, text)
+
+
+def _resolve(
+    future: Future[T] | asyncio.Future[T], read: Callable[[str], T], succeeded: bool, text: str
+) -> None:
+    try:
+        answer = _read(read, text) if succeeded else _fail(text)
+    except Exception as error:
+        future.set_exception(error)
+    else:
+        future.set_result(answer)
 
 
 def _read(read: Callable[[str], T], text: str) -> T:

@@ -17,16 +17,17 @@ _WAIT_SECONDS = 0.1
 class Room:
     def __init__(self) -> None:
         self._open = 0
-        self._answered = threading.Condition(threading.Lock())
+        self._lock = threading.Lock()
+        self._answered = threading.Condition(self._lock)
 
     def enter(self, may_wait: bool) -> None:
-        with self._answered:
+        with self._lock:
             if may_wait and self._open >= MAX_IN_FLIGHT:
                 self._answered.wait(_WAIT_SECONDS)
             self._open += 1
 
     def leave(self) -> None:
-        with self._answered:
+        with self._lock:
             self._open -= 1
             self._answered.notify()
 
@@ -39,11 +40,13 @@ class AsyncRoom:
         self._waiting = OrderedDict[asyncio.Future[bool], None]()
         self._timer: asyncio.TimerHandle | None = None
 
-    async def enter(self) -> bool:
-        """Returns whether its place is an extra one, which `leave` must be told."""
-        if self._open < MAX_IN_FLIGHT:
-            self._open += 1
-            return False
+    def try_enter(self) -> bool:
+        has_room = self._open < MAX_IN_FLIGHT
+        self._open += has_room
+        return has_room
+
+    async def wait(self) -> bool:
+        """Enters a full room. Returns whether its place is an extra one, for `leave`."""
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._waiting[turn] = None
         if not self._timer:

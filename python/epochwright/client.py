@@ -22,6 +22,8 @@ T = TypeVar("T")
 _LOCAL_GATEWAY = "http://127.0.0.1:7400"
 #: A call's entity type and function, or `None` for all other requests.
 _Lane = tuple[str, str] | None
+#: What reads a call's answer, and what sends it with a ticket.
+_Question = tuple[Callable[[str], Any], Callable[[int], None]]
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -91,6 +93,23 @@ def _read_value(text: str) -> Any:
         return msgspec.Raw(text)
 
 
+def _question(connection: Connection, call: Call, id: str | None, as_read: bool) -> _Question:
+    entity, key, function, arguments, decode_result, read_only = call
+
+    def read(text: str) -> Any:
+        reply = _read_undecoded(text)
+        if reply.error:
+            kind = Aborted if reply.outcome == "aborted" else Rejected
+            raise kind(reply.error.code, reply.error.message, reply.id)
+        return decode_result(bytes(reply.result))
+
+    def send(ticket: int) -> None:
+        target, is_read = (entity, key, function), as_read or (read_only and id is None)
+        connection.native.call(ticket, target, arguments, id, is_read, connection.traceparent())
+
+    return read, send
+
+
 def _send(
     connection: Connection,
     call: Call,
@@ -98,18 +117,7 @@ def _send(
     as_read: bool = False,
     room: Room | None = None,
 ) -> Future[Any]:
-    def read(text: str) -> Any:
-        reply = _read_undecoded(text)
-        if reply.error:
-            kind = Aborted if reply.outcome == "aborted" else Rejected
-            raise kind(reply.error.code, reply.error.message, reply.id)
-        return call.decode_result(bytes(reply.result))
-
-    target = (call.entity, call.key, call.function)
-    is_read = as_read or (call.read_only and id is None)
-    parent = connection.traceparent()
-    request = (target, call.arguments, id, is_read, parent)
-    return connection.ask(read, connection.native.call, *request, room=room)
+    return connection.ask(*_question(connection, call, id, as_read), room=room)
 
 
 class Client:
@@ -231,26 +239,23 @@ class AsyncClient:
         return Remote(entity, key, lambda call: self._call(call, None, True))
 
     async def request(self, id: str) -> Reply | None:
-        connection = self._connection
-        return await self._ask(lambda: connection.ask(_read_reply, connection.native.request, id))
+        return await self._ask(_read_reply, self._connection.native.request, id)
 
     async def events(
         self, topic: str, *, after: str | None = None, follow: bool = True
     ) -> AsyncIterator[Event]:
-        ask, native = self._connection.ask, self._connection.native
+        native = self._connection.native
         reader = native.events(topic, after, follow)
-        while batch := await self._ask(lambda: ask(_read_events, native.next_events, reader)):
+        while batch := await self._ask(_read_events, native.next_events, reader):
             for event in batch:
                 yield event
         self._connection.check_end(follow)
 
     async def backlog(self, topic: str, *, after: str | None = None) -> Backlog:
-        ask, native = self._connection.ask, self._connection.native
-        return await self._ask(lambda: ask(_read_backlog, native.backlog, topic, after))
+        return await self._ask(_read_backlog, self._connection.native.backlog, topic, after)
 
     async def status(self) -> dict[str, Any]:
-        connection = self._connection
-        return await self._ask(lambda: connection.ask(_read_status, connection.native.status))
+        return await self._ask(_read_status, self._connection.native.status)
 
     async def close(self) -> None:
         await asyncio.to_thread(self._connection.close)
@@ -262,17 +267,8 @@ class AsyncClient:
         await self.close()
 
     async def _call(self, call: Call, id: str | None, as_read: bool = False) -> Any:
-        lane = (call.entity, call.function)
-        return await self._ask(lambda: _send(self._connection, call, id, as_read), lane)
+        room, connection = self._rooms[call.entity, call.function], self._connection
+        return await connection.ask_async(room, *_question(connection, call, id, as_read))
 
-    async def _ask(self, start: Callable[[], Future[T]], lane: _Lane = None) -> T:
-        room = self._rooms[lane]
-        is_extra = await room.enter()
-        try:
-            answer = asyncio.wrap_future(start())
-        except BaseException:
-            room.leave(is_extra)
-            raise
-        # A request keeps its slot until it is answered, even if its task is cancelled first.
-        answer.add_done_callback(lambda _: room.leave(is_extra))
-        return await asyncio.shield(answer)
+    async def _ask(self, read: Callable[[str], T], question: Callable[..., None], *args: Any) -> T:
+        return await self._connection.ask_async(self._rooms[None], read, question, *args)
