@@ -12,8 +12,8 @@ import msgspec
 from . import _native
 from ._hashing import hash_value
 from ._json import to_json
+from ._reference import Reference
 from ._schema import FieldOptions, names
-from ._timer import Timer
 
 if TYPE_CHECKING:
     from ._action import Failure, Start
@@ -260,8 +260,13 @@ class Entity(metaclass=_EntityType):
         return action._start(self, (then, failed, undo))
 
 
-def _timer(owner: Entity, time: int, name: str | None, on: Any) -> Timer:
-    return Timer(time, name, type(owner)(owner.key) if on is None else on)
+def _timer(owner: Entity, time: int, name: str | None, on: Any) -> Any:
+    if on is None:
+        reference: Any = type(owner)._reference
+        return reference._timer(time, name, _native.key())
+    if not isinstance(on, Reference):
+        raise TypeError(f"`on` takes a reference, such as Wallet(key), and not {on!r}")
+    return on._timer(time, name, on.key)
 
 
 _RANDOM = _ReplayedRandom()

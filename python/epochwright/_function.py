@@ -36,8 +36,6 @@ class Function:
     result_type: Any
     #: From the method's own arguments to JSON.
     encode_arguments: Callable[..., bytes]
-    #: The same inside a function, which aborts unless the callee can read all of them.
-    pass_arguments: Callable[..., bytes]
     decode_result: Callable[[bytes], Any]
     native: _native.Function
     read_only: bool
@@ -51,7 +49,9 @@ class Arguments:
 
     type: "builtins.type[msgspec.Struct]"
     encode: Callable[..., bytes]
+    #: Encodes inside a function, and aborts unless the callee can read all of them.
     pass_on: Callable[..., bytes]
+    proof: _native.Proof
     decode: Callable[[bytes], Any]
     has_validators: bool
 
@@ -82,6 +82,9 @@ def declare_function(
         read_only=read_only,
         instance=instance,
         method=method,
+        arguments_type=arguments.type,
+        arguments_proof=arguments.proof,
+        pass_arguments=arguments.pass_on,
         decode_arguments=arguments.decode,
         unpack_arguments=msgspec.structs.astuple,
         encode_result=result_encoder(f"{instance._name}.{name}", returned),
@@ -97,7 +100,6 @@ def declare_function(
         arguments.type,
         result,
         arguments.encode,
-        arguments.pass_on,
         decode_result,
         native,
         read_only,
@@ -137,14 +139,14 @@ def declare_arguments(
     check = members_check(checks)
     # `careful_decoder` may refuse a dict for its keys.
     has_dict = any(isinstance(it, kinds.DictType) for it in all_parts(arguments))
-    encode_proved = proof(arguments, msgspec.json.encode, bool(checks) or has_dict).encode
+    arguments_proof = proof(arguments, msgspec.json.encode, bool(checks) or has_dict)
 
     def pass_arguments(*args: Any, **kwargs: Any) -> bytes:
         try:
             given = arguments(*args, **kwargs)
         except TypeError as error:
             raise TypeError(f"{where}: {error}") from None
-        if proved := encode_proved(given):
+        if proved := arguments_proof.encode(given):
             return proved
         json = encode_arguments(*msgspec.structs.astuple(given))
         try:
@@ -162,6 +164,7 @@ def declare_arguments(
         arguments,
         encode_arguments,
         pass_arguments,
+        arguments_proof,
         (lambda json: check(decode(json))) if checks else decode,
         any(it.runs_own_code for it in types.values()),
     )

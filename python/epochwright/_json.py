@@ -23,7 +23,8 @@ _NAMES = {"inf": "Infinity", "-inf": "-Infinity", "nan": "NaN"}
 def to_json(value: Any, encode: Callable[[Any], bytes] = _encode) -> bytes:
     """Raises for an infinity or a NaN, which JSON lacks and msgspec would turn into `null`."""
     json = encode(value)
-    if value is not None and b"null" in json and _may_not_be_finite(value):
+    # `in` would first try to take it for a number, which costs more than the encoding.
+    if value is not None and json.find(b"null") >= 0 and _may_not_be_finite(value):
         check_floats(msgspec.to_builtins(value, enc_hook=_opened))
     return json
 

@@ -11,16 +11,19 @@ from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType, SimpleNamespace
 from typing import Any
 
+import msgspec
+
 from . import _hints, _native
-from ._constraints import Invalid, check_part
+from ._constraints import Check, Invalid, check_part
 from ._declared import Declared
 from ._entity import INTERNAL_NAMES, Abort, Entity
+from ._proof import proof
 from ._reference import looks_up_method
 
 #: What the application wrote, by the `id` of what has taken its place in a class, which it keeps.
 _replaced: dict[int, tuple[Any, Any]] = {}
-#: For a function that has constraints: by entity type, the type of each, by name.
-_constrained: dict[Any, dict[type, dict[str, Declared]]] = {}
+#: For a function that has constraints: by entity type, what enforces each, by name.
+_constrained: dict[Any, dict[type, dict[str, Check]]] = {}
 _Types = Iterator[tuple[str, Declared]]
 
 
@@ -96,10 +99,15 @@ def check_direct_calls(entity: type) -> None:
         if inspect.isfunction(function):
             find = _helper_types if name.startswith("_") else _function_types
             found = find(entity, owner, name, function)
-            if types := {it: declared for it, declared in found if declared.is_constrained}:
-                _constrained.setdefault(function, {})[entity] = types
+            if checks := {it: _enforcer(hint) for it, hint in found if hint.is_constrained}:
+                _constrained.setdefault(function, {})[entity] = checks
                 if vars(owner)[name] is function:
                     _replace(owner, name, function, _checking(name, function))
+
+
+def _enforcer(declared: Declared) -> Check:
+    is_proved = proof(declared.hint, msgspec.json.encode, bool(declared.check)).encode
+    return lambda value: value if is_proved(value) else check_part(declared.enforce, value)
 
 
 def _function_types(entity: type, owner: type, name: str, function: Any) -> _Types:
@@ -124,30 +132,30 @@ def place(function: str, parameter: str) -> str:
 
 
 def _checking(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
-    by_entity, signature = _constrained.setdefault(function, {}), inspect.signature(function)
+    by_entity = _constrained.setdefault(function, {})
+    parameters = inspect.signature(function).parameters.values()
+    in_order = [it.name for it in parameters if it.kind < it.VAR_POSITIONAL]
+    by_name = {
+        it.name for it in parameters if it.kind in (it.POSITIONAL_OR_KEYWORD, it.KEYWORD_ONLY)
+    }
+    other_given = next((it.name for it in parameters if it.kind is it.VAR_POSITIONAL), "")
+    other_named = next((it.name for it in parameters if it.kind is it.VAR_KEYWORD), "")
 
     @functools.wraps(function)
     def check_and_call(self: Entity, /, *given: Any, **named: Any) -> Any:
         def enforce(parameter: str, value: Any) -> Any:
             try:
-                return check_part(types[parameter].enforce, value)
+                return checks[parameter](value) if parameter in checks else value
             except Invalid as error:
                 code = "unreadable_result" if parameter == "return" else "unreadable_arguments"
                 raise abort(code, f"{place(f'{self._name}.{name}', parameter)}: {error}") from None
 
-        types, call = by_entity.get(type(self), {}), signature.bind_partial(self, *given, **named)
-        for parameter, value in call.arguments.items():
-            if parameter in types:
-                match signature.parameters[parameter].kind:
-                    case inspect.Parameter.VAR_POSITIONAL:
-                        value = [enforce(parameter, it) for it in value]
-                    case inspect.Parameter.VAR_KEYWORD:
-                        value = {key: enforce(parameter, it) for key, it in value.items()}
-                    case _:
-                        value = enforce(parameter, value)
-                call.arguments[parameter] = value
-        result = function(*call.args, **call.kwargs)
-        return enforce("return", result) if "return" in types else result
+        checks = by_entity.get(type(self), {})
+        places = itertools.chain(in_order, itertools.repeat(other_given))
+        checked = [*map(enforce, places, (self, *given))]
+        for key, value in named.items():
+            named[key] = enforce(key if key in by_name else other_named, value)
+        return enforce("return", function(*checked, **named))
 
     return check_and_call
 

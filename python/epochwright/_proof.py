@@ -1,10 +1,12 @@
 """Which types read back all their values, in JSON and in MessagePack alike.
 
-Such a type has no constraint, and decoding it runs none of the application's code. A value that has
-exactly that type, which `proof.rs` checks, is stored or passed without being read back.
+Such a type has no constraint but bounds on integers and lengths, and decoding it runs none of the
+application's code. A value that has exactly that type and is within the bounds, which `proof.rs`
+checks, is stored or passed without being read back.
 """
 
 import enum
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -32,36 +34,54 @@ def _outline(kind: kinds.Type, inside: tuple[type, ...]) -> _Outline:
     def of(name: str, *parts: kinds.Type) -> _Outline:
         return name, *(_outline(it, inside) for it in parts)
 
+    def sized(limits: Any, outline: _Outline) -> _Outline:
+        least, most = limits.min_length, limits.max_length
+        if least is most is None:
+            return outline
+        return "sized", least or 0, sys.maxsize if most is None else most, outline
+
     match kind:
+        case kinds.Metadata(type=described):
+            return _outline(described, inside)
+        case kinds.IntType(multiple_of=None):
+            return _integers(kind)
         # One with a constraint is not equal to the plain one.
-        case kinds.IntType() if kind == kinds.IntType():
-            return ("int",)
         case kinds.FloatType() if kind == kinds.FloatType():
             return ("float",)
-        case kinds.StrType() if kind == kinds.StrType():
-            return ("str",)
+        case kinds.StrType(pattern=None):
+            return sized(kind, ("str",))
+        case kinds.LiteralType(values=values):
+            return "literal", *(it for it in values if type(it) in (int, str))
         case kinds.NoneType():
             return "among", None
         case kinds.BoolType():
             return "among", False, True
         case kinds.EnumType(cls=cls) if not issubclass(cls, enum.Flag):
             return "among", *filter(_reads_back, cls)
-        case kinds.ListType(item_type=item, min_length=None, max_length=None):
-            return of("list", item)
-        case kinds.VarTupleType(item_type=item, min_length=None, max_length=None):
-            return of("var_tuple", item)
+        case kinds.ListType(item_type=item):
+            return sized(kind, of("list", item))
+        case kinds.VarTupleType(item_type=item):
+            return sized(kind, of("var_tuple", item))
         case kinds.TupleType(item_types=items):
             return of("tuple", *items)
-        case kinds.DictType(
-            key_type=kinds.StrType() | kinds.IntType(), min_length=None, max_length=None
-        ):
-            return of("dict", kind.key_type, kind.value_type)
+        case kinds.DictType(key_type=kinds.StrType() | kinds.IntType()):
+            return sized(kind, of("dict", kind.key_type, kind.value_type))
         # In any other union, one member might read what another wrote.
         case kinds.UnionType(types=(one, other)) if kinds.NoneType() in (one, other):
             return of("union", one, other)
         case kinds.StructType(cls=record, fields=fields) if _is_plain(record, inside):
             return "struct", record, *(_outline(it.type, (*inside, record)) for it in fields)
     return _NOTHING
+
+
+def _integers(kind: kinds.IntType) -> _Outline:
+    least = max(it for it in (-(2**63), kind.ge, _plus(kind.gt, 1)) if it is not None)
+    most = min(it for it in (2**63 - 1, kind.le, _plus(kind.lt, -1)) if it is not None)
+    return ("int", least, most) if least <= most else _NOTHING
+
+
+def _plus(bound: int | None, step: int) -> int | None:
+    return None if bound is None else bound + step
 
 
 def _reads_back(member: enum.Enum) -> bool:

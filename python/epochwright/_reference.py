@@ -12,6 +12,7 @@ from types import CodeType, FrameType, MethodType, NoneType
 from typing import TYPE_CHECKING, Any
 
 from ._native import call_with_full_limit
+from ._timer import timer_type
 
 if TYPE_CHECKING:
     from ._declaration import Function
@@ -22,9 +23,10 @@ _JUMPS = {*dis.hasjrel, *dis.hasjabs}
 _dropped_calls: dict[int, tuple[CodeType, dict[int, str]]] = {}
 
 
-class _Reference:
+class Reference:
     __slots__ = ("key",)
     _entity: type
+    _timer: Callable[[int, str | None, str], Any]
 
     def __init__(self, key: str) -> None:
         self.key = key
@@ -49,21 +51,21 @@ class _Reference:
         )
 
 
-def reference_type(entity: type, functions: Collection["Function"]) -> type[_Reference]:
+def reference_type(entity: type, functions: Collection["Function"]) -> type[Reference]:
     methods = {
         f.name: _caller(f, result_used=False) if f.result_type is NoneType else _Choice(f)
         for f in functions
     }
-    by_name = {f.name: f for f in functions}
-    members = {"__slots__": (), "_entity": entity, "_functions": by_name, **methods}
-    return type(entity.__name__, (_Reference,), members)
+    timer = timer_type(entity.__name__, {f.name: f.native for f in functions})
+    members = {"__slots__": (), "_entity": entity, "_timer": timer, **methods}
+    return type(entity.__name__, (Reference,), members)
 
 
 def _caller(function: "Function", result_used: bool) -> Callable[..., Any]:
-    call, encode = function.native.call, function.pass_arguments
+    call = function.native.call
 
-    def caller(reference: _Reference, /, *args: Any, **kwargs: Any) -> Any:
-        return call(reference.key, encode(*args, **kwargs), result_used)
+    def caller(reference: Reference, /, *args: Any, **kwargs: Any) -> Any:
+        return call(reference.key, args, kwargs, result_used)
 
     return caller
 
@@ -85,7 +87,7 @@ class _Choice:
         self._heard = _caller(function, result_used=True)
         self._unheard = _caller(function, result_used=False)
 
-    def __get__(self, reference: _Reference | None, owner: type) -> Any:
+    def __get__(self, reference: Reference | None, owner: type) -> Any:
         if reference is None:
             return self._heard
         frame = sys._getframe(1)

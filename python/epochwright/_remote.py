@@ -59,7 +59,7 @@ class Remote:
 
         def encode(*args: Any, **named: Any) -> bytes:
             text = function.encode_arguments(*args, **named)
-            if b"[" not in text:
+            if text.find(b"[") < 0:
                 return text
             return _sorted_json(function.arguments_type(*args, **named))
 

@@ -17,6 +17,7 @@ from . import _native, _schema, _stored
 from ._declared import Declared
 from ._entity import START_OF_TIME
 from ._hashing import type_info
+from ._proof import proof
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -55,20 +56,23 @@ class SortedMap(Generic[K, V]):
     def get(self, key: K, default: T, /) -> V | T: ...
     def get(self, key: K, default: Any = None, /) -> Any:
         """The value of this key, or else the default."""
-        stored = self._look_up(key)
-        return default if stored is None else self._storage.read_value(stored)
+        storage = self._storage
+        stored = storage.native.get(storage.proved_key(key) or storage.encode_key(key))
+        return default if stored is None else storage.read_value(stored)
 
     def __getitem__(self, key: K) -> V:
         if (stored := self._look_up(key)) is None:
             raise KeyError(key)
-        return typing.cast(V, self._storage.read_value(stored))
+        value: V = self._storage.read_value(stored)
+        return value
 
     def __contains__(self, key: K) -> bool:
         return self._look_up(key) is not None
 
     def __setitem__(self, key: K, value: V) -> None:
         storage = self._storage
-        storage.native.put(storage.encode_new_key(key), storage.encode_value(value))
+        encoded = storage.proved_key(key) or storage.encode_new_key(key)
+        storage.native.put(encoded, storage.encode_value(value))
 
     def __delitem__(self, key: K) -> None:
         if key not in self:
@@ -131,9 +135,8 @@ class SortedMap(Generic[K, V]):
         return Range(self._storage, *self._storage.prefix_bounds(parts))
 
     def _look_up(self, key: K) -> bytes | None:
-        low = self._storage.encode_key(key)
-        found = self._storage.native.read(low, low + b"\0", False, 1)
-        return found[0][1] if found else None
+        storage = self._storage
+        return storage.native.get(storage.proved_key(key) or storage.encode_key(key))
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -200,6 +203,8 @@ class Storage:
                 f"{where}: a key is an int, a str, a bool, bytes, a datetime, or a tuple of these"
             )
         self._parts = [_PART_TYPES[type(part)] for part in parts]
+        #: Encodes a key that needs neither a check nor a conversion, and otherwise gives `None`.
+        self.proved_key = proof(types[0].hint, _native.encode_key, bool(types[0].check)).encode
         self._codec = _stored.Codec(self.value_type, types[1].check)
         self._decode = self._codec.decode
         self._converters = [_schema.converter(convert[n:], _encode) for n in range(len(convert))]
@@ -251,7 +256,7 @@ class Storage:
         if len(parts) > len(self._parts):
             self._refuse(f"a key has only {len(self._parts)} parts")
         try:
-            return _native.encode_key(list(map(_stored_part, self._parts, parts)))
+            return _native.encode_key(tuple(map(_stored_part, self._parts, parts)))
         except _CODEC_ERRORS as error:
             self._refuse(error)
 

@@ -3,28 +3,32 @@
 from collections.abc import Callable
 from typing import Any
 
+from . import _native
 
-class Timer:
-    """Has the functions of one entity, and each schedules its call instead of making it."""
+_LAST_TIME = 2**64 - 1
 
-    # Mangled, so that they hide none of the entity's functions.
-    __slots__ = ("__name", "__target", "__time")
 
-    def __init__(self, time: int, name: str | None, target: Any) -> None:
-        if not hasattr(type(target), "_functions"):
-            raise TypeError(f"`on` takes a reference, such as Wallet(key), and not {target!r}")
-        self.__time = min(max(time, 0), 2**64 - 1)
-        self.__name = name
-        self.__target = target
+class _Timer:
+    """A subclass has the functions of one entity type, and each schedules its call."""
 
-    def __getattr__(self, function_name: str) -> Callable[..., None]:
-        target = self.__target
-        function = type(target)._functions.get(function_name)
-        if function is None:
-            raise AttributeError(f"{type(target).__name__} has no function `{function_name}`")
+    __slots__ = ("_key", "_name", "_time")
 
-        def schedule(*args: Any, **kwargs: Any) -> None:
-            arguments = function.pass_arguments(*args, **kwargs)
-            function.native.schedule(self.__name, self.__time, target.key, arguments)
+    def __init__(self, time: int, name: str | None, key: str) -> None:
+        self._time = 0 if time < 0 else time if time < _LAST_TIME else _LAST_TIME
+        self._name = name
+        self._key = key
 
-        return schedule
+    def __getattr__(self, name: str) -> Any:
+        raise AttributeError(f"{type(self).__name__} has no function `{name}`")
+
+
+def timer_type(entity: str, functions: dict[str, _native.Function]) -> type[_Timer]:
+    methods = {name: _scheduler(function) for name, function in functions.items()}
+    return type(entity, (_Timer,), {"__slots__": (), **methods})
+
+
+def _scheduler(function: _native.Function) -> Callable[..., None]:
+    def schedule(timer: _Timer, /, *args: Any, **kwargs: Any) -> None:
+        function.schedule(timer._name, timer._time, timer._key, args, kwargs)
+
+    return schedule

@@ -109,23 +109,31 @@ impl Frame<'_> {
     }
 
     /// Lends out the running frame. A stop is kept, and raised to unwind the function.
-    #[allow(unsafe_code)]
     pub(crate) fn with<T>(
         use_frame: impl FnOnce(&mut Frame<'_>) -> Result<T, Stop>,
     ) -> PyResult<T> {
-        let Running::Frame(mut frame) = RUNNING.get() else {
+        // Whether a field has to be decoded depends on a cache, so nothing may reach the decoder.
+        Self::with_engine(|frame| isolated(frame.py, || use_frame(frame)))
+    }
+
+    /// Like [`with`](Self::with), for code that runs no Python and so needs no isolation.
+    #[allow(unsafe_code)]
+    pub(crate) fn with_engine<T>(
+        use_frame: impl FnOnce(&mut Frame<'_>) -> Result<T, Stop>,
+    ) -> PyResult<T> {
+        let outer = Restore(RUNNING.replace(Running::Frameless));
+        let Running::Frame(mut frame) = outer.0 else {
             return Err(PyRuntimeError::new_err(
                 "only a running function can use an entity directly; elsewhere, go through a \
                  Client or a test Kit, as in `kit.entity(Wallet, key)`",
             ));
         };
         // SAFETY: the pointer is there only while `enter` is on this thread's stack, holding the
-        // frame's exclusive borrow. `isolated` takes it out while in use, so this reference is the
+        // frame's exclusive borrow. It is taken out while in use, so this reference is the
         // only one. `use_frame` must accept any lifetime, so it can neither keep a part of the
         // frame nor put something shorter-lived into it.
         let frame = unsafe { frame.as_mut() };
-        // Whether a field has to be decoded depends on a cache, so nothing may reach the decoder.
-        isolated(frame.py, || check_limit().and_then(|()| use_frame(frame))).map_err(|stop| {
+        check_limit().and_then(|()| use_frame(frame)).map_err(|stop| {
             let error = match &stop {
                 Stop::Pending => Pending::new_err(()),
                 Stop::Abort(abort) => Aborting::new_err(abort.code.clone()),
@@ -141,7 +149,7 @@ impl Frame<'_> {
     pub(crate) fn if_running(use_frame: impl FnOnce(&mut Frame<'_>)) -> bool {
         let outer = Restore(RUNNING.replace(Running::Frameless));
         let Running::Frame(mut frame) = outer.0 else { return false };
-        // SAFETY: as in `with`.
+        // SAFETY: as in `with_engine`.
         use_frame(unsafe { frame.as_mut() });
         true
     }
@@ -209,18 +217,18 @@ impl AuditHook {
 }
 
 #[pyfunction]
-pub(crate) fn key() -> PyResult<String> {
-    Frame::with(|frame| Ok(frame.key.to_owned()))
+pub(crate) fn key(py: Python<'_>) -> PyResult<Bound<'_, PyString>> {
+    Frame::with_engine(|frame| Ok(PyString::new(py, frame.key)))
 }
 
 #[pyfunction]
 pub(crate) fn now() -> PyResult<u64> {
-    Frame::with(|frame| Ok(frame.scope.now()))
+    Frame::with_engine(|frame| Ok(frame.scope.now()))
 }
 
 #[pyfunction]
 pub(crate) fn random() -> PyResult<u64> {
-    Frame::with(|frame| Ok(frame.scope.random()))
+    Frame::with_engine(|frame| Ok(frame.scope.random()))
 }
 
 #[pyfunction]
@@ -236,7 +244,7 @@ pub(crate) fn delete() -> PyResult<()> {
 
 #[pyfunction]
 pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
-    Frame::with(|frame| {
+    Frame::with_engine(|frame| {
         crate::function::check_json(json).map_err(|problem| {
             Stop::abort("bad_event", format!("the event's value is not JSON: {problem}"))
         })?;
@@ -248,7 +256,7 @@ pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
 
 #[pyfunction]
 pub(crate) fn cancel_timer(name: &str) -> PyResult<()> {
-    Frame::with(|frame| {
+    Frame::with_engine(|frame| {
         frame.has_effects = true;
         epochwright_engine::cancel_timer(frame.scope, name)
     })

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use epochwright_engine::{Invocation, Json, Stop};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyTuple};
 use serde_json::value::RawValue;
 
 use crate::frame::{Frame, isolated};
@@ -18,6 +18,10 @@ pub(crate) struct Function {
     pub(crate) instance: Py<PyAny>,
     /// Bound to `instance`.
     method: Py<PyAny>,
+    /// The struct of its arguments, and what encodes those that the proof does not cover.
+    arguments_type: Py<PyAny>,
+    arguments_proof: Py<Proof>,
+    pass_arguments: Py<PyAny>,
     /// From JSON to a struct, and from that to a tuple.
     decode_arguments: Py<PyAny>,
     unpack_arguments: Py<PyAny>,
@@ -34,7 +38,8 @@ pub(crate) struct Function {
 #[pymethods]
 impl Function {
     #[new]
-    #[pyo3(signature = (*, entity, name, internal, read_only, instance, method, decode_arguments,
+    #[pyo3(signature = (*, entity, name, internal, read_only, instance, method, arguments_type,
+                        arguments_proof, pass_arguments, decode_arguments,
                         unpack_arguments, encode_result, result_proof, is_result_constrained,
                         decode_result, arguments_shape))]
     #[allow(clippy::too_many_arguments)]
@@ -45,6 +50,9 @@ impl Function {
         read_only: bool,
         instance: Py<PyAny>,
         method: Py<PyAny>,
+        arguments_type: Py<PyAny>,
+        arguments_proof: Py<Proof>,
+        pass_arguments: Py<PyAny>,
         decode_arguments: Py<PyAny>,
         unpack_arguments: Py<PyAny>,
         encode_result: Py<PyAny>,
@@ -59,6 +67,9 @@ impl Function {
             read_only,
             instance,
             method,
+            arguments_type,
+            arguments_proof,
+            pass_arguments,
             decode_arguments,
             unpack_arguments,
             encode_result,
@@ -83,13 +94,15 @@ impl Function {
     fn call(
         this: &Bound<'_, Self>,
         key: &str,
-        arguments: &[u8],
+        args: &Bound<'_, PyTuple>,
+        kwargs: &Bound<'_, PyDict>,
         result_used: bool,
     ) -> PyResult<Py<PyAny>> {
         let (py, function) = (this.py(), this.get());
+        let arguments = function.encode_arguments(args, kwargs)?;
         Frame::with(|frame| {
             let id = frame.functions.id_of(this)?;
-            let json = frame.call(py, id, key, arguments, result_used)?;
+            let json = frame.call(py, id, key, arguments.as_bytes(), result_used)?;
             if !result_used {
                 return Ok(py.None());
             }
@@ -113,9 +126,12 @@ impl Function {
         name: Option<&str>,
         time: u64,
         key: &str,
-        arguments: &[u8],
+        args: &Bound<'_, PyTuple>,
+        kwargs: &Bound<'_, PyDict>,
     ) -> PyResult<()> {
-        Frame::with(|frame| {
+        let encoded = this.get().encode_arguments(args, kwargs)?;
+        let arguments = encoded.as_bytes();
+        Frame::with_engine(|frame| {
             let function = frame.functions.id_of(this)?;
             frame.has_effects = true;
             frame.scope.schedule(
@@ -128,6 +144,20 @@ impl Function {
 }
 
 impl Function {
+    /// Aborts unless the callee can read all of them.
+    fn encode_arguments<'py>(
+        &self,
+        args: &Bound<'py, PyTuple>,
+        kwargs: &Bound<'py, PyDict>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let (py, kwargs) = (args.py(), Some(kwargs).filter(|it| !it.is_empty()));
+        let given = self.arguments_type.bind(py).call(args, kwargs).ok();
+        match given.and_then(|given| self.arguments_proof.get().encode(&given)) {
+            Some(proved) => Ok(proved),
+            None => Ok(self.pass_arguments.bind(py).call(args, kwargs)?.cast_into()?),
+        }
+    }
+
     pub(crate) fn parse<'py>(
         &self,
         py: Python<'py>,

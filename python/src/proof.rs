@@ -3,6 +3,8 @@
 //! Python does not enforce a hint, so the proof has two halves. `_proof.py` decides which types read back
 //! all their values, and this checks that a value has such a type at every depth, with no subclass.
 
+use std::ops::RangeInclusive;
+
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
@@ -17,13 +19,16 @@ pub(crate) struct Proof {
 
 /// A set of values.
 enum Values {
-    /// Those that fit 64 bits.
-    Int,
+    Int(RangeInclusive<i64>),
     /// The finite ones.
     Float,
     Str,
     /// These very objects, such as `None` or the members of an enum.
     Among(Vec<Py<PyAny>>),
+    /// The strings or integers that equal one of these.
+    Literal(Vec<Py<PyAny>>),
+    /// Those of a set of strings or collections that have such a length.
+    Sized(RangeInclusive<usize>, Box<Self>),
     Union(Vec<Self>),
     List(Box<Self>),
     VarTuple(Box<Self>),
@@ -38,10 +43,14 @@ impl Values {
         let outline: Vec<Bound<'_, PyAny>> = outline.extract()?;
         let all = |parts: &[_]| parts.iter().map(Self::new).collect::<PyResult<_>>();
         Ok(match (outline[0].extract()?, &outline[1..]) {
-            ("int", []) => Self::Int,
+            ("int", [least, most]) => Self::Int(least.extract()?..=most.extract()?),
             ("float", []) => Self::Float,
             ("str", []) => Self::Str,
             ("among", objects) => Self::Among(objects.iter().cloned().map(Bound::unbind).collect()),
+            ("literal", all) => Self::Literal(all.iter().cloned().map(Bound::unbind).collect()),
+            ("sized", [least, most, values]) => {
+                Self::Sized(least.extract()?..=most.extract()?, Self::new(values)?.into())
+            }
             ("union", parts) => Self::Union(all(parts)?),
             ("list", [item]) => Self::List(Self::new(item)?.into()),
             ("var_tuple", [item]) => Self::VarTuple(Self::new(item)?.into()),
@@ -75,10 +84,19 @@ impl Proof {
     /// It runs none of the application's code.
     fn contains(&self, values: &Values, value: &Bound<'_, PyAny>) -> bool {
         match values {
-            Values::Int => value.is_exact_instance_of::<PyInt>() && value.extract::<i64>().is_ok(),
+            Values::Int(range) => {
+                value.is_exact_instance_of::<PyInt>()
+                    && value.extract().is_ok_and(|it| range.contains(&it))
+            }
             Values::Float => value.cast_exact::<PyFloat>().is_ok_and(|it| it.value().is_finite()),
             Values::Str => value.is_exact_instance_of::<PyString>(),
             Values::Among(objects) => objects.iter().any(|it| it.is(value)),
+            Values::Literal(all) => all.iter().map(|it| it.bind(value.py())).any(|it| {
+                it.get_type_ptr() == value.get_type_ptr() && it.eq(value).unwrap_or(false)
+            }),
+            Values::Sized(lengths, values) => {
+                self.contains(values, value) && value.len().is_ok_and(|it| lengths.contains(&it))
+            }
             Values::Union(parts) => parts.iter().any(|part| self.contains(part, value)),
             Values::List(item) => (value.cast_exact::<PyList>())
                 .is_ok_and(|all| all.iter().all(|it| self.contains(item, &it))),

@@ -8,7 +8,8 @@ use foundationdb_tuple::{Bytes, pack_into};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyBytes, PyString};
+use pyo3::types::{PyBool, PyBytes, PyString, PyTuple};
+use smallvec::SmallVec;
 
 use crate::application::bad_json;
 use crate::frame::Frame;
@@ -59,6 +60,16 @@ impl MapField {
         Ok(entries.iter().map(|(key, it)| (PyBytes::new(py, key), PyBytes::new(py, it))).collect())
     }
 
+    fn get<'py>(&self, py: Python<'py>, key: &[u8]) -> PyResult<Option<Bound<'py, PyBytes>>> {
+        let mut next = SmallVec::<[u8; 64]>::from_slice(key);
+        next.push(0);
+        let found = self.with_scope(|scope, field| {
+            let high = Some(&next[..]);
+            scope.read_entries(Span { field, low: key, high, is_descending: false, limit: 1 })
+        })?;
+        Ok(found.iter().next().map(|(_, value)| PyBytes::new(py, value)))
+    }
+
     fn count(&self) -> PyResult<usize> {
         self.with_scope(|scope, field| scope.count_entries(field))
     }
@@ -85,7 +96,7 @@ impl MapField {
         &self,
         operation: impl FnOnce(&mut dyn Scope, FieldId) -> Result<T, Stop>,
     ) -> PyResult<T> {
-        Frame::with(|frame| {
+        Frame::with_engine(|frame| {
             if !self.entity.is(frame.entity) {
                 let message =
                     format!("`{}` was used while another entity's function ran", self.name);
@@ -96,20 +107,27 @@ impl MapField {
     }
 }
 
-/// Each part is a `bool`, an `int`, a `str` or `bytes`.
+/// Takes one part, or a tuple of them. Each is a `bool`, an `int`, a `str` or `bytes`.
 #[pyfunction]
-pub(crate) fn encode_key(parts: Vec<Bound<'_, PyAny>>) -> PyResult<Vec<u8>> {
-    let mut key = Vec::new();
-    for part in parts {
+pub(crate) fn encode_key(parts: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
+    let mut key = Vec::with_capacity(64);
+    let mut pack = |part: &Bound<'_, PyAny>| {
         if let Ok(flag) = part.cast::<PyBool>() {
             pack_into(&flag.is_true(), &mut key);
         } else if let Ok(text) = part.cast::<PyString>() {
             pack_into(&text.to_str()?, &mut key);
         } else if let Ok(bytes) = part.cast::<PyBytes>() {
             pack_into(&bytes.as_bytes(), &mut key);
+        } else if let Ok(number) = part.extract::<i64>() {
+            pack_into(&i128::from(number), &mut key);
         } else {
             pack_into(&part.extract::<i128>()?, &mut key);
         }
+        PyResult::Ok(())
+    };
+    match parts.cast::<PyTuple>() {
+        Ok(parts) => parts.iter().try_for_each(|part| pack(&part))?,
+        Err(_) => pack(parts)?,
     }
     Ok(key)
 }

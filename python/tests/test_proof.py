@@ -3,7 +3,7 @@
 import enum
 import itertools
 from datetime import UTC, datetime
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 import pytest
@@ -97,13 +97,21 @@ PROVED: list[tuple[Any, Any]] = [
     (dict[str, float], {"1": 1.0}),
     (Seat, Seat(1)),
     (Renamed, Renamed((Seat(1),))),
+    (Annotated[int, Meta(ge=2, le=3, description="a few")], 2),
+    (Annotated[int, Meta(gt=2, lt=4)], 3),
+    (Annotated[int, Meta(gt=3)] | None, 4),
+    (Annotated[str, Meta(min_length=2, max_length=2)], "é😀"),
+    (Annotated[list[int], Meta(min_length=2)], [1, 2]),
+    (Annotated[tuple[int, ...], Meta(max_length=0)], ()),
+    (dict[Annotated[int, Meta(ge=2)], Seat], {2: Seat(1)}),
+    (Literal["gold", 1], "gold"),
+    (Literal["gold", 1, None], 1),
 ]
 OTHER_HINTS: list[Any] = [
     *(Any, Shifted, Blank, Doubling, Open, Link, int | float, dict[bool, int], set[int]),
-    Annotated[int, Meta(ge=2)],
+    Annotated[int, Meta(multiple_of=2)],
     Annotated[float, Meta(gt=0)],
     Annotated[str, Meta(max_length=1)],
-    Annotated[list[int], Meta(min_length=2)],
     Annotated[tuple[int, ...], Meta(min_length=2)],
     Annotated[dict[str, float], Meta(max_length=0)],
     dict[Annotated[str, Meta(pattern="a")], float],

@@ -6,6 +6,7 @@ pub(crate) struct Tuning {
     /// The most calls in one batch. It is well below a gateway's limit of 10,000 lines.
     pub(crate) batch_calls: usize,
     /// The most bytes in one batch, so that resending one is cheap. A larger call is sent alone.
+    /// With the lines' framing, it stays under the 1 MiB to which nginx limits a request by default.
     pub(crate) batch_bytes: usize,
     /// Beyond this many open requests, new calls queue, and batches grow.
     pub(crate) batches_in_flight: usize,
@@ -50,7 +51,7 @@ pub(crate) struct Tuning {
 
 pub(crate) const TUNING: Tuning = Tuning {
     batch_calls: 2_000,
-    batch_bytes: 1 << 20,
+    batch_bytes: 950_000,
     batches_in_flight: 64,
     retry_batches_in_flight: 16,
     slot_wait: Duration::from_millis(100),
