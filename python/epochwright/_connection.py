@@ -23,10 +23,10 @@ T = TypeVar("T")
 
 _FAILURES = {"unknown": OutcomeUnknown, "id_expired": OutcomeUnknown, "unavailable": Unavailable}
 
-#: Takes whether a request succeeded, and the JSON of its answer or of its failure.
-Settle = Callable[[bool, str], None]
+#: Takes a request's answer, or else its error.
+Settle = Callable[[Any, Exception | None], None]
 #: By ticket. A request with an event loop is settled there, and any other on the delivering thread.
-_Open = dict[int, tuple[Settle, asyncio.AbstractEventLoop | None]]
+_Open = dict[int, tuple[Callable[[str], Any], Settle, asyncio.AbstractEventLoop | None]]
 
 
 class Connection:
@@ -71,18 +71,35 @@ class Connection:
             # A future's callback runs on the one thread that could make room.
             room.enter(may_wait=threading.current_thread() is not self._thread)
 
-        def settle(succeeded: bool, text: str) -> None:
+        def settle(answer: T, error: Exception | None) -> None:
             if room:
                 room.leave()
-            _resolve(future, read, succeeded, text)
+            _resolve(future, answer, error)
 
         try:
-            self.start(settle, None, question, args)
+            self.start(read, settle, None, question, args)
         except Exception:
             if room:
                 room.leave()
             raise
         return future
+
+    def wait_for(self, read: Callable[[str], T], question: Callable[..., None], *args: Any) -> T:
+        """Means `ask(...).result()`. A bare lock costs a fraction of a future."""
+        self._check_process()
+        answered, outcome = threading.Lock(), list[tuple[T, Exception | None]]()
+
+        def settle(answer: T, error: Exception | None) -> None:
+            outcome.append((answer, error))
+            answered.release()
+
+        answered.acquire()
+        self.start(read, settle, None, question, args)
+        answered.acquire()
+        answer, error = outcome.pop()
+        if error is not None:
+            raise error
+        return answer
 
     async def ask_async(
         self, room: AsyncRoom, read: Callable[[str], T], question: Callable[..., None], *args: Any
@@ -93,13 +110,13 @@ class Connection:
         loop = asyncio.get_running_loop()
         future: asyncio.Future[T] = loop.create_future()
 
-        def settle(succeeded: bool, text: str) -> None:
+        def settle(answer: T, error: Exception | None) -> None:
             room.leave(is_extra)
             if not future.cancelled():
-                _resolve(future, read, succeeded, text)
+                _resolve(future, answer, error)
 
         try:
-            self.start(settle, loop, question, args)
+            self.start(read, settle, loop, question, args)
         except BaseException:
             room.leave(is_extra)
             raise
@@ -107,13 +124,14 @@ class Connection:
 
     def start(
         self,
+        read: Callable[[str], Any],
         settle: Settle,
         loop: asyncio.AbstractEventLoop | None,
         question: Callable[..., None],
         args: tuple[Any, ...],
     ) -> None:
         ticket = next(self._tickets)
-        self._open[ticket] = (settle, loop)
+        self._open[ticket] = (read, settle, loop)
         try:
             question(ticket, *args)
         except Exception:
@@ -153,14 +171,18 @@ def _batches(native: _native.Connection) -> Iterator[list[tuple[int, bool, str]]
 def _deliver(native: _native.Connection, questions: _Open) -> None:
     """Wakes an event loop once for a batch of answers, since that costs more than a whole call."""
     for answers in _batches(native):
-        by_loop = defaultdict[asyncio.AbstractEventLoop, list[tuple[Settle, bool, str]]](list)
+        by_loop = defaultdict[asyncio.AbstractEventLoop, list[Any]](list)
         for ticket, succeeded, text in answers:
-            settle, loop = questions.pop(ticket)
+            read, settle, loop = questions.pop(ticket)
+            try:
+                answer, error = _read(read, text) if succeeded else _fail(text), None
+            except Exception as raised:
+                answer, error = None, raised
             if loop:
-                by_loop[loop].append((settle, succeeded, text))
+                by_loop[loop].append((settle, answer, error))
                 continue
             try:
-                settle(succeeded, text)
+                settle(answer, error)
             except BaseException:
                 # A future runs its callbacks, and lets their `SystemExit` and the like through.
                 pass
@@ -170,20 +192,16 @@ def _deliver(native: _native.Connection, questions: _Open) -> None:
                 loop.call_soon_threadsafe(_settle_all, batch)
 
 
-def _settle_all(batch: list[tuple[Settle, bool, str]]) -> None:
-    for settle, succeeded, text in batch:
-        settle(succeeded, text)
+def _settle_all(batch: list[tuple[Settle, Any, Exception | None]]) -> None:
+    for settle, answer, error in batch:
+        settle(answer, error)
 
 
-def _resolve(
-    future: Future[T] | asyncio.Future[T], read: Callable[[str], T], succeeded: bool, text: str
-) -> None:
-    try:
-        answer = _read(read, text) if succeeded else _fail(text)
-    except Exception as error:
-        future.set_exception(error)
-    else:
+def _resolve(future: Future[T] | asyncio.Future[T], answer: T, error: Exception | None) -> None:
+    if error is None:
         future.set_result(answer)
+    else:
+        future.set_exception(error)
 
 
 def _read(read: Callable[[str], T], text: str) -> T:

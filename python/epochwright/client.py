@@ -110,16 +110,6 @@ def _question(connection: Connection, call: Call, id: str | None, as_read: bool)
     return read, send
 
 
-def _send(
-    connection: Connection,
-    call: Call,
-    id: str | None,
-    as_read: bool = False,
-    room: Room | None = None,
-) -> Future[Any]:
-    return connection.ask(*_question(connection, call, id, as_read), room=room)
-
-
 class Client:
     """A blocking client. Threads may share one, and their calls then share batches.
 
@@ -154,7 +144,7 @@ class Client:
         Each call gets a new request ID. Give an `id` where the caller itself may be run again.
         Without one, a function that is marked `@read_only` is sent as a read.
         """
-        return Remote(entity, key, lambda call: _send(self._connection, call, id).result())
+        return Remote(entity, key, lambda call: self._call(call, id))
 
     @overload
     def read(self, entity: type[E], key: str) -> E: ...
@@ -162,7 +152,7 @@ class Client:
     def read(self, entity: str, key: str) -> Any: ...
     def read(self, entity: type[Entity] | str, key: str) -> Any:
         """Like `entity`, but every function is sent as a read, and must change nothing."""
-        return Remote(entity, key, lambda call: _send(self._connection, call, None, True).result())
+        return Remote(entity, key, lambda call: self._call(call, None, True))
 
     def queue(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """Like `entity`, but its methods return a `concurrent.futures.Future` at once."""
@@ -170,13 +160,13 @@ class Client:
         def send(call: Call) -> Future[Any]:
             lane = (call.entity, call.function)
             room = self._rooms.get(lane) or self._rooms.setdefault(lane, Room())
-            return _send(self._connection, call, id, room=room)
+            return self._connection.ask(*_question(self._connection, call, id, False), room=room)
 
         return Remote(entity, key, send)
 
     def request(self, id: str) -> Reply | None:
         """The final reply to a request, or `None` if none with this ID has been run so far."""
-        return self._connection.ask(_read_reply, self._connection.native.request, id).result()
+        return self._connection.wait_for(_read_reply, self._connection.native.request, id)
 
     def events(
         self, topic: str, *, after: str | None = None, follow: bool = True
@@ -190,18 +180,18 @@ class Client:
         """
         connection = self._connection
         reader = connection.native.events(topic, after, follow)
-        while batch := connection.ask(_read_events, connection.native.next_events, reader).result():
+        while batch := connection.wait_for(_read_events, connection.native.next_events, reader):
             yield from batch
         connection.check_end(follow)
 
     def backlog(self, topic: str, *, after: str | None = None) -> Backlog:
         """What a topic holds after a cursor, or in all."""
         connection = self._connection
-        return connection.ask(_read_backlog, connection.native.backlog, topic, after).result()
+        return connection.wait_for(_read_backlog, connection.native.backlog, topic, after)
 
     def status(self) -> dict[str, Any]:
         """The body of `/v1/status`."""
-        return self._connection.ask(_read_status, self._connection.native.status).result()
+        return self._connection.wait_for(_read_status, self._connection.native.status)
 
     def close(self) -> None:
         """Waits for the calls that are under way."""
@@ -212,6 +202,9 @@ class Client:
 
     def __exit__(self, *error: object) -> None:
         self.close()
+
+    def _call(self, call: Call, id: str | None, as_read: bool = False) -> Any:
+        return self._connection.wait_for(*_question(self._connection, call, id, as_read))
 
 
 class AsyncClient:

@@ -239,3 +239,17 @@ def test_events_that_are_cut_short_by_closing_do_not_pass_for_all() -> None:
             client.close()
         with pytest.raises(ValueError, match="closed"):
             read.result()
+
+
+def test_one_async_client_serves_loop_after_loop_whatever_they_left_open(
+    gateway: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = AsyncClient(gateway, timeout=60)
+    monkeypatch.setattr(Echo, "held", "held")
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(client.entity("a", "held").f(), 0.05))
+    Echo.held = None
+    with pytest.raises(msgspec.ValidationError, match="committed"):
+        asyncio.run(client.entity(Shop, "exit").fussy())
+    assert asyncio.run(client.entity("a", "k").f())["key"] == "k"
+    asyncio.run(client.close())

@@ -38,16 +38,18 @@ impl Call {
         function: &str,
         arguments: &impl Serialize,
     ) -> Result<Self, Error> {
-        let mut rest = serde_json::to_vec(&Rest { entity, key, function, args: arguments })
+        let mut rest = serde_json::to_string(&Rest { entity, key, function, args: arguments })
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
-        if rest.windows(4).any(|word| word == b"null") && !is_finite(arguments) {
+        if rest.contains("null") && !is_finite(arguments) {
             return Err(Error::Usage("JSON has no infinity and no NaN".into()));
         }
         // Raw JSON may have line breaks between its tokens.
-        rest.retain(|&byte| byte != b'\n');
+        if rest.contains('\n') {
+            rest.retain(|it| it != '\n');
+        }
         Ok(Self {
             id: random_id(),
-            rest,
+            rest: rest.into_bytes(),
             traceparent: None,
             yields_to_overload: false,
             is_read: false,
