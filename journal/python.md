@@ -92,7 +92,7 @@ The Rust Larkspur's cluster tests run unchanged against the Python one. One run 
 The Python clients wrap the Rust one, so that there is one set of rules for retrying. Its thread
 never takes the interpreter's lock: one Python thread collects finished calls many at a time. From
 one Python thread, in single runs, a lone call took 3.4 ms, `queue` made 23,000 calls a second, and
-1,000 asyncio tasks 5,800. We have not looked into why the last is so much slower.
+1,000 asyncio tasks 5,800. [The shop's entry](shop.md#the-clients) says why the last was so much slower.
 
 One rule is easy to miss. `rejected` speaks only for one attempt, so after an attempt that may have
 arrived (say, just before a token was changed) the client reports an unknown outcome instead.
