@@ -42,3 +42,10 @@ The bundled Kafka let two nodes start without the third, if neither doubted its 
 ## Forwarding
 
 Those who ran on Kafka to get their events there now use `forward`. It shares the webhook's reading, cursor file and gaps, but not its window. That sends one event of an entity at a time, which would limit a hot entity to one event for each round trip. An idempotent producer keeps order by itself, so the forwarder sends whole batches.
+
+## What was checked
+
+Besides the tests, we opened three folders that the old builds' own `up --replicated` had written, each with 16,000 calls and 4,000 events. Two were of cd38d0cb, one stopped and one killed with a broker's folder then deleted. The third was of 3d6868b.
+Every repeated ID got its first reply, and every event was there. A cursor of cd38d0cb gave exactly the 2,500 later events, and that of 3d6868b `cursor_expired`, as it does on Kafka. The first start took 65 to 72 s on an overloaded machine.
+
+We have not timed a move of gigabytes, or what the sharing of producers costs a worker with many busy topics on Kafka.
