@@ -55,8 +55,11 @@ pub(crate) struct EmbeddedTuning {
     pub(crate) idle_publisher: Duration,
 }
 
-/// The embedded log's replicas. journal/replicated-log.md has the measurements.
+/// The embedded log's replicas. journal/replicated-log.md and journal/log-under-load.md have the measurements.
 pub(crate) struct ReplicaTuning {
+    /// For the network and Raft. An append passes through many small tasks, and with more threads, each
+    /// of those wakes another: four took a quarter more CPU time, and were no quicker.
+    pub(crate) threads: usize,
     /// How often an idle leader shows its followers that it lives.
     pub(crate) heartbeat: Duration,
     /// The least and the most silence after which a follower gives up on its leader.
@@ -194,6 +197,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_publisher: Duration::from_secs(300),
     },
     replica: ReplicaTuning {
+        threads: 1,
         heartbeat: Duration::from_millis(25),
         election_timeout: Duration::from_millis(100)..Duration::from_secs(1),
         timeout_half_life: Duration::from_secs(10),

@@ -24,8 +24,9 @@ use crate::tuning::TUNING;
 /// Serves until the process is killed, which is safe at any moment.
 pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
     let settings = args.settings()?;
+    let threads = if settings.replication.is_some() { TUNING.replica.threads } else { 4 };
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
         let mut server = Server::open(&settings, false).await?;
         loop {
