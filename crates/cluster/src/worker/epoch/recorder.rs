@@ -90,7 +90,7 @@ impl Recorder {
             shard: me % cx.identity.shards,
             moved_at: cx.now.elapsed,
             appending: VecDeque::new(),
-            patience: cx.settings.preview_timeout,
+            patience: least_patience(cx),
             stalls_at: None,
             reports: Vec::new(),
             report_at: Duration::ZERO,
@@ -235,7 +235,7 @@ impl Recorder {
     }
 
     fn set_patience(&mut self, cx: &Context, wanted: Duration) {
-        self.patience = wanted.min(TUNING.outputs.max_patience).max(cx.settings.preview_timeout);
+        self.patience = wanted.min(TUNING.outputs.max_patience).max(least_patience(cx));
     }
 
     fn add_report(&mut self, cx: &Context, epoch: Epoch, output: Option<Output>) {
@@ -256,6 +256,15 @@ impl Recorder {
 fn share(room: usize, workers: usize, last: u64, last_total: u64) -> usize {
     let (half, equal) = (room / 2, room / 2 / workers);
     equal + (half as u64 * last).checked_div(last_total).map_or(equal, |it| it as usize)
+}
+
+/// A log that takes attachments has all streams on the same disks. No other shard or cut is quicker
+/// there, and a second copy would add to the load just when the log is slow.
+fn least_patience(cx: &Context) -> Duration {
+    match cx.settings.attached_output_bytes {
+        0 => cx.settings.preview_timeout,
+        _ => TUNING.outputs.max_patience,
+    }
 }
 
 impl Piece {
