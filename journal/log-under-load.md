@@ -4,13 +4,17 @@
 
 [On 25 VMs](separate-machines.md), the log's leader sent 120 to 240 MB/s, and appends took 22 to 31 ms instead of 14. One run collapsed for 48 s, with 15 elections and no fault. A frozen leader paused calls for 616 ms.
 
-One machine's kernel had no `netem`, so the tests got a link of their own (`slow_link.rs`): a proxy with a rate, a delay and one queue for all connections. It did not reproduce the 15 elections, but it showed two of their ingredients.
+One machine's kernel had no `netem`, so the tests got a link of their own (`slow_link.rs`): a proxy with a rate, a delay and one queue for all connections. It showed two ingredients of the collapse.
 
 | debug builds on a busy machine, one run before and two after | before | after |
 |---|--:|--:|
 | a round trip of 200 ms | **nothing commits** | it goes on |
 | a cut behind 32 MB of input on a link of 30 MB/s, median | 2 s, and one election | 311 and 314 ms, and none |
 | a frozen leader, with a round trip of about 7 ms | 462 ms | 284 and 303 ms |
+
+**The collapse itself** came back with a whole cluster of three workers in its own network namespace, where `tc`'s `htb` gave the replicas' ports 20 Mbit/s in all, and `sale` sent 10,000 calls a second.
+The old log reached its 30th term in 90 s, with no fault, and the run had not ended after 100 s. The new one stayed in its first term in both of two runs. We stopped one after 75 s, and the other ended and passed its check.
+Its link was full throughout and its p50 was 14 s, in a debug build on a badly overloaded machine. So too little bandwidth still makes calls very slow, and we did not trace what filled the link.
 
 ## Why a slow log became a stopped one
 
