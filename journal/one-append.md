@@ -28,7 +28,30 @@ Then there is one record, so nothing is ever half there, and the rules of the co
 
 A failed append of a cut was repeated after 50 ms, which every change of the log's leader paid. The first repeat now goes at once. We did not time that by itself.
 
+## Measured
+
+**The gain at full load has not been measured yet.** Our comparison on a quiet machine shared one build folder, and so timed the old program twice.
+What we have is from a machine with a load average of 230 to 400, where the old program was a release build and the new ones were debug builds.
+`commit-path.sh`, on the experiment's branch, ran the sale at 40,000 calls a second on six workers and three replicas of the log, with 3 ms added to each sync. They took turns, and every run passed the checker.
+
+| ms, three runs | 3cc8956e | attached | sent to the server |
+|---|---|---|---|
+| with `--step-delay 5ms`: `cut_append` | 57, 41, 48 | 35, 27, 38 | 29, 21, 32 |
+| `cut_read` | 3, 1, 2 | 31, 12, 40 | 18, 6, 22 |
+| the steps | 89, 59, 72 | 160, 103, 181 | 116, 71, 143 |
+| p99 | 545, 275, 323 | 3,250, 1,082, 2,488 | 864, 297, 1,873 |
+| without the delay, and with a worker killed: `cut_append` | 39, 36, 55 | 35, 27, 22 | |
+| longest gap between commits | 136, 157, 203 | 211, 184, 140 | |
+
+So `cut_append` fell in every pair, but calls as a whole were slower in all but one. We think that the debug builds were short of CPU, which also makes a worker read its cuts late, but these runs cannot show it.
+At 10,000 calls a second with 15 ms syncs, the three had a p50 of 81, 66, 65; 73, 62, 72; and 72, 62, 75. Most outputs probably fit in their cuts there.
+
+Sending the parts to the server was 5 to 6 ms quicker in `cut_append` in each round, though it refused calls in two. We did not choose it yet, because a new leader has none of the parts, and every writer would have to send them again.
+Passing 0.7 MB in and out of worker 0 should take about 1 ms at 10 Gbit/s. Only separate machines can settle that.
+
 ## Checked
+
+3,000 new seeds passed, and so did real clusters on the lone log, the replicated one and Kafka while workers were killed.
 
 The simulator's log takes attachments in three runs of five, and in one of those only the smaller outputs fit. Of five planted bugs, four failed within five seeds.
 The fifth never repeats a lost report, and no seed showed it, since that costs only time. A transcript shows it instead.
