@@ -71,6 +71,8 @@ for, and **1,000,000 is missed by far**. The whole machine is now the limit: see
 
 ## What is left
 
+[Predictions](predictions.md) later added Python's additions, entries of sorted maps, and copies that are kept.
+
 - Python's `self.balance += n` is a read and then a write, so its owner still runs each one. Its reads do travel in groups.
 - An addition inside a field, such as `self.totals.sales += 1`, reads that field.
 - A counter near the end of its range is run visit by visit. So is an unsigned one that is lower than all of an epoch's

@@ -11,6 +11,7 @@ from typing import Any, ClassVar, Final
 from msgspec import inspect as kinds
 
 from . import _constraints, _hints, _members, _native, _pydantic, _schema, _stored
+from ._additions import additions
 from ._declared import Declared
 from ._entity import Entity
 from ._function import Function as Function
@@ -162,6 +163,7 @@ def _field(
         converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
         check_parts=check_stored,
         is_final=is_final,
+        additions=None if convert or is_final else additions(entity, name, declared),
     )
     return field, _schema.shapes(hint, convert)
 

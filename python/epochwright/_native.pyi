@@ -1,6 +1,7 @@
 from collections.abc import Callable
 from datetime import timedelta
 from os import PathLike
+from types import CodeType
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -63,6 +64,9 @@ class Proof:
     ) -> None: ...
     def encode(self, value: object) -> bytes | None: ...
 
+class Additions:
+    def __init__(self, bits: int, is_signed: bool, places: list[tuple[CodeType, int]]) -> None: ...
+
 class Field:
     ids: list[int]
     default: bytes
@@ -77,6 +81,7 @@ class Field:
         is_final: bool,
         converters: list[Callable[[bytes, bool], bytes]],
         check_parts: Callable[[bytes, Any], None],
+        additions: Additions | None,
     ) -> None: ...
 
 class MapField:

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from ._declaration import Function
 
 _MAX_CACHED_CALLERS = 10_000
-_JUMPS = {*dis.hasjrel, *dis.hasjabs}
+JUMPS = {*dis.hasjrel, *dis.hasjabs}
 #: By `id`, since hashing code is slow. Holding the code keeps its `id` from being reused.
 _dropped_calls: dict[int, tuple[CodeType, dict[int, str]]] = {}
 
@@ -111,7 +111,7 @@ def dropped_calls(code: CodeType) -> dict[int, str]:
 
 
 def looks_up_method(instruction: dis.Instruction) -> bool:
-    pushes_self = instruction.opname == "LOAD_ATTR" and _growth(instruction) == 1
+    pushes_self = instruction.opname == "LOAD_ATTR" and growth(instruction) == 1
     return pushes_self or instruction.opname == "LOAD_METHOD"
 
 
@@ -120,14 +120,14 @@ def _is_discarded(instructions: list[dis.Instruction], start: int) -> bool:
     depth = 2
     for index in range(start, len(instructions) - 1):
         instruction = instructions[index]
-        if instruction.opcode in _JUMPS:
+        if instruction.opcode in JUMPS:
             return False
-        depth += _growth(instruction)
+        depth += growth(instruction)
         if depth < 2:
             is_call = instruction.opname in ("CALL", "CALL_KW")
             return is_call and instructions[index + 1].opname == "POP_TOP"
     return False
 
 
-def _growth(instruction: dis.Instruction) -> int:
+def growth(instruction: dis.Instruction) -> int:
     return dis.stack_effect(instruction.opcode, instruction.arg)

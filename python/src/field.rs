@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList};
 use smallvec::SmallVec;
 
+use crate::addition::{Addend, Additions};
 use crate::application::{bad_json, exit_if_out_of_memory};
 use crate::callers::Caller;
 use crate::frame::Frame;
@@ -39,6 +40,7 @@ pub(crate) struct Field {
     is_final: bool,
     /// Raises if a decoded value lacks a part of the stored one, or breaks a constraint.
     check_parts: Py<PyAny>,
+    additions: Option<Py<Additions>>,
     /// These four are the members of a `Codec`, in `_stored.py`.
     proof: Py<Proof>,
     store: Py<PyAny>,
@@ -50,7 +52,7 @@ pub(crate) struct Field {
 impl Field {
     #[new]
     #[pyo3(signature = (*, schema, default, codec, watch, is_sealed, is_final, converters,
-                        check_parts))]
+                        check_parts, additions))]
     #[allow(clippy::too_many_arguments)]
     fn new(
         schema: &[u8],
@@ -61,6 +63,7 @@ impl Field {
         is_final: bool,
         converters: Vec<Py<PyAny>>,
         check_parts: Py<PyAny>,
+        additions: Option<Py<Additions>>,
     ) -> PyResult<Self> {
         let schema: FieldSchema = serde_json::from_slice(schema).map_err(bad_json)?;
         let ids = Vec::from_iter(schema.ids().map(|id| id.0));
@@ -76,6 +79,7 @@ impl Field {
             is_sealed,
             is_final,
             check_parts,
+            additions,
             proof: codec.getattr("proof")?.cast_into()?.unbind(),
             store: method("store")?,
             decode: method("decode")?,
@@ -93,9 +97,18 @@ impl Field {
         if entity.is_none() {
             return field.decode.call1(py, (&field.default,));
         }
+        let integer = field.additions.as_ref().map(|it| it.get().here(py, field.id)).transpose()?;
         Frame::with(|frame| {
             field.begin_use(frame, entity)?;
-            frame.fields.get(this, frame.scope)
+            match integer.flatten().filter(|_| !frame.fields.is_in_use(this)) {
+                Some(integer) => {
+                    let addend = Py::new(py, Addend::new(this.clone().unbind(), integer));
+                    let addend = addend.map_err(|error| field.unfit(py, &error))?;
+                    frame.fields.addends.push(addend.clone_ref(py));
+                    Ok(addend.into_any())
+                }
+                None => frame.fields.get(this, frame.scope),
+            }
         })
     }
 
@@ -104,6 +117,9 @@ impl Field {
         entity: &Bound<'_, PyAny>,
         value: Py<PyAny>,
     ) -> PyResult<()> {
+        if Addend::is_done(value.bind(this.py())) {
+            return Ok(());
+        }
         Frame::with(|frame| {
             let field = this.get();
             if field.is_final {
@@ -112,6 +128,7 @@ impl Field {
                 return Err(Stop::abort("bad_field", message));
             }
             field.begin_use(frame, entity)?;
+            frame.fields.read_addends(this.py(), frame.scope)?;
             frame.fields.set(this, value);
             Ok(())
         })
@@ -296,6 +313,8 @@ impl Slot {
 pub(crate) struct Fields {
     current: SmallVec<[Slot; 4]>,
     pub(crate) has_written: bool,
+    /// Those whose right sides are being worked out.
+    pub(crate) addends: Vec<Py<Addend>>,
     /// Mutable values that a call which came back has replaced. The function may still hold them.
     outdated: Vec<Slot>,
     /// The values of sealed fields that it has read or saved, until [`sealed_values`] takes them.
@@ -315,7 +334,28 @@ pub(crate) fn sealed_values(py: Python<'_>) -> (Vec<Py<PyAny>>, Py<PyDict>) {
 }
 
 impl Fields {
-    fn get(&mut self, field: &Bound<'_, Field>, scope: &mut dyn Scope) -> Result<Py<PyAny>, Stop> {
+    pub(crate) fn is_in_use(&self, field: &Bound<'_, Field>) -> bool {
+        self.current.iter().any(|slot| slot.field.is(field))
+    }
+
+    /// Comes before anything that may change a field, since Python reads a left side before the right.
+    pub(crate) fn read_addends(
+        &mut self,
+        py: Python<'_>,
+        scope: &mut dyn Scope,
+    ) -> Result<(), Stop> {
+        while let Some(addend) = self.addends.pop() {
+            let value = self.get(addend.get().field.bind(py), scope)?;
+            addend.get().value.get_or_init(|| value);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get(
+        &mut self,
+        field: &Bound<'_, Field>,
+        scope: &mut dyn Scope,
+    ) -> Result<Py<PyAny>, Stop> {
         if let Some(slot) = self.current.iter().find(|slot| slot.field.is(field)) {
             return Ok(slot.value.clone_ref(field.py()));
         }

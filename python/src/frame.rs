@@ -165,6 +165,7 @@ impl Frame<'_> {
         if let Some(abort @ Stop::Abort(_)) = &self.stop {
             return Err(abort.clone());
         }
+        self.fields.read_addends(py, self.scope)?;
         let has_unsaved = self.fields.save_immutable(py, self.scope)?;
         check_limit()?;
         let revision = self.scope.revision();
@@ -234,6 +235,7 @@ pub(crate) fn random() -> PyResult<u64> {
 #[pyfunction]
 pub(crate) fn delete() -> PyResult<()> {
     Frame::with(|frame| {
+        frame.fields.read_addends(frame.py, frame.scope)?;
         Caller::save(frame, None)?;
         frame.fields = Fields::default();
         frame.has_effects = true;

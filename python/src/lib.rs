@@ -20,6 +20,7 @@
 //! engine thread.
 
 mod action;
+mod addition;
 mod application;
 mod cache;
 mod callers;
@@ -102,6 +103,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         action::Action,
+        addition::Additions,
         application::{Application, check_kept},
         cache::{Cache, keep_for_this_run},
         client::Connection,

@@ -35,10 +35,10 @@ pub(crate) const TUNING: Tuning = Tuning {
         calm_epochs: 64,
         max_strict_epochs: 512,
         hot_visits: 64,
+        slow_run: Duration::from_micros(750),
         escrow_visits_per_worker: 4,
         epochs_before_escrow: 16,
         escrow_growth_bytes: 64,
-        popular_readers: 2,
         max_stalls: 2,
         large_removal_bytes: 256 << 10,
         large_output_bytes: 1 << 20,
@@ -88,6 +88,11 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     run: Run {
         max_accesses: 16,
+        max_operation_bytes: 16 << 10,
+        kept_bytes: 16 << 20,
+        kept_epochs: 1 << 14,
+        max_score: 32,
+        miss_score: 3,
         long_reach: 256,
         max_blind_backoff: 4096,
         guesses_per_call: 7,
@@ -198,6 +203,9 @@ pub(crate) struct Commit {
     /// An entity with this many visits is hot. Every worker waits while it is checked, so it is
     /// checked only once if possible.
     pub(crate) hot_visits: u32,
+    /// A run that takes longer sends no operations, so owners run its visits. Their budgets then bound the
+    /// time that all workers together spend on a slow entity.
+    pub(crate) slow_run: Duration,
     /// An entity goes in escrow only with this many visits for each worker, counting at least
     /// `hot_visits` workers. A worker so has fewer grants to read than calls to run.
     pub(crate) escrow_visits_per_worker: u64,
@@ -206,9 +214,6 @@ pub(crate) struct Commit {
     pub(crate) epochs_before_escrow: u32,
     /// What the serial lane may add to the small fields of an entity in escrow, without breaking its grant.
     pub(crate) escrow_growth_bytes: usize,
-    /// A copy that this many transactions read in one epoch is requested again for the next, since
-    /// new calls will probably read it too.
-    pub(crate) popular_readers: u32,
     /// A transaction moves to the serial lane after this many epochs without progress. It gets one
     /// round there, and one more for each further stall. Otherwise a transaction whose keys change
     /// in every epoch would never have them all.
@@ -335,9 +340,17 @@ pub(crate) struct Budget {
 pub(crate) struct Run {
     /// An isolated retry finds fewer entities than this quickly enough with one run for each.
     pub(crate) long_reach: u32,
-    /// A visit with more field accesses is checked by running it, so that comparing accesses stays
-    /// cheap.
+    /// A visit with more field accesses goes in no group, so that comparing accesses stays cheap.
     pub(crate) max_accesses: usize,
+    /// A visit whose operations take more is checked by running it.
+    pub(crate) max_operation_bytes: usize,
+    /// One of the two generations of kept copies ends at this size, or after this many epochs.
+    pub(crate) kept_bytes: usize,
+    pub(crate) kept_epochs: u32,
+    /// A prediction gains a point when it is used, and loses this many when it is found wrong. The
+    /// limit on its score decides how soon a change is noticed.
+    pub(crate) miss_score: i32,
+    pub(crate) max_score: i32,
     /// A function that cannot run blind is still tried once in this many calls. Stopping it is
     /// slow, so tries must be rare.
     pub(crate) max_blind_backoff: u32,

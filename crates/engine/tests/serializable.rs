@@ -30,6 +30,8 @@ const DELETING: u64 = 90_000;
 const TINY: u64 = 100_000;
 /// From this one on, any entity that an epoch has only added to is in escrow in the next.
 const ESCROW: u64 = 200_000;
+/// From this one on, applications are like shops, whose calls mostly run on predicted rows.
+const PURCHASES: u64 = 300_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -95,6 +97,11 @@ fn both_ways(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, boo
 
 fn record(seed: u64, workers: u16, forgets: bool) -> History {
     let (random, max_calls) = match seed {
+        PURCHASES.. => {
+            let random = RandomApplication::with_purchases(seed);
+            let random = if seed % 7 < 2 { random.with_tiny_limit(seed) } else { random };
+            (Arc::new(random), [10, 40, 40, 120, 400][seed as usize / 7 % 5])
+        }
         ESCROW.. => {
             let random = match seed % 7 {
                 0 => RandomApplication::with_counters(seed),
@@ -203,6 +210,16 @@ fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
         summed += history.summed;
     }
     assert!(summed > 10_000, "only {summed} visits were summed");
+}
+
+/// A replay begins with no predictions, and has other placements.
+#[test]
+fn calls_on_predicted_rows_give_the_serial_replies_and_the_usual_digest() {
+    for seed in PURCHASES..PURCHASES + 400 {
+        let history = record(seed, 2 + seed as u16 % 4, seed % 11 < 3);
+        check_against_oracle(&history, seed);
+        check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
+    }
 }
 
 fn check_replay(history: &History, seed: u64, workers: u16) {
@@ -414,9 +431,12 @@ impl Store {
 
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
-    for (seed, forgets) in
-        both_ways((2000..2100).chain(DELETING + 700..DELETING + 800).chain(MAPS + 800..MAPS + 900))
-    {
+    for (seed, forgets) in both_ways(
+        (2000..2100)
+            .chain(DELETING + 700..DELETING + 800)
+            .chain(MAPS + 800..MAPS + 900)
+            .chain(PURCHASES + 500..PURCHASES + 550),
+    ) {
         let history = record(seed, 3, forgets);
         let mut survivors = cluster(&history.application, 3, seed);
         let (mut announced, mut unannounced) = (Store::new(), Store::new());

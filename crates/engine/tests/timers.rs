@@ -121,8 +121,9 @@ fn random_cluster(seed: u64, workers: u64) -> Lockstep {
 
 #[test]
 fn timers_run_as_in_a_serial_run_and_none_is_lost() {
-    let runs =
-        Vec::from_iter((0..1200).flat_map(|n| run_and_check(n, &mut random_cluster(n, n)).1));
+    let runs = Vec::from_iter(
+        (0..1200).chain(1500..1700).flat_map(|n| run_and_check(n, &mut random_cluster(n, n)).1),
+    );
     let aborted = runs.iter().filter(|run| run.abort.is_some()).count();
     let deferred = runs.iter().filter(|run| run.position.rank < 0).count();
     let in_serial_lane = runs.iter().filter(|run| run.position.rank < -(1 << 52)).count();

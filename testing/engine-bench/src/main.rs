@@ -6,6 +6,7 @@
 mod cluster;
 mod counting;
 mod larkspur;
+mod shop;
 mod timing;
 mod tpcc;
 
@@ -39,7 +40,7 @@ struct Options {
     /// Shards of the input log. Each has one reader.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: u16,
-    /// Calls in an epoch [default: 2,500, and 150 for TPC-C].
+    /// Calls in an epoch [default: 2,500, but 1,000 for the shop and 150 for TPC-C].
     #[arg(long)]
     calls: Option<NonZero<u64>>,
     /// [default: 200 to time, and 10 to count]
@@ -56,6 +57,7 @@ impl Options {
 fn main() -> anyhow::Result<()> {
     let options = &Options::parse();
     let mut workloads = larkspur::workloads(options);
+    workloads.extend(shop::workloads(options));
     workloads.extend(tpcc::workloads(options));
     let names = Vec::from_iter(workloads.iter().map(|workload| workload.name));
     for name in &options.workloads {

@@ -16,7 +16,7 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Order, PackedTransaction, Transaction};
-use crate::run::{CopyRequest, Footprint, Outcome, Run, RunMode};
+use crate::run::{CopyRequest, Footprint, Origin, Outcome, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::directives::Directive;
 use crate::tuning::TUNING;
@@ -272,8 +272,10 @@ impl Attempt {
         let mut run = self.run(mode, view, budget, cx);
         if run.outcome.is_some() {
             if !self.take_events(&mut run, cx) {
+                // The real rows may not emit to that topic.
+                self.is_blocked = run.touches.iter().all(|(_, it)| it.origin == Origin::Source);
                 self.learn(run, None, &mut missing, cx);
-                return Err(MissingInput { is_blocked: true, ..missing });
+                return Err(MissingInput { is_blocked: self.is_blocked, ..missing });
             }
             self.footprint = Footprint::default();
             if policy::needs_hints(&self.transaction) {

@@ -4,6 +4,7 @@
 //! last validated is still valid, and a later pass runs only the visits that a failure has
 //! affected.
 
+use crate::FunctionId;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::row::{PackedRow, Row};
 use crate::state::State;
@@ -27,6 +28,10 @@ pub(super) struct Entity {
     pub(super) is_in_escrow: bool,
     /// It has had a visit that an entity in escrow cannot have.
     pub(super) was_needed: bool,
+    /// This pass leaves its groups' entries, and so all its other visits, to the next.
+    pub(super) lacks_entries: bool,
+    /// The function of a visit from this worker that others could put in groups, if they had copies.
+    pub(super) groupable: Option<FunctionId>,
     /// Its place in [`Groups`](super::groups::Groups), if it has any.
     pub(super) groups: Option<u32>,
 }
@@ -46,6 +51,7 @@ pub(super) enum Writers {
 }
 
 impl Writers {
+    #[inline(always)]
     pub(super) fn and(self, other: Self) -> Self {
         match (self, other) {
             (Self::None, writers) | (writers, Self::None) => writers,
@@ -81,7 +87,7 @@ impl Entities {
             let key = key.to_key();
             let base = self.add(state.read(&key));
             let (start, current, writers) = (base, base, Writers::None);
-            let (visits, is_root, is_in_escrow, was_needed, groups) = Default::default();
+            let (visits, is_root, is_in_escrow, was_needed, groupable, groups) = Default::default();
             self.table.push(
                 key,
                 Entity {
@@ -93,6 +99,8 @@ impl Entities {
                     is_root,
                     is_in_escrow,
                     was_needed,
+                    lacks_entries: false,
+                    groupable,
                     groups,
                 },
             )

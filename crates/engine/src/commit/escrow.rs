@@ -27,7 +27,7 @@ use super::visits::VisitHeader;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::Order;
-use crate::run::Access;
+use crate::run::Addition;
 use crate::state::State;
 use crate::step::escrow::{Bounds, Grant, Total, Totals, key_of};
 use crate::step::failure::Chain;
@@ -36,7 +36,7 @@ use crate::step::failure::Chain;
 #[derive(Default)]
 pub(super) struct Escrow {
     accounts: KeyMap<Account>,
-    additions: Vec<Access>,
+    additions: Vec<Addition>,
     workers: u16,
 }
 
@@ -56,16 +56,13 @@ struct KeptVisit {
     additions: Range<usize>,
 }
 
-/// Adds a visit's amounts to `used`, and tells whether it only adds and all that is within the share.
-fn spend(used: &mut Vec<Bounds>, accesses: &[Access], share: &[Bounds]) -> bool {
-    for access in accesses {
-        let Access::Add(field, amount) = *access else { return false };
-        Bounds::of(field, amount).add_to(used);
-    }
+/// Adds a visit's amounts to `used`, and tells whether there are any and all are within the share.
+fn spend(used: &mut Vec<Bounds>, additions: &[Addition], share: &[Bounds]) -> bool {
+    additions.iter().for_each(|&(field, amount)| Bounds::of(field, amount).add_to(used));
     let is_covered = |used: &Bounds| {
         share.iter().any(|it| it.field == used.field && used.up <= it.up && used.down >= it.down)
     };
-    !accesses.is_empty() && used.iter().all(is_covered)
+    !additions.is_empty() && used.iter().all(is_covered)
 }
 
 impl Escrow {
@@ -82,22 +79,22 @@ impl Escrow {
         escrow
     }
 
-    /// Keeps a visit to another worker's entity, or returns false if it must be sent. `room` is what
+    /// Keeps a visit that only adds to another worker's entity, or returns false if it must be sent. `room` is what
     /// its allowance leaves for small fields.
     #[inline]
     pub(super) fn keep(
         &mut self,
         key: &EntityKey,
         header: &VisitHeader,
-        accesses: &[Access],
+        amounts: &[Addition],
         room: usize,
     ) -> bool {
         let Some(at) = self.accounts.find(key) else { return false };
         let Account { grant, used, kept, .. } = &mut self.accounts[at];
-        let is_valid = grant.size as usize <= room && spend(used, accesses, &grant.share);
+        let is_valid = grant.size as usize <= room && spend(used, amounts, &grant.share);
         if is_valid && !header.aborted {
-            let additions = self.additions.len()..self.additions.len() + accesses.len();
-            self.additions.extend_from_slice(accesses);
+            let additions = self.additions.len()..self.additions.len() + amounts.len();
+            self.additions.extend_from_slice(amounts);
             kept.push(KeptVisit { order: header.order, chain: header.chain, additions });
         }
         is_valid
@@ -105,11 +102,11 @@ impl Escrow {
 
     /// Whether the owner may check a visit on the entity's current row. `additions` is empty if the
     /// visit does anything else.
-    #[inline]
+    #[inline(always)]
     pub(super) fn admits(
         &self,
         entity: EntityId,
-        additions: &[Access],
+        additions: &[Addition],
         allowance: u8,
         entities: &mut Entities,
     ) -> bool {
@@ -155,10 +152,8 @@ impl Escrow {
             let mut total = Total { rows, ..Total::default() };
             for visit in kept.iter().filter(|it| failures.against(it.order, it.chain).is_none()) {
                 total.visits += 1;
-                for access in &self.additions[visit.additions.clone()] {
-                    if let Access::Add(field, amount) = *access {
-                        Bounds::of(field, amount).add_to(&mut total.amounts);
-                    }
+                for &(field, amount) in &self.additions[visit.additions.clone()] {
+                    Bounds::of(field, amount).add_to(&mut total.amounts);
                 }
             }
             if total != Total::default() {

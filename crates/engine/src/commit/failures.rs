@@ -9,17 +9,26 @@ use hashbrown::HashTable;
 use crate::model::transaction::Order;
 use crate::step::failure::{Cause, Chain, Failure};
 
+const FILTER_WORDS: usize = 64;
+
 pub(super) struct Failures {
     by_order: HashTable<(Order, Cause)>,
     /// The first of each chain.
     by_chain: HashTable<Failure>,
+    /// A bit for each order and each chain in those tables, which spares most lookups.
+    filter: [u64; FILTER_WORDS],
     /// No transaction from here on finishes.
     pub(super) end: Order,
 }
 
 impl Default for Failures {
     fn default() -> Self {
-        Self { by_order: HashTable::new(), by_chain: HashTable::new(), end: Order::END }
+        Self {
+            by_order: HashTable::new(),
+            by_chain: HashTable::new(),
+            filter: [0; _],
+            end: Order::END,
+        }
     }
 }
 
@@ -28,6 +37,7 @@ impl Failures {
     /// came first.
     pub(super) fn note(&mut self, failure: Failure) {
         self.note_alone(failure.order, failure.cause);
+        self.mark(of_chain(failure.chain));
         let is_it = |other: &Failure| other.chain == failure.chain;
         let entry = self.by_chain.entry(of_chain(failure.chain), is_it, |it| of_chain(it.chain));
         let first = entry.or_insert(failure).into_mut();
@@ -38,6 +48,7 @@ impl Failures {
 
     /// Records a failure that does not affect the rest of the transaction's chain.
     pub(super) fn note_alone(&mut self, order: Order, cause: Cause) {
+        self.mark(of_order(order));
         let entry = self.by_order.entry(of_order(order), |it| it.0 == order, |it| of_order(it.0));
         entry
             .and_modify(|(_, known)| *known = cause.max(*known).max(Cause::Conflict))
@@ -45,7 +56,20 @@ impl Failures {
     }
 
     /// Why a transaction that has visited other workers is known to fail, if it is.
+    #[inline(always)]
     pub(super) fn against(&self, order: Order, chain: Chain) -> Option<Cause> {
+        let is_marked = |hash| self.filter[word_of(hash)] >> (hash % 64) & 1 == 1;
+        let may_fail =
+            is_marked(of_order(order)) || is_marked(of_chain(chain)) || order >= self.end;
+        if may_fail { self.look_up(order, chain) } else { None }
+    }
+
+    fn mark(&mut self, hash: u64) {
+        self.filter[word_of(hash)] |= 1 << (hash % 64);
+    }
+
+    #[inline(never)]
+    fn look_up(&self, order: Order, chain: Chain) -> Option<Cause> {
         let own = self.by_order.find(of_order(order), |it| it.0 == order).map(|it| it.1);
         let first = self.by_chain.find(of_chain(chain), |it| it.chain == chain);
         let inherited = first.filter(|first| first.order < order).map(|first| match first.cause {
@@ -55,6 +79,10 @@ impl Failures {
         });
         own.max(inherited).max((order >= self.end).then_some(Cause::Conflict))
     }
+}
+
+fn word_of(hash: u64) -> usize {
+    hash as usize / 64 % FILTER_WORDS
 }
 
 fn of_order(order: Order) -> u64 {

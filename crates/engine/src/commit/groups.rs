@@ -1,10 +1,11 @@
 //! Visits that are valid without being run, so that a hot entity costs its owner almost nothing.
 //!
-//! A visit that only reads some fields and adds to others has [known accesses](crate::run::Access).
-//! Its sender puts it in a *group* with its other visits that use the same fields of that entity.
-//! The owner keeps a group packed for as long as the entity's row meets two conditions:
+//! A visit [commutes](crate::run::Accesses::commutes) if it only reads some fields, adds to others, and
+//! sets or removes entries of sorted maps. Its sender puts it in a *group* with its other visits that read
+//! the same values of that entity, and add to the same fields. The owner keeps a group packed for as long
+//! as the entity's row meets two conditions:
 //!
-//! - each field that the group reads is unchanged in this epoch, and no group adds to it;
+//! - each field that the group reads has the value that it found, and no group adds to it;
 //! - each field that it adds to stays in range with all groups' positive amounts, and with all
 //!   negative ones.
 //!
@@ -14,9 +15,9 @@
 //! *unpacked*, and are checked by running them like any others. So an overflow always happens in
 //! the function's own code. A group that comes to an entity [in escrow](super::escrow) is unpacked at once.
 //!
-//! Amounts are added to the row lazily. Before an ordinary visit, the row gets the amounts of all
-//! earlier transactions, and it gets the rest when the pass ends. So every function sees exactly
-//! the row of the serial order.
+//! Amounts and entries reach the row lazily. Before an ordinary visit, the row gets those of all
+//! earlier transactions, in their order, and it gets the rest when the pass ends. So every function
+//! sees exactly the row of the serial order.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -30,33 +31,36 @@ use super::failures::Failures;
 use super::visits::VisitHeader;
 use crate::commit::Context;
 use crate::model::encoding::{append, read_all};
-use crate::model::key::KeyRef;
+use crate::model::extent::CopyExtent;
+use crate::model::key::{EntityKey, KeyRef};
 use crate::model::row::Row;
 use crate::model::transaction::Order;
-use crate::run::Access;
+use crate::run::{Accesses, Operation, Operations, weigh_put};
 use crate::step::escrow::Bounds;
 use crate::step::failure::Chain;
-use crate::{FieldId, IntegerField, WorkerIndex};
+use crate::tuning::TUNING;
+use crate::{IntegerField, WorkerIndex};
 
 /// What one visit's order and chain take in [`PackedGroup::amounts`].
 const NAME_BYTES: usize = size_of::<Order>() + size_of::<Chain>();
 
-/// An [`Access`] without its amount.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Use {
-    Read(FieldId),
-    Add(IntegerField),
+/// What the visits of a group have in common.
+#[derive(Serialize, Deserialize)]
+struct Heading<'a> {
+    #[serde(borrow)]
+    key: KeyRef<'a>,
+    /// Its transactions aborted when they ran, so their amounts must fit but are never added.
+    aborted: bool,
+    reads: Operations<'a>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedGroup<'a> {
     #[serde(borrow)]
-    pub(crate) key: KeyRef<'a>,
-    /// Its transactions aborted when they ran, so their amounts must fit but are never added.
-    aborted: bool,
-    /// Encoded [`Use`]s.
+    heading: Heading<'a>,
+    /// The encoded [`IntegerField`] of each addition.
     #[serde(with = "serde_bytes")]
-    uses: &'a [u8],
+    sums: &'a [u8],
     count: u32,
     /// The largest size of the small fields, in bytes, at which every visit stays within its
     /// allowance.
@@ -64,91 +68,131 @@ pub(crate) struct PackedGroup<'a> {
     /// For each visit, in order: its order, its chain and eight bytes for each addition.
     #[serde(with = "serde_bytes")]
     amounts: &'a [u8],
+    /// Encoded [`Puts`], in order.
+    #[serde(with = "serde_bytes")]
+    puts: &'a [u8],
     /// The header and the trace of each visit. They are read only if the group is unpacked.
     #[serde(with = "serde_bytes")]
     visits: &'a [u8],
 }
 
+/// The entries that one visit sets or removes.
+type Puts<'a> = (Order, Chain, Operations<'a>);
+
 impl<'a> PackedGroup<'a> {
+    pub(crate) fn key(&self) -> KeyRef<'a> {
+        self.heading.key
+    }
+
     #[cfg(test)]
     pub(crate) fn headers(&self) -> impl Iterator<Item = VisitHeader> + use<'a> {
         read_all::<(VisitHeader, &[u8])>(self.visits).map(|(header, _)| header)
     }
 }
 
-/// One worker's visits with known accesses, until it has run all its transactions.
+/// One worker's visits that commute, until it has run all its transactions.
 #[derive(Default)]
 pub(super) struct Outgoing {
     members: Vec<Member>,
     bytes: Vec<u8>,
+    /// Those of the latest visit.
+    reads: Vec<u8>,
+    puts: Vec<u8>,
 }
 
-/// Its heading, its amounts and its visit lie end to end in [`Outgoing::bytes`].
+/// Its heading with its sums, its amounts, its puts and its visit lie end to end in [`Outgoing::bytes`].
 struct Member {
     hash: u64,
     heading: Range<usize>,
+    puts_start: usize,
     visit: Range<usize>,
     room: u32,
 }
 
 impl Outgoing {
+    /// Returns false if the visit's entries alone exceed `room`.
     pub(super) fn push(
         &mut self,
-        key: KeyRef,
+        key: &EntityKey,
         header: VisitHeader,
-        accesses: &[Access],
-        room: usize,
+        accesses: &Accesses,
+        mut room: usize,
         trace: &[u8],
-    ) {
-        let Self { members, bytes } = self;
-        let start = bytes.len();
-        append(bytes, &(key, header.aborted));
-        for access in accesses {
-            match *access {
-                Access::Read(field) => append(bytes, &Use::Read(field)),
-                Access::Add(field, _) => append(bytes, &Use::Add(field)),
+    ) -> bool {
+        let Self { members, bytes, reads, puts } = self;
+        reads.clear();
+        puts.clear();
+        let operations = accesses.recorded().unwrap_or_default();
+        if accesses.only_reads() {
+            reads.extend_from_slice(operations.0);
+        }
+        for operation in
+            if accesses.only_reads() { Operations::default() } else { operations }.iter()
+        {
+            match operation {
+                Operation::Read(..) => append(reads, &operation),
+                Operation::Put(_, entry, value) => {
+                    let weight = weigh_put(key, entry, value.map_or(0, |it| it.len()));
+                    let Some(left) = room.checked_sub(weight) else { return false };
+                    room = left;
+                    append(puts, &operation);
+                }
+                Operation::Add(..) => {}
+                _ => unreachable!("it commutes"),
             }
         }
+        let (start, additions) = (bytes.len(), accesses.additions());
+        append(
+            bytes,
+            &Heading { key: key.as_ref(), aborted: header.aborted, reads: Operations(reads) },
+        );
+        additions.iter().for_each(|(field, _)| append(bytes, field));
         let heading = start..bytes.len();
-        for access in accesses {
-            if let Access::Add(_, amount) = access {
-                if bytes.len() == heading.end {
-                    bytes.extend_from_slice(&header.order.0.to_le_bytes());
-                    bytes.extend_from_slice(&header.chain);
-                }
-                bytes.extend_from_slice(&amount.to_le_bytes());
-            }
+        if !additions.is_empty() {
+            bytes.extend_from_slice(&header.order.0.to_le_bytes());
+            bytes.extend_from_slice(&header.chain);
+            additions.iter().for_each(|(_, amount)| bytes.extend_from_slice(&amount.to_le_bytes()));
+        }
+        let puts_start = bytes.len();
+        if !puts.is_empty() && !header.aborted {
+            append(bytes, &(header.order, header.chain, Operations(puts)));
         }
         let start = bytes.len();
         append(bytes, &(header, serde_bytes::Bytes::new(trace)));
-        members.push(Member {
-            hash: key.hash(),
-            heading,
-            visit: start..bytes.len(),
-            room: room as u32,
-        });
+        let (hash, visit) = (key.hash(), start..bytes.len());
+        members.push(Member { hash, heading, puts_start, visit, room: room as u32 });
+        true
     }
 
     pub(super) fn send(self, cx: &mut Context) {
-        let Self { mut members, bytes } = self;
+        let Self { mut members, bytes, .. } = self;
         let heading = |member: &Member| &bytes[member.heading.clone()];
         members.sort_by(|a, b| a.hash.cmp(&b.hash).then_with(|| heading(a).cmp(heading(b))));
-        let (mut amounts, mut visits) = (Vec::new(), Vec::new());
+        let [mut amounts, mut puts, mut visits] = [const { Vec::new() }; 3];
         for members in members.chunk_by(|a, b| heading(a) == heading(b)) {
             let mut room = u32::MAX;
             for member in members {
-                amounts.extend_from_slice(&bytes[member.heading.end..member.visit.start]);
+                amounts.extend_from_slice(&bytes[member.heading.end..member.puts_start]);
+                if member.puts_start < member.visit.start {
+                    puts.extend_from_slice(&bytes[member.puts_start..member.visit.start]);
+                }
                 visits.extend_from_slice(&bytes[member.visit.clone()]);
                 room = room.min(member.room);
             }
-            let ((key, aborted), uses): ((KeyRef, _), _) =
+            let (heading, sums) =
                 postcard::take_from_bytes(heading(&members[0])).expect("it was just encoded");
             let count = members.len() as u32;
-            let group =
-                PackedGroup { key, aborted, uses, count, room, amounts: &amounts, visits: &visits };
-            cx.outbox.send(cx.state.owner(key.hash()), &Message::Group(group));
-            amounts.clear();
-            visits.clear();
+            let group = PackedGroup {
+                heading,
+                sums,
+                count,
+                room,
+                amounts: &amounts,
+                puts: &puts,
+                visits: &visits,
+            };
+            cx.outbox.send(cx.state.owner(members[0].hash), &Message::Group(group));
+            [&mut amounts, &mut puts, &mut visits].into_iter().for_each(Vec::clear);
         }
     }
 }
@@ -158,12 +202,15 @@ struct Group {
     from: WorkerIndex,
     aborted: bool,
     room: u32,
-    /// Its places in [`Visited::reads`], and in [`Visited::sums`] for each addition.
-    reads: SmallVec<[u32; 4]>,
+    /// Its place in [`Visited::reads`], and in [`Visited::sums`] for each addition.
+    reads: u32,
     sums: SmallVec<[u32; 4]>,
     amounts: Range<usize>,
     /// The first amounts that the current pass has yet to add.
     next: usize,
+    /// The same for its entries.
+    puts: Range<usize>,
+    next_puts: usize,
     visits: Range<usize>,
     /// Its visits from here on have been unpacked.
     end: Order,
@@ -184,7 +231,9 @@ struct Visited {
     entity: EntityId,
     count: usize,
     groups: SmallVec<[Group; 1]>,
-    reads: SmallVec<[FieldId; 4]>,
+    /// Each different list of [`Operations`] that its groups have read.
+    reads: SmallVec<[Range<usize>; 2]>,
+    has_puts: bool,
     sums: SmallVec<[Sum; 2]>,
     /// The minimum `room` of its groups.
     room: u32,
@@ -216,31 +265,37 @@ impl Groups {
         entities: &mut Entities,
     ) {
         let at = *entities[entity].groups.get_or_insert_with(|| {
-            let (groups, reads, sums, found) = Default::default();
+            let (groups, reads, has_puts, sums, found) = Default::default();
             let room = u32::MAX;
-            self.visited.push(Visited { entity, count: 0, groups, reads, sums, room, found });
+            self.visited.push(Visited {
+                entity,
+                count: 0,
+                groups,
+                reads,
+                has_puts,
+                sums,
+                room,
+                found,
+            });
             self.visited.len() as u32 - 1
         });
-        let [amounts, visits] = [packed.amounts, packed.visits].map(|part| {
-            self.bytes.extend_from_slice(part);
-            self.bytes.len() - part.len()..self.bytes.len()
-        });
-        let PackedGroup { aborted, room, .. } = *packed;
-        let (next, end) = (amounts.start, Order::END);
-        let (reads, sums) = Default::default();
-        let mut group = Group { from, aborted, room, reads, sums, amounts, next, visits, end };
+        let PackedGroup { heading: Heading { aborted, reads, .. }, room, .. } = *packed;
+        let [amounts, puts, visits, reads] = [packed.amounts, packed.puts, packed.visits, reads.0]
+            .map(|part| {
+                self.bytes.extend_from_slice(part);
+                self.bytes.len() - part.len()..self.bytes.len()
+            });
         let visited = &mut self.visited[at as usize];
-        for used in read_all(packed.uses) {
-            match used {
-                Use::Read(field) => {
-                    group.reads.push(place(&mut visited.reads, |it| *it == field, field))
-                }
-                Use::Add(field) => {
-                    let new = Sum { field, up: 0, down: 0, due: None };
-                    group.sums.push(place(&mut visited.sums, |sum| sum.field == field, new));
-                }
-            }
-        }
+        let is_same = |it: &Range<usize>| self.bytes[it.clone()] == *packed.heading.reads.0;
+        let reads = place(&mut visited.reads, is_same, reads);
+        let sums = read_all(packed.sums).map(|field| {
+            let new = Sum { field, up: 0, down: 0, due: None };
+            place(&mut visited.sums, |sum| sum.field == field, new)
+        });
+        let (sums, next, next_puts, end) = (sums.collect(), amounts.start, puts.start, Order::END);
+        let group =
+            Group { from, aborted, room, reads, sums, amounts, next, puts, next_puts, visits, end };
+        visited.has_puts |= !group.puts.is_empty();
         for (column, &at) in group.sums.iter().enumerate() {
             let (mut up, mut down) = (0, 0);
             for visit in packed.amounts.chunks_exact(group.stride()) {
@@ -267,7 +322,9 @@ impl Groups {
     ) -> impl Iterator<Item = (EntityId, Vec<Bounds>)> {
         let adds = move |it: &&Visited| {
             it.count as u64 >= min_visits
-                && it.groups.iter().all(|group| group.reads.is_empty() && !group.sums.is_empty())
+                && !it.has_puts
+                && it.reads.iter().all(Range::is_empty)
+                && it.groups.iter().all(|group| !group.sums.is_empty())
         };
         let bounds = |&Sum { field, up, down, .. }: &Sum| Bounds { field, up, down };
         self.visited
@@ -276,11 +333,46 @@ impl Groups {
             .map(move |it| (it.entity, it.sums.iter().map(bounds).collect()))
     }
 
-    pub(super) fn begin_pass(&mut self, entities: &Entities, unpack: &mut impl FnMut(Unpacked)) {
+    /// The groups that have read values which their entities no longer have: each one's sender, and
+    /// what it needs of the entity.
+    pub(super) fn outdated<'a>(
+        &'a self,
+        entities: &'a Entities,
+    ) -> impl Iterator<Item = (WorkerIndex, EntityId, CopyExtent)> {
+        let all = self.visited.iter().flat_map(|it| it.groups.iter().map(move |group| (it, group)));
+        all.filter_map(|(Visited { entity, reads, .. }, group)| {
+            let reads = Operations(&self.bytes[reads[group.reads as usize].clone()]);
+            let row = entities.row(entities[*entity].current);
+            let large = reads.iter().filter_map(|read| match read {
+                Operation::Read(field, _) => row.large(field).map(|_| CopyExtent::for_field(field)),
+                _ => None,
+            });
+            (!reads.hold(row))
+                .then(|| (group.from, *entity, large.fold(CopyExtent::Row, CopyExtent::union)))
+        })
+    }
+
+    /// Returns whether it has postponed the entries of some hot entity.
+    pub(super) fn begin_pass(
+        &mut self,
+        postpones: bool,
+        entities: &mut Entities,
+        unpack: &mut impl FnMut(Unpacked),
+    ) -> bool {
+        let mut has_postponed = false;
         for visited in &mut self.visited {
-            visited.groups.iter_mut().for_each(|group| group.next = group.amounts.start);
+            let entity = &mut entities[visited.entity];
+            entity.lacks_entries = postpones
+                && visited.has_puts
+                && visited.count >= TUNING.commit.hot_visits as usize
+                && !entity.is_root;
+            has_postponed |= entity.lacks_entries;
+            for group in &mut visited.groups {
+                (group.next, group.next_puts) = (group.amounts.start, group.puts.start);
+            }
             visited.guard(Order(i64::MIN), &self.bytes, entities, unpack);
         }
+        has_postponed
     }
 
     /// Gives an entity the amounts of the transactions before `order`.
@@ -299,7 +391,7 @@ impl Groups {
 
     /// Unpacks the visits that may be invalid because the transaction with this order changed the
     /// row.
-    #[inline]
+    #[inline(always)]
     pub(super) fn guard(
         &mut self,
         entity: EntityId,
@@ -333,9 +425,13 @@ impl Visited {
         entities: &Entities,
         unpack: &mut impl FnMut(Unpacked),
     ) {
-        let (base, row) = (entities.base(self.entity), entities.row(entities[self.entity].current));
-        let is_steady = |field: &FieldId| {
-            row.has_same(*field, base) && self.sums.iter().all(|sum| sum.field.id() != *field)
+        let row = entities.row(entities[self.entity].current);
+        let is_steady = |reads: &Range<usize>| {
+            Operations(&bytes[reads.clone()]).iter().all(|read| {
+                let is_added_to =
+                    |sum: &Sum| matches!(read, Operation::Read(it, _) if it == sum.field.id());
+                read.holds(row) && !self.sums.iter().any(is_added_to)
+            })
         };
         let fits = |sum: &Sum| self.fits(sum, row);
         let size = row.small.len() + self.sums.len() * IntegerField::MAX_BYTES;
@@ -351,7 +447,7 @@ impl Visited {
         let fitting = SmallVec::<[_; 16]>::from_iter(self.sums.iter().map(fits));
         for group in self.groups.iter_mut().filter(|group| group.end > Order(after.0 + 1)) {
             let holds = is_whole
-                && group.reads.iter().all(|at| steady[*at as usize])
+                && steady[group.reads as usize]
                 && group.sums.iter().all(|at| fitting[*at as usize])
                 && size <= group.room as usize;
             if holds {
@@ -384,10 +480,10 @@ impl Visited {
         entities: &mut Entities,
         failures: &Failures,
     ) {
-        if self.sums.is_empty() {
+        if self.sums.is_empty() && !self.has_puts {
             return;
         }
-        let mut writers = entities[self.entity].writers;
+        let (mut writers, mut due_puts) = (entities[self.entity].writers, Vec::new());
         for group in self.groups.iter_mut().filter(|group| !group.aborted) {
             let (stride, end) = (group.stride(), order.min(group.end));
             for visit in bytes[group.next..group.amounts.end].chunks_exact(stride) {
@@ -404,12 +500,35 @@ impl Visited {
                     }
                 }
             }
+            while group.next_puts < group.puts.end {
+                let ((order, chain, puts), rest): (Puts, _) =
+                    postcard::take_from_bytes(&bytes[group.next_puts..group.puts.end])
+                        .expect("bytes from another engine");
+                if order >= end {
+                    break;
+                }
+                group.next_puts = group.puts.end - rest.len();
+                if failures.against(order, chain).is_none() {
+                    writers = writers.and(Writers::Of(chain));
+                    due_puts.push((order, puts));
+                }
+            }
         }
         let before = entities[self.entity].current;
         let mut row = entities.row(before).clone();
         for sum in &mut self.sums {
             let fits = sum.due.take().is_none_or(|due| sum.field.add(&mut row, due));
             assert!(fits, "a group stayed packed although its amounts did not fit");
+        }
+        if !due_puts.is_empty() && !entities[self.entity].lacks_entries {
+            // Two visits may write the same entry.
+            due_puts.sort_by_key(|(order, _)| *order);
+            row.edit_maps(|maps| {
+                for put in due_puts.iter().flat_map(|(_, puts)| puts.iter()) {
+                    let Operation::Put(field, key, value) = put else { unreachable!("only puts") };
+                    maps.put(field, key, value.map(|it| &it[..]));
+                }
+            });
         }
         let mut known = self.found.get(&order).copied().into_iter().chain([before]);
         let current =

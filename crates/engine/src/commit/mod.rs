@@ -207,6 +207,9 @@ impl Commit {
         };
         commit.optimistic.escrow = Escrow::new(grants, &mut commit.entities, cx.state);
         copies.iter().for_each(|copy| commit.copies(copy.lane).receive(copy));
+        for (key, row) in commit.optimistic.copies.all_received() {
+            cx.runner.predictions.refresh(key, row);
+        }
         serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
         commit.serial.step(cx);
         commit.optimistic.run(optimistic, &mut commit.entities, cx);
@@ -289,15 +292,10 @@ impl Commit {
         self.optimistic.settle(totals, &mut self.entities, cx);
     }
 
-    /// The copies that new calls will probably need in the next epoch.
-    pub(crate) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, CopyExtent)> {
-        self.optimistic.copies.popular()
-    }
-
     /// Adds copies that other workers have not requested, but will probably benefit from.
     pub(crate) fn lend_unasked(&self, loans: &mut Loans) {
-        for (to, key) in self.optimistic.worth_lending(&self.entities) {
-            loans.ask(Borrower::Retry(to), CopyRequest::to_write(key.as_ref(), CopyExtent::Row));
+        for (to, key, extent) in self.optimistic.worth_lending(&self.entities) {
+            loans.ask(Borrower::Retry(to), CopyRequest::to_write(key.as_ref(), extent));
         }
     }
 

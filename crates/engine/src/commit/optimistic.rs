@@ -17,32 +17,15 @@ use super::visits::{
 };
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
+use crate::model::extent::CopyExtent;
 use crate::model::key::EntityKey;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction};
-use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity};
+use crate::run::{CopyRequest, Origin, Run, RunMode};
 use crate::state::{State, Work};
 use crate::step::escrow::Totals;
 use crate::step::failure::{Cause, Chain};
 use crate::tuning::TUNING;
 use crate::{Abort, Sample, StepSummary, WorkerIndex};
-
-/// A visit's accesses, if it may go in a group, and the bytes that its allowance leaves for small
-/// fields.
-fn for_group<'a>(
-    key: &EntityKey,
-    touch: &'a TouchedEntity,
-    allowance: u8,
-    copies: &Copies,
-) -> Option<(&'a [Access], usize)> {
-    let (accesses, room) = (touch.accesses.known()?, (1usize << allowance) - 1);
-    let Some(copy) = &touch.copy else { return Some((accesses, room)) };
-    // The owner compares with the row that it lent, which transactions here may have changed since.
-    let is_as_lent = |access: &Access| match access {
-        Access::Read(field) => copy.row.has_same(*field, copies.received(key)),
-        Access::Add(..) => true,
-    };
-    accesses.iter().all(is_as_lent).then_some((accesses, room.checked_sub(copy.weight())?))
-}
 
 fn view(entities: &mut Entities, copies: &Copies) -> impl View {
     |key: &EntityKey, state: &State| match state.owns(key) {
@@ -106,8 +89,10 @@ impl Optimistic {
                 visits: 0..0,
                 sent: 0..0,
             });
+            let began = budget.since;
             if let Some(run) = self.first_run(&mut local.attempt, scratch, budget, entities, cx) {
-                self.adopt(local, run, entities, cx);
+                let is_slow = budget.since - began > TUNING.commit.slow_run;
+                self.adopt(local, run, is_slow, entities, cx);
             }
         }
         self.local = all;
@@ -165,12 +150,13 @@ impl Optimistic {
         &mut self,
         local: &mut LocalTransaction,
         mut run: Run,
+        is_slow: bool,
         entities: &mut Entities,
         cx: &mut Context,
     ) {
         let Self { arena, copies, outgoing, escrow, .. } = self;
         (local.header.aborted, local.header.allowance) = (run.aborted(), allowance(&run));
-        local.visits = arena.file(&mut run, entities, cx.state);
+        local.visits = arena.file(&mut run, entities, cx);
         local.keep_diagnostics(&mut run, cx);
         let visits = &arena.visits[local.visits.clone()];
         for visit in visits.iter().filter(|_| !local.header.aborted) {
@@ -181,25 +167,32 @@ impl Optimistic {
         }
         for (key, touch) in run.touches.iter().filter(|(key, _)| !cx.state.owns(key)) {
             let (extent, may_write, trace) = (touch.extent, touch.may_write(), &touch.trace[..]);
-            let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
+            let is_real = touch.copy.is_some() && touch.origin == Origin::Source;
+            let copy = is_real.then(|| copies.version(key)).flatten();
             let spans = touch.map_reads.spans();
             let need = CopyRequest { key: key.as_ref(), extent, spans, may_write };
             arena.note_sent(local, Sent { need, copy, trace });
-            let mut is_read = touch.is_read;
-            if let Some((accesses, room)) = for_group(key, touch, local.header.allowance, copies) {
-                is_read |= accesses.iter().any(|access| matches!(access, Access::Read(_)));
-                if !escrow.keep(key, &local.header, accesses, room) {
-                    outgoing.push(key.as_ref(), local.header, accesses, room, trace);
-                }
-            } else {
-                let visit = PackedVisit { key: key.as_ref(), header: local.header, trace };
+            let (header, accesses) = (local.header, &touch.accesses);
+            // What the allowance leaves for small fields and entries.
+            let room = ((1usize << header.allowance) - 1)
+                .checked_sub(touch.copy.as_ref().map_or(0, |copy| copy.weight()));
+            let is_grouped = room.filter(|_| accesses.commutes()).is_some_and(|room| {
+                accesses.only_adds() && escrow.keep(key, &header, accesses.additions(), room)
+                    || outgoing.push(key, header, accesses, room, trace)
+            });
+            if !is_grouped {
+                let operations = accesses.recorded().filter(|_| !is_slow);
+                let visit = PackedVisit { key: key.as_ref(), header, trace, operations };
                 cx.outbox.send(cx.state.owner(key.hash()), &Message::Visit(visit));
             }
-            if is_read {
-                copies.note_reader(key);
-            }
-            if let Some(row) = touch.written().filter(|_| !local.header.aborted) {
-                copies.write(key, row.clone());
+            let Some(version) = copy else {
+                cx.runner.predictions.note_sent(key, touch);
+                continue;
+            };
+            cx.runner.predictions.offer(key, touch, copies.received(key));
+            if !header.aborted {
+                cx.runner.predictions.learn(touch, copies.row(version));
+                touch.written().into_iter().for_each(|row| copies.write(key, row.clone()));
             }
         }
         local.attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
@@ -226,11 +219,12 @@ impl Optimistic {
         for some in sorted.chunks(TUNING.state.prefetch_batch) {
             let hashes = some.iter().map(|(_, (_, visit))| visit.key.hash());
             state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
-            for &(_, &(from, PackedVisit { key, header, trace })) in some {
+            for &(_, &(from, PackedVisit { key, header, trace, operations })) in some {
                 let entity = entities.open(key, state);
                 entities[entity].visits += 1;
                 self.remote_visits.push(RemoteVisit::new(
                     (from, header, trace),
+                    operations,
                     entity,
                     &mut self.arena,
                 ));
@@ -245,11 +239,11 @@ impl Optimistic {
         state: &mut State,
     ) {
         for some in groups.chunks(TUNING.state.prefetch_batch) {
-            let hashes = some.iter().map(|(_, group)| group.key.hash());
+            let hashes = some.iter().map(|(_, group)| group.key().hash());
             state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
             for (from, group) in some {
-                state.charge(group.key.hash(), Work::Check);
-                let entity = entities.open(group.key, state);
+                state.charge(group.key().hash(), Work::Check);
+                let entity = entities.open(group.key(), state);
                 self.groups.receive(*from, group, entity, entities);
             }
         }
@@ -307,20 +301,21 @@ impl Optimistic {
         self.local.iter_mut().map(|local| &mut local.attempt)
     }
 
-    /// The hot entities that nobody wrote, each with a worker whose visits had to be run. With a
-    /// copy, that worker's next visits would go in a group. It uses no result, so it would never
-    /// request one.
+    /// The copies with which other workers' next visits would go in groups that hold. They replace those
+    /// that are out of date, and go to workers that use no result, and so would never ask for one.
     pub(super) fn worth_lending<'a>(
         &'a self,
         entities: &'a Entities,
-    ) -> impl Iterator<Item = (WorkerIndex, &'a EntityKey)> {
-        let is_worth =
-            |entity: &Entity| entity.visits >= TUNING.commit.hot_visits && !entity.is_written();
-        let remote_visits = self
-            .remote_visits
-            .iter()
-            .filter(move |remote| is_worth(&entities[remote.visit.entity]));
-        remote_visits.map(|remote| (remote.from, entities.key(remote.visit.entity)))
+    ) -> impl Iterator<Item = (WorkerIndex, &'a EntityKey, CopyExtent)> {
+        let is_worth = move |RemoteVisit { visit, .. }: &&RemoteVisit| {
+            let entity: &Entity = &entities[visit.entity];
+            entity.visits >= TUNING.commit.hot_visits
+                && (!entity.is_written() || entity.groupable == Some(visit.function))
+        };
+        let hot = self.remote_visits.iter().filter(is_worth);
+        let hot = hot.map(|remote| (remote.from, remote.visit.entity, CopyExtent::Row));
+        let all = hot.chain(self.groups.outdated(entities));
+        all.map(|(to, entity, extent)| (to, entities.key(entity), extent))
     }
 
     /// What this worker has added to the entities in escrow, if no other transaction fails.

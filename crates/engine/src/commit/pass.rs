@@ -78,8 +78,9 @@ impl<'a, 'b> Pass<'a, 'b> {
             input;
         entities.begin_pass();
         let budget = cx.new_budget();
-        let (mut unpacked, has_postponed) = (BTreeMap::new(), false);
-        groups.begin_pass(entities, &mut unpack_into(&mut unpacked, arena));
+        let mut unpacked = BTreeMap::new();
+        let has_postponed =
+            groups.begin_pass(rules.postpones, entities, &mut unpack_into(&mut unpacked, arena));
         let mut pass = Self {
             rules,
             entities,
@@ -178,7 +179,8 @@ impl<'a, 'b> Pass<'a, 'b> {
             let (function, result) =
                 (visit.function, self.examine(&local.header, &mut visit, arena, is_shared));
             inputs = inputs.and(self.entities[visit.entity].writers);
-            arena.visits[at].validated = visit.validated;
+            (arena.visits[at].validated, arena.visits[at].was_run) =
+                (visit.validated, visit.was_run);
             let cause = match result {
                 VisitResult::Valid | VisitResult::Postponed => continue,
                 VisitResult::Aborts(..) | VisitResult::Fails(Cause::Conflict) => {
@@ -224,9 +226,8 @@ impl<'a, 'b> Pass<'a, 'b> {
             return VisitResult::Fails(Cause::Exposed);
         }
         if self.rules.postpones
-            && entity.visits >= TUNING.commit.hot_visits
-            && !entity.is_root
-            && !is_strict()
+            && (entity.lacks_entries
+                || entity.visits >= TUNING.commit.hot_visits && !entity.is_root && !is_strict())
         {
             (visit.validated, self.has_postponed) = (None, true);
             return VisitResult::Postponed;
@@ -242,6 +243,13 @@ impl<'a, 'b> Pass<'a, 'b> {
             && row.small.len() >> header.allowance == 0
             && let Some(after) = add_all(row, additions)
         {
+            return self.mark_valid(visit, after);
+        }
+        if let Some(operations) = arena.operations(visit).filter(|_| !visit.was_run)
+            && let Some((after, size)) = operations.apply(key, row)
+            && size >> header.allowance == 0
+        {
+            self.cx.state.charge(key.hash(), Work::Check);
             return self.mark_valid(visit, after);
         }
         let budget_key =
@@ -265,7 +273,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         diagnostics.note_check(name, key.hash(), is_shared.then_some(header.chain), &mut recording);
         self.budget.charge(budget_key, now, output);
         state.charge(key.hash(), Work::Check);
-        stats.checks += 1;
+        (stats.checks, visit.was_run) = (stats.checks + 1, true);
         stats.call_time += took * u32::from(!header.order.is_timer());
         match verdict {
             _ if size >> header.allowance > 0 => VisitResult::Fails(Cause::Conflict),
@@ -324,7 +332,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             return Err(Cause::Conflict);
         }
         let allowance = if is_local { allowance(&run) } else { local.header.allowance };
-        local.visits = arena.file(&mut run, self.entities, self.cx.state);
+        local.visits = arena.file(&mut run, self.entities, self.cx);
         let is_admitted = |visit: &Visit| {
             self.escrow.admits(visit.entity, arena.additions(visit), allowance, self.entities)
         };
@@ -346,6 +354,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         Ok(())
     }
 
+    #[inline(always)]
     fn apply(&mut self, order: Order, visit: &Visit, writers: Writers, arena: &mut Arena) {
         let entity = &mut self.entities[visit.entity];
         // A postponed visit is treated as a write.
@@ -367,6 +376,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         let spreads = cause == Cause::Conflict && local.sent.is_empty();
         let reason = if spreads { DeferReason::Spreads } else { DeferReason::Failed(cause) };
         local.attempt.defer_or_shed(reason, self.cx);
+        if cause == Cause::Conflict && local.attempt.status != Status::Deferred(Lane::Retry) {
+            arena.sent(local).for_each(|sent| self.cx.runner.predictions.doubt(sent.need.key));
+        }
     }
 
     fn announce(
@@ -396,8 +408,10 @@ fn unpack_into(
     arena: &mut Arena,
 ) -> impl FnMut(Unpacked) {
     |Unpacked { entity, from, header, trace }| {
-        remote_visits
-            .insert((header.order, entity), RemoteVisit::new((from, header, trace), entity, arena));
+        remote_visits.insert(
+            (header.order, entity),
+            RemoteVisit::new((from, header, trace), None, entity, arena),
+        );
     }
 }
 

@@ -227,6 +227,10 @@ impl Serial {
             return None;
         }
         self.removed_bytes += if is_large_removal { removed } else { 0 };
+        for (key, touch) in run.touches.iter().skip(1).filter(|_| !run.aborted()) {
+            let found = self.copies.version(key).map(|version| self.copies.row(version));
+            found.into_iter().for_each(|found| cx.runner.predictions.learn(touch, found));
+        }
         run.writes().for_each(|(key, row)| self.copies.write(key, row.clone()));
         self.copies.other_bytes += run.output;
         cx.diagnostics.note_run(attempt.name(), &mut run.recording, |_| true);

@@ -9,8 +9,7 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
 use crate::model::map::Spans;
 use crate::model::transaction::Order;
-use crate::run::{Access, CopyRequest, Footprint, Run, first_function};
-use crate::state::State;
+use crate::run::{Addition, CopyRequest, Footprint, Operations, Run, first_function};
 use crate::step::failure::Chain;
 use crate::tuning::TUNING;
 use crate::{Abort, FunctionId, RequestHash, WorkerIndex};
@@ -62,6 +61,8 @@ pub(crate) struct PackedVisit<'a> {
     pub(crate) header: VisitHeader,
     #[serde(with = "serde_bytes")]
     pub(super) trace: &'a [u8],
+    /// If its sender has run its functions.
+    pub(super) operations: Option<Operations<'a>>,
 }
 
 /// All that one transaction does on one of this worker's entities.
@@ -75,8 +76,12 @@ pub(super) struct Visit {
     pub(super) may_write: bool,
     /// Empty for a root.
     pub(super) trace: Range<usize>,
+    /// What it did when it first ran, if that is known.
+    operations: Option<Range<u32>>,
     /// The visit's additions, or an empty range if it does anything else.
-    pub(super) additions: Range<u32>,
+    additions: Range<u32>,
+    /// A check has run its functions, and may have left diagnostics that only another can replace.
+    pub(super) was_run: bool,
     /// The row on which the visit was last validated, and the row that it then left.
     pub(super) validated: Option<(RowId, RowId)>,
 }
@@ -91,8 +96,10 @@ pub(super) struct RemoteVisit {
 }
 
 impl RemoteVisit {
+    #[inline]
     pub(super) fn new(
         (from, header, trace): (WorkerIndex, VisitHeader, &[u8]),
+        operations: Option<Operations>,
         entity: EntityId,
         arena: &mut Arena,
     ) -> Self {
@@ -104,7 +111,9 @@ impl RemoteVisit {
             spans: 0..0,
             may_write: true,
             trace,
+            operations: operations.map(|it| arena.keep_operations(it)),
             additions: 0..0,
+            was_run: false,
             validated: None,
         };
         Self { header, from, visit, abort: None }
@@ -144,7 +153,8 @@ pub(super) struct Sent<'a> {
 pub(super) struct Arena {
     pub(super) visits: Vec<Visit>,
     pub(super) traces: Vec<u8>,
-    additions: Vec<Access>,
+    operations: Vec<u8>,
+    additions: Vec<Addition>,
     spans: Vec<u8>,
     /// These two have an entry for each [`Sent`].
     needs: Footprint,
@@ -184,7 +194,12 @@ impl Arena {
         local.sent = self.sent.len() - 1 - local.sent.len()..self.sent.len();
     }
 
-    pub(super) fn additions(&self, visit: &Visit) -> &[Access] {
+    pub(super) fn operations(&self, visit: &Visit) -> Option<Operations<'_>> {
+        let Range { start, end } = visit.operations.clone()?;
+        Some(Operations(&self.operations[start as usize..end as usize]))
+    }
+
+    pub(super) fn additions(&self, visit: &Visit) -> &[Addition] {
         &self.additions[visit.additions.start as usize..visit.additions.end as usize]
     }
 
@@ -205,12 +220,15 @@ impl Arena {
         &mut self,
         run: &mut Run,
         entities: &mut Entities,
-        state: &State,
+        cx: &mut Context,
     ) -> Range<usize> {
-        let first = self.visits.len();
+        let (first, aborted, state) = (self.visits.len(), run.aborted(), &*cx.state);
         for (key, touch) in run.touches.iter_mut().filter(|(key, _)| state.owns(key)) {
             let entity = entities.open(key.as_ref(), state);
             let (before, may_write) = (entities[entity].current, touch.may_write());
+            if !touch.trace.is_empty() && !aborted {
+                cx.runner.predictions.learn(touch, entities.row(before));
+            }
             let after = match touch.written().is_some_and(|row| row != entities.row(before)) {
                 true => entities.add(touch.copy.take().expect("it was written").row),
                 false => before,
@@ -218,11 +236,16 @@ impl Arena {
             entities[entity].visits += 1;
             entities[entity].is_root |= touch.trace.is_empty();
             let (function, extent, trace) = (touch.function, touch.extent, self.keep(&touch.trace));
+            let (accesses, validated) = (&touch.accesses, Some((before, after)));
+            let operations = accesses.recorded().map(|it| self.keep_operations(it));
             let first = self.additions.len() as u32;
-            let adds = |all: &&[Access]| all.iter().all(|access| matches!(access, Access::Add(..)));
-            self.additions.extend(touch.accesses.known().filter(adds).unwrap_or_default());
-            let (additions, validated) =
-                (first..self.additions.len() as u32, Some((before, after)));
+            if accesses.only_adds() {
+                self.additions.extend(accesses.additions());
+            }
+            let additions = first..self.additions.len() as u32;
+            if accesses.commutes_with_a_copy() {
+                entities[entity].groupable = Some(function);
+            }
             let first = self.spans.len() as u32;
             self.spans.extend_from_slice(touch.map_reads.spans().0);
             let spans = first..self.spans.len() as u32;
@@ -233,11 +256,18 @@ impl Arena {
                 spans,
                 may_write,
                 trace,
+                operations,
                 additions,
+                was_run: false,
                 validated,
             });
         }
         first..self.visits.len()
+    }
+
+    fn keep_operations(&mut self, Operations(encoded): Operations) -> Range<u32> {
+        self.operations.extend_from_slice(encoded);
+        (self.operations.len() - encoded.len()) as u32..self.operations.len() as u32
     }
 
     fn keep(&mut self, trace: &[u8]) -> Range<usize> {

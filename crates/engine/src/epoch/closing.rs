@@ -133,9 +133,6 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
     if !timers.is_empty() {
         outbox.send(0, &Message::Timers(timers.clone()));
     }
-    for (key, extent) in commit.popular() {
-        outbox.send(cx.state.owner(key.hash()), &Message::Fetch(key, extent, Spans::default()));
-    }
     outbox.summary.serial_footprints.extend(serial_footprints.finish());
     let Outbox { message_batches, summary } = outbox.finish();
     for (to, message_batch) in

@@ -233,7 +233,7 @@ impl Scope for Check<'_> {
     fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
         self.use_map(|copy| {
             let entries = copy.scan(span)?.entries;
-            let bytes = maps::weigh(span, &entries);
+            let bytes = maps::weigh(span, entries.packed());
             Ok((entries, bytes))
         })
     }

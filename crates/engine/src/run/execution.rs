@@ -6,6 +6,7 @@ mod timer;
 use super::access::Blind;
 use super::entity::WorkingCopy;
 use super::maps::MapReads;
+use super::predictions::Origin;
 use super::result::{Hint, Run, TouchedEntity};
 use super::span::OpenSpan;
 use super::trace::TraceEntry;
@@ -14,7 +15,7 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::EntityKey;
 use crate::model::map::Spans;
 use crate::model::row::Row;
-use crate::model::transaction::Transaction;
+use crate::model::transaction::{Lane, Transaction};
 use crate::tuning::TUNING;
 use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop};
 
@@ -24,8 +25,9 @@ type Source<'a> = dyn FnMut(&EntityKey) -> Option<Row> + 'a;
 /// What a run does about an entity that its source lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RunMode {
-    /// Assumes that a call whose result is not used returns without calling anything, and leaves a
-    /// trace for the entity's owner to check. After any other call it goes on as an exact run does.
+    /// Runs on a [prediction](super::predictions), or else assumes that a call whose result is not used
+    /// returns without calling anything. It leaves a trace for the entity's owner to check. After any other
+    /// call it goes on as an exact run does.
     Optimistic,
     /// Cannot finish, but goes on to learn what else it will need. It guesses that a function
     /// returns what it last returned, so a loop over many entities needs few runs.
@@ -47,6 +49,9 @@ pub(super) fn run(
         runner,
         source,
         mode,
+        // Only real rows can show that a transaction frees memory.
+        may_predict: mode == RunMode::Optimistic && !transaction.history.must_free,
+        is_new: transaction.order.lane() == Lane::New,
         request: transaction.request,
         run: Run { touches, limit: application.transaction_bytes(), ..Run::default() },
         current: 0,
@@ -81,6 +86,8 @@ struct Execution<'a, 'b> {
     runner: &'a mut Runner,
     source: &'a mut Source<'b>,
     mode: RunMode,
+    may_predict: bool,
+    is_new: bool,
     request: RequestHash,
     run: Run,
     /// The entity whose function is running.
@@ -178,13 +185,26 @@ impl Execution<'_, '_> {
             self.mode == RunMode::Optimistic && self.run.touches.len() > 0 && !self.is_traced;
         let mut bytes = 0;
         let callee = self.run.touches.find_or_push(key, || {
-            let row = (self.source)(key);
-            bytes = limits::ENTITY_BYTES + row.as_ref().map_or(0, |row| row.small.len());
+            let mut copy = (self.source)(key).map(WorkingCopy::of);
+            let may_replace = |copy: &WorkingCopy| self.is_new && copy.row.maps().has_excerpt();
+            let mut origin = Origin::Source;
+            // An excerpt has the entries that deferred calls asked for. A new call that came to a gap
+            // would be deferred and bring the next excerpt, and so on for ever.
+            if self.may_predict && copy.as_ref().is_none_or(may_replace) {
+                // A run that cannot finish gets further on a kept copy than on a guess, but seldom needs to.
+                let wants_kept = copy.is_none() && self.stop.is_none();
+                if let Some((row, of)) = self.runner.predictions.predict(key, function, wants_kept)
+                {
+                    (copy, origin) = (Some(WorkingCopy::of(row.clone())), of);
+                }
+            }
+            bytes = limits::ENTITY_BYTES + copy.as_ref().map_or(0, |copy| copy.row.small.len());
             let (trace, mut accesses) = self.runner.buffers.traces.pop().unwrap_or_default();
-            accesses.reset(may_group);
-            let copy = row.map(WorkingCopy::of);
+            accesses.reset(may_group && self.stop.is_none());
             TouchedEntity {
                 copy,
+                origin,
+                has_spoken: false,
                 extent: CopyExtent::Row,
                 lacks_value: false,
                 map_reads: MapReads::default(),
@@ -223,7 +243,10 @@ impl Execution<'_, '_> {
         self.function = calling_function;
         let (returned, has_written) = (self.exit(returned), self.revision() != revision);
         (self.current, self.depth) = (caller, self.depth - 1);
-        let touch = &self.run.touches[callee];
+        let touch = &mut self.run.touches[callee];
+        if result_used {
+            touch.accesses.note_answer();
+        }
         if let spans @ [_, ..] = &touch.map_reads.spans().0[earlier_spans..] {
             self.runner.guesses.note_spans(function, Spans(spans));
         }
@@ -350,6 +373,7 @@ impl Execution<'_, '_> {
 
     /// Ends the running function with an abort of the engine's own.
     fn fail(&mut self, abort: Stop) -> Stop {
+        self.run.touches[self.current].accesses.give_up();
         let abort = self.exit(Err(abort)).expect_err("it was given an abort");
         self.keep(abort)
     }

@@ -14,7 +14,7 @@ use crate::model::key::EntityKey;
 use crate::model::map::{Maps, Scan, SpanRequest, Spans};
 use crate::model::timer::{TIMERS, is_unnamed};
 use crate::tuning::TUNING;
-use crate::{Entries, FieldId, Span, Stop};
+use crate::{FieldId, Span, Stop};
 
 impl WorkingCopy {
     pub(super) fn scan<'a>(&'a self, span: Span<'a>) -> Result<Scan<'a>, Stop> {
@@ -47,12 +47,12 @@ impl WorkingCopy {
             return Err(Stop::abort("entry_too_large", message));
         }
         self.has_removed |= value.is_none();
-        let edit_bytes = self.edit_maps(|maps| maps.put(field, key, value));
+        self.edit_maps(|maps| maps.put(field, key, value));
         if field == TIMERS && value.is_some() && self.row.maps().len(TIMERS) > limits::TIMERS {
             let is_sure = self.uncounted_timers().next().is_none();
             return Err(if is_sure { super::too_many_timers() } else { Stop::Pending });
         }
-        Ok(edit_bytes + entity.name().len() + key.len() + bytes)
+        Ok(weigh_put(entity, key, bytes))
     }
 
     /// The timers that an excerpt may have counted once too often, since the owner may have had them.
@@ -89,9 +89,14 @@ impl WorkingCopy {
 }
 
 /// What a read adds to the transaction's size.
-pub(super) fn weigh(span: Span, entries: &Entries) -> usize {
+pub(super) fn weigh(span: Span, packed_entries: &[u8]) -> usize {
     let bounds = span.low.len() + span.high.map_or(0, <[u8]>::len);
-    limits::MAP_OPERATION_BYTES + bounds + entries.packed().len()
+    limits::MAP_OPERATION_BYTES + bounds + packed_entries.len()
+}
+
+/// The same for setting or removing an entry.
+pub(crate) fn weigh_put(entity: &EntityKey, key: &[u8], value_bytes: usize) -> usize {
+    limits::MAP_OPERATION_BYTES + entity.name().len() + key.len() + value_bytes
 }
 
 fn check_key(bytes: usize) -> Result<(), Stop> {

@@ -4,6 +4,7 @@ use super::Outcome;
 use super::access::Accesses;
 use super::entity::WorkingCopy;
 use super::maps::MapReads;
+use super::predictions::Origin;
 use crate::FunctionId;
 use crate::model::diagnostic::Recording;
 use crate::model::event::Emissions;
@@ -16,12 +17,15 @@ use crate::model::row::Row;
 pub(crate) struct TouchedEntity {
     /// As the run left it, or `None` if the source lacked it.
     pub(crate) copy: Option<WorkingCopy>,
+    pub(crate) origin: Origin,
     pub(crate) extent: CopyExtent,
     /// It read a large value that the copy lacks.
     pub(crate) lacks_value: bool,
     pub(crate) map_reads: MapReads,
     /// A caller used one of its results.
     pub(crate) is_read: bool,
+    /// It has called a function, or emitted an event.
+    pub(super) has_spoken: bool,
     /// Some function that was called on the entity may write.
     pub(super) has_writer: Hint,
     /// The first that was called on it.

@@ -45,6 +45,8 @@ enum Statement {
     Delete(u64),
     /// Aborts, or sometimes panics, for one value in this many.
     Refuse(u64),
+    /// Aborts for one state of a field in this many, and leaves the value as it is.
+    Require(FieldId, u64),
     /// Returns, but for one value in this many.
     OnlyIf(u64),
     Draw,
@@ -161,6 +163,59 @@ impl RandomApplication {
             ],
         );
         application
+    }
+
+    /// One like a shop. A purchase reads fields of a hot entity that rarely change, writes others blindly,
+    /// and goes through entities that check their state, call on and emit.
+    pub fn with_purchases(seed: u64) -> Self {
+        let rng = &mut SeededRng(!seed);
+        let bits = [12, 16, 64, 64][rng.below(4) as usize];
+        let mut application = Self { bits, favourite: Some(5), ..Self::with_counters(seed) };
+        let call = |function, result_used| Statement::Call {
+            function: FunctionId(function),
+            own_key: false,
+            result_used,
+            swallows_errors: false,
+        };
+        let map = |rng: &mut SeededRng| Statement::Map(MapStatement::draw(rng));
+        let terms = (0..=rng.below(2)).map(|_| match rng.below(10) {
+            0 => map(rng),
+            1 => Statement::Read(integer_field(rng)),
+            _ => Statement::Read(FieldId(rng.below(2) as u32)),
+        });
+        let terms = terms.collect();
+        let hold = (0..=rng.below(5)).map(|_| match rng.below(10) {
+            0 | 1 => Statement::Require(FieldId(rng.below(3) as u32), 2 + rng.below(20)),
+            2 | 3 => Statement::Map(MapStatement::claim()),
+            4 => Statement::Fill(FieldId(rng.below(3) as u32)),
+            5 => call(4, false),
+            6 => map(rng),
+            7 => counting_statement(rng),
+            _ => Statement::Emit,
+        });
+        let hold = hold.collect();
+        let record = (0..=rng.below(4)).map(|_| match rng.below(8) {
+            0..3 => Statement::Count { field: integer_field(rng), is_checked: rng.below(4) > 0 },
+            3..6 => Statement::Map(MapStatement::blind(rng)),
+            6 => Statement::Require(FieldId(rng.below(2) as u32), 10),
+            _ => Statement::Emit,
+        });
+        let record = record.collect();
+        let change = (0..=rng.below(2)).map(|_| match rng.below(6) {
+            0 => Statement::Fill(FieldId(0)),
+            1 => Statement::Mix(FieldId(rng.below(2) as u32)),
+            2 => Statement::Delete(2),
+            3 => Statement::Reset(integer_field(rng)),
+            _ => map(rng),
+        });
+        let change = change.collect();
+        let mut buy = vec![call(2, true), call(3, false), call(4, false), Statement::Refuse(15)];
+        buy.swap(rng.below(4) as usize, rng.below(4) as usize);
+        buy.retain(|_| rng.below(6) > 0);
+        let rarely = Statement::OnlyIf([3, 10, 30][rng.below(3) as usize]);
+        let bodies = [terms, hold, record, buy, change, vec![rarely, call(6, rng.below(2) == 0)]];
+        application.bodies.splice(TYPES as usize.., bodies);
+        application.auditing_maps()
     }
 
     /// One whose entities are often deleted. Every other seed gives one that also has counters.
@@ -468,6 +523,11 @@ impl Application for RandomApplication {
                 }
                 Statement::Delete(one_in) if value % one_in == 0 => scope.delete(),
                 Statement::OnlyIf(one_in) if value % one_in != 2 => break,
+                Statement::Require(field, one_in) => {
+                    if read(scope, field)? % one_in == 1 {
+                        return Err(Stop::abort("closed", value.to_string()));
+                    }
+                }
                 Statement::Delete(_) | Statement::OnlyIf(_) => {}
                 Statement::Refuse(_) if value % 97 == 1 => {
                     std::panic::resume_unwind(Box::new(format!("at {value}")));

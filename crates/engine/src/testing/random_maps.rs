@@ -33,6 +33,8 @@ enum Operation {
         count: u64,
         is_descending: bool,
     },
+    /// Aborts if a key is there, and else inserts it.
+    Claim,
     Count,
     /// For one value in ten.
     Clear,
@@ -43,6 +45,17 @@ enum Operation {
 impl MapStatement {
     pub(super) fn audit() -> [Self; 2] {
         MAPS.map(|field| Self { field, operation: Operation::Audit })
+    }
+
+    /// One that writes without reading.
+    pub(super) fn blind(rng: &mut SeededRng) -> Self {
+        let operation =
+            if rng.below(3) == 0 { Operation::Remove } else { Operation::Insert(1 + rng.below(3)) };
+        Self { field: MAPS[usize::from(rng.below(4) == 0)], operation }
+    }
+
+    pub(super) fn claim() -> Self {
+        Self { field: MAPS[0], operation: Operation::Claim }
     }
 
     pub(super) fn draw(rng: &mut SeededRng) -> Self {
@@ -90,6 +103,14 @@ impl MapStatement {
                     end.iter().try_for_each(|(key, _)| scope.put_entry(field, key, None))?;
                     value = mix(value, &end);
                 }
+            }
+            Operation::Claim => {
+                let key = key(value);
+                if !scope.read_entries(Span::of_key(field, &[&key[..], &[0]].concat()))?.is_empty()
+                {
+                    return Err(Stop::abort("taken", value.to_string()));
+                }
+                scope.put_entry(field, &key, Some(&[1]))?;
             }
             Operation::Count => value = (value + scope.count_entries(field)? as u64) % 1000,
             Operation::Clear if value.is_multiple_of(10) => scope.clear_entries(field)?,

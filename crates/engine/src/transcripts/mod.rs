@@ -145,7 +145,7 @@ impl Script {
             }
             Message::Group(it) => {
                 let names = it.headers().map(|header| &self.names[&header.order]);
-                Some(format!("sends {} a group: {}", name(it.key), names.format(", ")))
+                Some(format!("sends {} a group: {}", name(it.key()), names.format(", ")))
             }
             Message::Fetch(_, run::CopyRequest { key, .. }) | Message::Peek(_, key, _) => {
                 Some(format!("asks for {}", name(key)))

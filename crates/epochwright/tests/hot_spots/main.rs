@@ -231,6 +231,11 @@ fn a_plain_loop_costs_what_all_does_once_its_function_has_been_seen_to_finish() 
             while cluster.replies.is_empty() {
                 cluster.epoch();
             }
+            // This drops the kept copies, with which the second call would need to fetch nothing.
+            for engine in &mut cluster.engines.engines {
+                engine.set_short_of_memory(true);
+                engine.set_short_of_memory(false);
+            }
             let (sent, first) = (cluster.engines.sent_bytes, cluster.engines.epoch);
             let total = cluster.send("report", function, &arguments);
             let steps = [cluster.epoch(), cluster.epoch()];

@@ -30,8 +30,8 @@ const MUTANTS: &[Mutant] = &[
         bug: "the amounts of a failed transaction are added",
         edits: &[(
             "engine/src/commit/groups.rs",
-            "failures.against(order, chain).is_none()",
-            "true",
+            "stride;\n                if failures.against(order, chain).is_none()",
+            "stride; if true",
         )],
     },
     Mutant {
@@ -56,23 +56,19 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a group stays packed although a field that it read has changed",
-        edits: &[("engine/src/commit/groups.rs", "row.has_same(*field, base) && ", "")],
+        edits: &[("engine/src/commit/groups.rs", "read.holds(row) && ", "")],
     },
     Mutant {
         bug: "a group reads a field that another adds to",
         edits: &[(
             "engine/src/commit/groups.rs",
-            " && self.sums.iter().all(|sum| sum.field.id() != *field)",
-            "",
+            "!self.sums.iter().any(is_added_to)",
+            "self.sums.iter().any(is_added_to) | true",
         )],
     },
     Mutant {
-        bug: "a group reads a field that its sender's transactions have changed",
-        edits: &[(
-            "engine/src/commit/optimistic.rs",
-            "copy.row.has_same(*field, copies.received(key))",
-            "true",
-        )],
+        bug: "a group is validated by the values that another has read",
+        edits: &[("engine/src/commit/groups.rs", "self.bytes[it.clone()] == *packed.heading.reads.0", "it.len() == packed.heading.reads.0.len()")],
     },
     Mutant {
         bug: "a write does not disturb the groups behind it",

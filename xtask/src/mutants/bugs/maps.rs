@@ -40,7 +40,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a visit that reads a range goes in a group, and so misses phantoms",
-        edits: &[("engine/src/run/execution/scope.rs", "accesses.give_up();\n        let scan", "let scan")],
+        edits: &[("engine/src/run/execution/scope.rs", "accesses.note(Operation::Scan(span, Bytes::new(scan.entries.packed())));", "_ = accesses;")],
     },
     Mutant {
         bug: "rows are equal if their maps have the same size",

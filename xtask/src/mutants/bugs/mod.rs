@@ -13,6 +13,7 @@ mod large_values;
 mod log_lines;
 mod maps;
 mod outputs;
+mod predictions;
 mod protocol;
 mod recovery;
 mod replicas;
@@ -44,6 +45,7 @@ pub(super) const AREAS: &[Area] = &[
     handovers::AREA,
     commit::AREA,
     escrow::AREA,
+    predictions::AREA,
     log_lines::AREA,
     timer_queues::AREA,
     detection::AREA,

@@ -79,9 +79,10 @@ impl Cell {
 }
 
 /// Identifies a value. Clients choose values, so the hash is BLAKE3.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ValueId {
     bytes: u32,
+    #[serde(with = "serde_bytes")]
     hash: [u8; 32],
 }
 
@@ -125,7 +126,7 @@ impl Large {
         *bytes as usize
     }
 
-    /// The value's ID, whether or not it is in memory. Only the entity's owner may call this.
+    /// The value's ID, whether or not it is in memory. It must not be `Elsewhere`.
     pub(crate) fn value_id(&self) -> ValueId {
         let Self::Held(bytes, cell) = self else {
             unreachable!("an owner's rows leave nothing out")

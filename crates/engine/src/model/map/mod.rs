@@ -79,6 +79,10 @@ impl Maps {
         self.get(field).is_some_and(|map| map.excerpt.is_some())
     }
 
+    pub(crate) fn has_excerpt(&self) -> bool {
+        self.0.iter().any(|(_, map)| map.excerpt.is_some())
+    }
+
     /// Reads a span, but stops once it has more than `max_bytes`.
     pub(crate) fn scan<'a>(&'a self, span: Span<'a>, max_bytes: usize) -> Scan<'a> {
         let Some(map) = self.get(span.field).filter(|_| !span.is_empty()) else {

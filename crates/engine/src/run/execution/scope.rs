@@ -1,23 +1,26 @@
 //! What application code can do in a run: read and write its entity, call, emit and schedule.
 
+use serde_bytes::Bytes;
+
 use super::{Execution, RunMode};
 use crate::model::diagnostic::{Detail, Diagnostic, Level};
 use crate::model::event::Emission;
 use crate::model::large::Large;
 use crate::model::map::Tree;
 use crate::model::row::Value;
-use crate::run::access::Access;
 use crate::run::decoded::Decoded;
 use crate::run::limits;
 use crate::run::maps::{self};
 use crate::run::schedule::Scheduled;
 use crate::run::trace::TraceEntry;
-use crate::run::{Run, TouchedEntity};
+use crate::run::{Operation, Origin, Run, TouchedEntity};
+use crate::tuning::TUNING;
 use crate::{Entries, FieldId, IntegerField, Invocation, Json, Scope, Span, Stop, Stored};
 
 impl Scope for Execution<'_, '_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        self.run.touches[self.current].accesses.note(Access::Read(field));
+        let TouchedEntity { copy, accesses, .. } = &mut self.run.touches[self.current];
+        accesses.note_read(field, &copy.as_ref().expect("a running entity").row);
         if let Some(length) = self.copy().row.large(field).map(Large::bytes) {
             let bytes = self.copy().weigh(field);
             self.grow(bytes)?;
@@ -42,7 +45,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
-        self.run.touches[self.current].accesses.give_up();
+        self.run.touches[self.current].accesses.note(Operation::Write(field, Bytes::new(value)));
         if let Err(stop) = self.copy().write(field, value) {
             self.fail(stop);
         }
@@ -52,16 +55,17 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn erase(&mut self, field: FieldId) {
+        self.run.touches[self.current].accesses.note(Operation::Erase(field));
         self.copy().row.remove(field);
     }
 
     fn add(&mut self, field: IntegerField, amount: i64) -> bool {
         let TouchedEntity { copy, accesses, .. } = &mut self.run.touches[self.current];
         let copy = copy.as_mut().expect("a running entity");
-        let is_added = accesses.known().is_some() && field.add(&mut copy.row, amount.into());
+        let is_added = accesses.is_known() && field.add(&mut copy.row, amount.into());
         if is_added {
             copy.revision += 1;
-            accesses.note(Access::Add(field, amount));
+            accesses.note_add(field, amount);
         }
         is_added
     }
@@ -72,21 +76,25 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
-        let TouchedEntity { copy, accesses, map_reads, function, .. } =
+        let TouchedEntity { copy, accesses, map_reads, function, origin, .. } =
             &mut self.run.touches[self.current];
         let (copy, function) = (copy.as_ref().expect("a running entity"), *function);
-        accesses.give_up();
         let scan = match copy.scan(span) {
             Ok(scan) => scan,
             Err(abort) => return Err(self.fail(abort)),
         };
+        accesses.note(Operation::Scan(span, Bytes::new(scan.entries.packed())));
         map_reads.note(span, &scan, copy.row.maps().is_excerpt(span.field));
         let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
         self.map_reads += 1;
+        // A typical row's maps are empty, so a loop that waits for an entry would never end.
+        if *origin == Origin::Typical && self.map_reads > TUNING.run.long_reach {
+            return Err(self.keep(Stop::Pending));
+        }
         self.note_reach()?;
         // The gap comes first, or an abort for size would depend on how much the excerpt has.
         let guessed = if has_gap { self.guess_entries() } else { Ok(()) };
-        self.grow(maps::weigh(span, &entries))?;
+        self.grow(maps::weigh(span, entries.packed()))?;
         guessed?;
         match span.is_one_key() {
             true if has_gap => entries = self.runner.guesses.lookup(function, span),
@@ -99,10 +107,10 @@ impl Scope for Execution<'_, '_> {
     fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
         self.grow(limits::MAP_OPERATION_BYTES)?;
         let TouchedEntity { copy, accesses, map_reads, .. } = &mut self.run.touches[self.current];
-        accesses.give_up();
         self.runner.guesses.note_count(field);
         let maps = copy.as_ref().expect("a running entity").row.maps();
         let len = maps.len(field);
+        accesses.note(Operation::Count(field, len));
         // One key is enough. A run that writes another asks for that itself, now that the map is counted.
         let Some(key) = maps.blind_writes(field).next() else { return Ok(len) };
         map_reads.note_key(field, key);
@@ -111,7 +119,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
-        self.run.touches[self.current].accesses.give_up();
+        self.run.touches[self.current].accesses.note_put(field, key, value);
         let entity = self.run.touches.key(self.current).clone();
         let bytes = match self.copy().put_entry((&entity, field), key, value) {
             Ok(bytes) => bytes,
@@ -154,6 +162,7 @@ impl Scope for Execution<'_, '_> {
             Some(stop) => return Err(stop.clone()),
             None => self.record(self.current, &TraceEntry::Call(invocation)),
         }
+        self.run.touches[self.current].has_spoken = true;
         self.check(&invocation).map_err(|stop| self.keep(stop))?;
         let key = self.runner.catalog.entity(invocation.function, invocation.key.as_bytes());
         let result = self.enter(&key, invocation).map_err(|stop| self.keep(stop))?;
@@ -172,6 +181,7 @@ impl Scope for Execution<'_, '_> {
         } else if self.stop.is_none() {
             self.record(self.current, &TraceEntry::Emit { topic, value });
             let Run { touches, events, .. } = &mut self.run;
+            touches[self.current].has_spoken = true;
             let (entity, function) = (touches.key(self.current), touches[self.current].function);
             events.push(&Emission { entity: entity.as_ref(), function, topic, value });
             let bytes = limits::ENTITY_BYTES + entity.bytes().len() + value.len();

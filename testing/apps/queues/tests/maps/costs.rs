@@ -158,7 +158,7 @@ fn cases(others: &[String]) -> Vec<Case> {
     vec![
         ("at its owner", vec![ask(MAP, Add(500, 1))], 1, |it| it.epochs == 1),
         ("visited", vec![tell(other, Add(501, 1))], 1, |it| it.epochs == 1 && it.checks == 1),
-        ("copied", vec![ask(other, Add(502, 1))], 1, |it| it.epochs > 1 && it.checks == 1),
+        ("copied", vec![ask(other, Add(502, 1))], 1, |it| it.epochs > 1 && it.serial == 0),
         ("repaired", repaired, 1, |it| it.epochs == 1 && it.runs > 2),
         ("in the serial lane", rivals.collect(), 1, |it| it.serial > 0),
         ("popped", vec![ask(other, Pop(1))], 1, |it| it.epochs > 1),

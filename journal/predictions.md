@@ -1,0 +1,59 @@
+# Predictions: ordinary purchases in one epoch
+
+## The problem
+
+[The shop](../examples/shop) reads a show's price, and adds to the same show's revenue and orders. On the way it creates an order, which takes seats in a section, and all of them emit events.
+On 20 workers 90% of its purchases finished in the serial lane, which one worker ran, so more workers made it slower. There were four causes:
+
+1. A copy was renewed only if no transaction of its worker had written it, and every purchase wrote the show.
+2. A visit that wrote a map's entry went in no group, and neither did Python's `+=`.
+3. Without a copy a run assumed that a callee returns silently. One that emits or calls on always cost an epoch.
+4. With a copy, every function ran twice: at the root's worker, and again at its entity's owner.
+
+We had planned for the first two. Only the shop's own code showed that the third alone would still have deferred every purchase.
+
+## Options
+
+| for | option | |
+|---|---|---|
+| reads | Owners remember who has a copy, and invalidate it | Not built. Two tables must agree across views, rollbacks and evictions, and every write needs a lookup |
+| reads | Renew each copy in every epoch, as before, but by field | Not built. A show that a worker reads in every tenth epoch would always miss |
+| reads | **Keep copies with no protocol, and send the values that were read** | Built. A group carries them once, and the owner compares them with its row |
+| callees that emit | The owner emits, and fills in a numbered gap | Not built. It does nothing for a callee that calls on |
+| callees that emit | Run them on an entity with default fields | Not built. A debit would always abort, and a loop may never end on a state that no real entity has |
+| callees that emit | **Run them on the row on which they last ran** | Built, as the *typical row* |
+
+Both of ours are one idea: a run may use any row at all, since the owner validates it. So they have no state that must be right, and only scores decide where they are used.
+The renewal of popular copies is gone. Blind runs and escrow stay, because they are cheaper for a bare addition.
+
+A visit now also lists its operations, and an owner that finds the same values applies them. That ends the fourth cause. It also lets an owner repair its own visits to a hot entity without running them.
+
+## Results
+
+RESULTS
+
+## What went wrong
+
+- **A fresh copy can be worse than none.** A deferred purchase fetches an excerpt of a section, with its own seats. New calls on that worker would use it, come to a gap, be deferred, and fetch the next excerpt, for ever.
+  So a new call prefers a typical row to an excerpt. We found this and the next two by reading.
+- **A transaction in the serial lane fetches nothing to its root's worker**, so a stale copy there would never have been replaced. Such a failure now puts its kept copies in doubt.
+- **A predicted event could have had its call shed** for a blocked topic that the real entity never emits to. Such a call fetches the real rows first.
+- **Applying operations removed a brake.** An owner's budget had bounded what all workers together spent on a slow entity. Without it, a test's epoch took 62 ms where it had taken 51, though five times as many calls finished.
+  A run of over 750 µs therefore sends no operations. We first blamed the typical rows, wrongly.
+- **Recording cost the sale 3%** at first: 30,558 instructions against 29,663. Listing a bare addition only when something else follows, and a bit filter in front of the failures, won that back.
+  Boxing the record made it worse, since emptying a run's table then moved each entry.
+- **The hot show's entries were written in both passes.** Postponing them like other hot visits took its owner from 2.49 to 2.21 times the mean worker's time, and a purchase from 191,500 instructions to 182,100.
+
+## Testing
+
+`RandomApplication::with_purchases` draws applications of this shape, with changes of price, deletions and small limits on size. They run against the oracle, in replays on other placements, and across rollbacks.
+All older random applications and the simulator run on predictions too, since there is no switch. MUTANTS
+
+## What is left
+
+- **TPC-C gains nothing.** Its stock and customers change, so nearly all of it still runs in the serial lane, which needs real copies. Kept items can help only once a warehouse's entities share a worker.
+- Each worker is deferred once for each entity that it reads. A copy could be sent to all workers when the first asks.
+- One hot entity's owner still inserts each entry, finds it again for the digest and the state, and sorts each event. That is about a quarter of a purchase in Rust, and bounds one show's rate.
+- An entity in escrow still defers a reader, even of another field. One that is read in most epochs never goes in escrow.
+- A result that comes from a large sorted map is fetched as before. A visit that reads any map goes in no group.
+- In Python, `+=` is a read and a write if the field's default is not zero, or if its right side branches.
