@@ -49,8 +49,11 @@ impl MapStatement {
 
     /// One that writes without reading.
     pub(super) fn blind(rng: &mut SeededRng) -> Self {
-        let operation =
-            if rng.below(3) == 0 { Operation::Remove } else { Operation::Insert(1 + rng.below(3)) };
+        let operation = if rng.below(3) == 0 {
+            Operation::Remove
+        } else {
+            Operation::Insert([1, 2, 16][rng.below(3) as usize])
+        };
         Self { field: MAPS[usize::from(rng.below(4) == 0)], operation }
     }
 

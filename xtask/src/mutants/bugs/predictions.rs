@@ -55,10 +55,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/commit/groups.rs", "(group.amounts.start, group.puts.start)", "(group.amounts.start, group.next_puts)")],
     },
     Mutant {
-        bug: "an epoch ends although a hot entity's entries were postponed",
-        edits: &[("engine/src/commit/groups.rs", "has_postponed |= entity.lacks_entries;", "has_postponed &= entity.lacks_entries;")],
-    },
-    Mutant {
         bug: "a visit's first additions are left out of its operations",
         edits: &[("engine/src/run/access.rs", "if self.only_adds() {", "if false {")],
     },

@@ -196,6 +196,22 @@ fn changing_one_of_a_million_entries_costs_one_entry() {
 }
 
 #[test]
+fn many_callers_insert_without_a_run_at_the_owner() {
+    let mut rig = Rig::new(1_000);
+    // After an epoch with a failure, the first pass leaves a hot entity's entries to the second.
+    for (round, follows_a_failure) in [(1, false), (2, true)] {
+        if follows_a_failure {
+            rig.run(&[tell(&rig.others[0], Get(vec![5_000]))]);
+        }
+        let roots = rig.others.iter().cycle().take(300);
+        let puts = (0..).zip(roots).map(|(n, root)| tell(root, Put(round * 10_000 + n / 2, n)));
+        let cost = rig.run(&Vec::from_iter(puts));
+        assert!(cost.epochs == 1 && cost.checks <= 1 && cost.checkpoint_entries == 150, "{cost:?}");
+        rig.run(&[ask(MAP, From(round * 10_000, 150))]);
+    }
+}
+
+#[test]
 fn rivals_for_an_empty_range_see_no_phantoms() {
     let mut rig = Rig::new(1_000);
     // Each claims a key of its own, so only the range makes them conflict.
