@@ -53,7 +53,7 @@ impl Show {
         self.tickets += tickets;
         self.revenue += total;
         self.orders.insert(order, total);
-        self.emit("sales", &(order, total));
+        self.emit("sales", (order, total));
     }
 }
 
@@ -71,7 +71,7 @@ impl Section {
             }
             self.taken.insert(seat, order.to_owned());
         }
-        self.emit("seats", &seats);
+        self.emit("seats", seats);
         Ok(())
     }
 }
