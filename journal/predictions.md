@@ -30,7 +30,14 @@ A visit now also lists its operations, and an owner that finds the same values a
 
 ## Results
 
-RESULTS
+Instructions for each call, from `engine-bench count`, on 8 workers:
+
+| | before | after |
+|---|--:|--:|
+| `sale` | 29,663 | 29,825 |
+| `all-buy` | 37,751 | 37,882 |
+| `price-list` | 19,692 | 19,801 |
+| `tpcc-standard-10` | 864,374 | 895,730 |
 
 ## What went wrong
 
@@ -47,7 +54,8 @@ RESULTS
 ## Testing
 
 `RandomApplication::with_purchases` draws applications of this shape, with changes of price, deletions and small limits on size. They run against the oracle, in replays on other placements, and across rollbacks.
-All older random applications and the simulator run on predictions too, since there is no switch. MUTANTS
+All older random applications and the simulator run on predictions too, since there is no switch. The new applications find all 16 bugs that were planted in operations and groups, each within 300 seeds. One, about a group's allowance, was found only once a function could insert 16 entries.
+They missed a seventeenth, an epoch that ends with postponed entries, since it needs an owner with no visit of its own. `testing/apps/queues` has a test of that case.
 
 ## What is left
 
