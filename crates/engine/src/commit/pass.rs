@@ -377,7 +377,8 @@ impl<'a, 'b> Pass<'a, 'b> {
         let reason = if spreads { DeferReason::Spreads } else { DeferReason::Failed(cause) };
         local.attempt.defer_or_shed(reason, self.cx);
         if cause == Cause::Conflict && local.attempt.status != Status::Deferred(Lane::Retry) {
-            arena.sent(local).for_each(|sent| self.cx.runner.predictions.doubt(sent.need.key));
+            let predicted = arena.sent(local).filter(|sent| sent.copy.is_none());
+            predicted.for_each(|sent| self.cx.runner.predictions.doubt(sent.need.key));
         }
     }
 
