@@ -1,4 +1,4 @@
-"""`self.field += n` is left to the engine where it can be, and must mean what it means in Python."""
+"""`self.field += n` is left to the engine where it can be, and must keep its meaning."""
 
 from typing import Annotated
 
