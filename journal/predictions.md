@@ -34,10 +34,36 @@ Instructions for each call, from `engine-bench count`, on 8 workers:
 
 | | before | after |
 |---|--:|--:|
-| `sale` | 29,663 | 29,825 |
-| `all-buy` | 37,751 | 37,882 |
-| `price-list` | 19,692 | 19,801 |
-| `tpcc-standard-10` | 864,374 | 895,730 |
+| `sale` | 29,663 | 29,665 |
+| `tpcc-standard-10` | 864,374 | 895,321 |
+| `shop`, the purchase in Rust at one show | not counted | 181,430 |
+
+TPC-C with 500 calls an epoch takes 4.18 runs, 0.06 checks and 2.34 epochs a call, where it took 4.24, 0.61 and 2.36. So **it pays 3.6% in instructions and gains nothing.**
+
+The shop in Rust, from single runs of `engine-bench time` with 1,000 calls an epoch, on a busy machine. No call took the serial lane.
+
+| workers | shows | runs, and epochs, a call | critical path, µs a call | busiest worker over the mean |
+|--:|--:|--:|--:|--:|
+| 3 | 1 | 1.00 | 19.9 | 1.38 |
+| 16 | 1 | 1.00 | 8.6 | 3.22 |
+| 3 | 1,000 | 1.00 | 14.0 | 1.03 |
+| 16 | 1,000 | 1.12, still fetching | 4.9 | 1.09 |
+
+With a new price in every tenth epoch, one show on 8 workers takes 1.07 epochs a call.
+
+The shop in Python on real clusters, in single runs of 6 to 12 s from a cold start, with every answer checked. Before, the serial lane took 44% of purchases on 3 workers and 90% on 20, at 3.4 runs each.
+
+| workers | offered a second | deferred | serial lane | runs | p50 / p99, ms | load average on 32 cores |
+|--:|--:|--:|--:|--:|--:|--:|
+| 3 | 2,000 | 7.8% | 0.0% | 1.08 | 43 / 371 | 75 |
+| 12 | 2,000 | 24% | 0.2% | 1.23 | 111 / 271 | 75 |
+| 16 | 3,000 | 28% | 0.2% | 1.28 | 160 / 6,754 | 115 |
+| 3 | 8,000 | 8.2% | 0.0% | 1.04 | 1,258 / 19,120 | 110 |
+| 8 | 8,000 | 14% | 0.0% | 1.13 | 2,025 / 10,928 | 105 |
+| 16 | 8,000 | stopped after 50 s | | | | 120 |
+
+The deferred shares fit each worker's first read of each of 1,000 shows, which a longer run would spread out. We did not confirm that with one.
+**These runs do not show that more workers help.** The machine had four times the work that it could do, and the times must be taken again on a quiet one.
 
 ## What went wrong
 
@@ -47,7 +73,7 @@ Instructions for each call, from `engine-bench count`, on 8 workers:
 - **A predicted event could have had its call shed** for a blocked topic that the real entity never emits to. Such a call fetches the real rows first.
 - **Applying operations removed a brake.** An owner's budget had bounded what all workers together spent on a slow entity. Without it, a test's epoch took 62 ms where it had taken 51, though five times as many calls finished.
   A run of over 750 µs therefore sends no operations. We first blamed the typical rows, wrongly.
-- **Recording cost the sale 3%** at first: 30,558 instructions against 29,663. Listing a bare addition only when something else follows, and a bit filter in front of the failures, won that back.
+- **Recording cost the sale 3%** at first: 30,558 instructions against 29,663. Listing a bare addition only when something else follows, and a bit filter in front of the failures, won most of that back, and inlining the rest.
   Boxing the record made it worse, since emptying a run's table then moved each entry.
 - **The hot show's entries were written in both passes.** Postponing them like other hot visits took its owner from 2.49 to 2.21 times the mean worker's time, and a purchase from 191,500 instructions to 182,100.
 
