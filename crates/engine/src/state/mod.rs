@@ -157,11 +157,7 @@ impl State {
 
     /// Prefetches the memory that recording these IDs' replies will write.
     pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64>) {
-        for hash in hashes {
-            let partition = self.partition(hash);
-            partition.ids.prefetch_header(ids::shorten(hash));
-            partition.replies.prefetch(hash);
-        }
+        hashes.for_each(|hash| self.partition(hash).prefetch_reply(hash));
     }
 
     /// Takes each entity's old and new row, and writes those that have changed.

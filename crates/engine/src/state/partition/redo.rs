@@ -11,7 +11,6 @@ use crate::model::key::EntityKey;
 use crate::model::large::Large;
 use crate::model::row::Row;
 use crate::state::admitted::Admitted;
-use crate::state::ids::{self, shorten};
 use crate::state::stream::{Part, Record, read_part};
 use crate::state::{entities, patch};
 use crate::tuning::TUNING;
@@ -76,11 +75,15 @@ impl Partition {
         if let Some(calls) = deferred {
             self.deferred = postcard::from_bytes(calls).expect("bytes from an engine");
         }
+        // A standby has only a few of each, so the replies' memory is fetched while the rows are written.
+        let (first, later) = replies.split_at(replies.len().min(TUNING.state.prefetch_batch));
+        first.iter().for_each(|(hash, ..)| self.prefetch_reply(*hash));
+        self.stretch.prefetch_end();
         self.redo_rows(&rows);
         self.redo_entries(entries);
-        for batch in replies.chunks(TUNING.state.prefetch_batch) {
-            ids::warm(batch.iter().map(|(hash, ..)| (&self.ids, shorten(*hash))));
-            batch.iter().for_each(|(hash, id, reply)| self.record_reply(*hash, id, reply));
+        for (at, (hash, id, reply)) in replies.iter().enumerate() {
+            later.get(at).inspect(|(hash, ..)| self.prefetch_reply(*hash));
+            self.record_reply(*hash, id, reply);
         }
         self.forget_recent_changes();
     }
