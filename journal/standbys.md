@@ -60,7 +60,7 @@ A new version's workers now follow the old version's outputs. They check each ch
   So the goal of 150 ms is still missed, and what is left is detection. We did not record the gap between commits itself.
 - **The rewind alone** took 0.4 to 3 ms.
 - **The cost** is 14 to 16% of the workers' CPU time, or about 6 µs a call, and 1 to 4 ms of the median. We had expected 1.5 µs, which is only the applying. Each worker also sends and receives eleven messages an epoch.
-  We have not profiled it. Fewer standby workers for each owner would be the first thing to try, now that swaps even out the shares.
+  [A later profile](where-the-cpu-goes.md) found that half of it was applying, and most of the rest was waking threads.
 - **The store was a folder in the page cache,** from which a survivor loaded its share in 10 to 41 ms. A remote store and a larger state would widen the difference, but were not measured.
 
 ## What went wrong
