@@ -3,14 +3,12 @@
 //!
 //! Outputs are stored data. A later release must read these formats, and that of the engine's [`Writes`].
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
 use epochwright_engine::{WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-use zstd::bulk::Compressor;
 
 use crate::Cut;
 
@@ -18,12 +16,6 @@ use crate::Cut;
 const PIECE_TAG: u8 = 0x80;
 const PIECE_HEADER_BYTES: usize = 1 + 8;
 const COMPRESSION_LEVEL: i32 = 1;
-
-thread_local! {
-    // Reused, because making one would add a quarter to the time that a usual output takes.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        Compressor::new(COMPRESSION_LEVEL).expect("a valid level").into();
-}
 
 /// A shard, and an offset in it.
 pub(crate) type Place = (u16, u64);
@@ -67,7 +59,7 @@ pub(crate) fn decode(encoded: Bytes) -> Writes {
 }
 
 pub(crate) fn compress(encoded: &[u8], author: WorkerIndex) -> (Bytes, Seal) {
-    let whole = COMPRESSOR.with_borrow_mut(|it| it.compress(encoded)).expect("any bytes compress");
+    let whole = zstd::bulk::compress(encoded, COMPRESSION_LEVEL).expect("any bytes compress");
     let seal = Seal { bytes: encoded.len(), checksum: xxh3_64(&whole), author };
     (whole.into(), seal)
 }
