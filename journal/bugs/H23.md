@@ -13,12 +13,13 @@ If the epoch has new calls, it then takes one more step, in which nothing runs a
 A replay needs no such step, since its plan names the repeats.
 
 A [standby](../standbys.md#repeats) learns its partition's calls from the owner's outputs, so a promotion asks for no such step. The exception is a standby that was loaded from the store less than 10,000 epochs ago, which asks for the rest of them.
+Epochs that follow each other within 250 ms now count once for each 2 ms, so a busy cluster is through them in 20 s. With epochs of 42 ms it had taken seven minutes.
 The filter has grown to 8 MiB for the standbys' calls.
 
 **Test.** `a_repeat_is_not_run` and `a_repeat_is_not_run_by_a_new_owner` in `crates/engine/tests/limits.rs`.
 
 **Cost.** 4 MiB for each worker, and one memory access for each call. One new call in 65,000 is mistaken for a repeat, and takes
-one more epoch. After a failover, a move or a restart, the next 10,000 epochs with new calls have one more step, which is 4 to 8 ms between machines. A busy cluster is through them in 20 s to a few minutes,
+one more epoch. After a failover, a move or a restart, the next 10,000 epochs with new calls have one more step, which is 4 to 8 ms between machines. A busy cluster is through them in 20 s,
 and one with few calls after 10,000 calls. A step's summary has two more fields, in protocol 5.
 
 **Still open.** A repeat still runs first if those epochs are over, and its root's owner has never seen it or has given its slot to a later call. After 20,000 later calls to that worker, the slot is gone in one case in a hundred.

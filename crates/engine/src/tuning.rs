@@ -67,6 +67,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         seen_requests: 1 << 22,
         seen_epochs: 8,
         checked_epochs: 10_000,
+        checked_epoch_micros: [2000, 250_000],
         reach_for_hints: 16,
         max_hint_bytes: 1 << 20,
         max_lent_bytes: 128 << 20,
@@ -288,7 +289,10 @@ pub(crate) struct Commit {
     pub(crate) seen_epochs: usize,
     /// After a partition is loaded, this many epochs with new calls take a step more, to check their
     /// IDs first. They last at least 20 s, and so cover the repeats that a failure causes.
-    pub(crate) checked_epochs: u32,
+    pub(crate) checked_epochs: u64,
+    /// An epoch that follows the last within the second time counts as many times as the first fits in
+    /// that gap. So a busy cluster is through them after those 20 s.
+    pub(crate) checked_epoch_micros: [u64; 2],
     /// The plan lists the entities of a transaction that touches more than this many, since a
     /// replay would need many rounds to find them.
     pub(crate) reach_for_hints: u32,

@@ -15,6 +15,9 @@ pub(crate) struct Standbys {
     /// A standby that is behind the newest checkpoint is loaded again once it has waited this long for
     /// one epoch's writes.
     pub(crate) patience: Duration,
+    /// A planned move no longer waits for a feed that has brought nothing for this long. By then its
+    /// connection has been replaced twice.
+    pub(crate) feed_patience: Duration,
     /// For how long an owner keeps its outputs, for standbys that connect late or have been frozen. The
     /// logs keep about as much.
     pub(crate) feed_time: Duration,
@@ -38,6 +41,7 @@ pub(super) const STANDBYS: Standbys = Standbys {
     max_delay: Duration::from_millis(100),
     urgent_slice_bytes: 256 << 10,
     patience: Duration::from_secs(2),
+    feed_patience: Duration::from_secs(8),
     feed_time: Duration::from_secs(5),
     batch_divisor: 8,
     move_rate: 64e6,

@@ -20,13 +20,15 @@
 //! | `busy` | from now on, workers count all the time that passes as work |
 //! | `call-large ID` | append a call that also writes 10 kB |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
+//! | `run-intending MS W..` | let that time pass in silence, with a call and an intent for that view every 100 ms |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
-//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `feeds`, or `W`'s control reads |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `feeds`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `lose-held` | drop the effects that were held |
 //! | `break W W`, `heal W W` | a link |
 //! | `damage input`, `damage output`, `damage attachments`, `damage store` | |
 //! | `garble OLD NEW` | replace these bytes in the next frame between workers that has them |
+//! | `prepared W` | whether it would tell a coordinator that it is ready for the intent |
 //! | `status` | what each worker would tell a coordinator |
 
 mod counter;
@@ -98,6 +100,14 @@ impl Runner for World {
             ("call-large", [id]) => self.call_other("add_and_fill", 0, id),
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
+            ("run-intending", [millis, names @ ..]) => {
+                for _ in 0..millis.parse::<u64>()? / 100 {
+                    self.intend(names, false);
+                    self.call_anew();
+                    self.pass(100);
+                }
+                self.transcript.clear();
+            }
             ("kill", names) => names.iter().for_each(|name| self.kill(name)),
             ("freeze", names) => names.iter().for_each(|name| self.freeze(name, true)),
             ("thaw", names) => names.iter().for_each(|name| self.freeze(name, false)),
@@ -114,6 +124,7 @@ impl Runner for World {
             ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
             ("store", [whose]) => self.is_store_taken = *whose == "taken",
             ("compaction", [name, state]) => self.report_compaction(name, *state == "behind"),
+            ("prepared", [name]) => self.report_preparation(name),
             ("status", []) => self.status(),
             _ => return Err(format!("unknown command {command:?}").into()),
         }
@@ -156,6 +167,8 @@ scenarios! {
     all_workers_lost
     standbys
     planned_move
+    move_without_feeds
+    newcomer_lists_the_store
     stalled_store
     compaction_is_behind
     the_store_returns

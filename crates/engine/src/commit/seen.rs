@@ -13,6 +13,7 @@
 
 use std::collections::VecDeque;
 
+use crate::model::id_checks::IdChecks;
 use crate::model::prefetch::prefetch;
 use crate::tuning::TUNING;
 use crate::{Epoch, RequestHash};
@@ -27,8 +28,8 @@ pub(crate) struct SeenRequests {
     /// The requests that each of the latest epochs has added, with the hashes of their roots. Those epochs
     /// may yet be abandoned.
     recent: VecDeque<(Epoch, Vec<(RequestHash, u64)>)>,
-    /// For how many more epochs with new calls it asks that their IDs are checked first.
-    checks_left: u32,
+    /// It has got a partition whose calls it has not all seen.
+    pub(crate) checks: IdChecks,
     is_listed: bool,
 }
 
@@ -36,7 +37,7 @@ impl Default for SeenRequests {
     fn default() -> Self {
         // The memory is taken only as it is used.
         let slots = vec![0; TUNING.commit.seen_requests];
-        Self { slots, recent: VecDeque::new(), checks_left: 0, is_listed: false }
+        Self { slots, recent: VecDeque::new(), checks: IdChecks::default(), is_listed: false }
     }
 }
 
@@ -53,13 +54,8 @@ impl SeenRequests {
         self.is_listed = false;
         if epoch == 1 {
             // No call came before a cluster's first epoch.
-            self.checks_left = 0;
+            self.checks = IdChecks::default();
         }
-    }
-
-    /// This worker has got a partition whose calls it has not all seen.
-    pub(crate) fn ask_for_checks(&mut self, epochs: u32) {
-        self.checks_left = self.checks_left.max(epochs);
     }
 
     /// The requests that the last epoch has added, each after the hash of its root. It lists them once.
@@ -83,13 +79,8 @@ impl SeenRequests {
         }
     }
 
-    /// An epoch has checked its IDs first.
-    pub(crate) fn note_check(&mut self) {
-        self.checks_left = self.checks_left.saturating_sub(1);
-    }
-
     pub(crate) fn wants_check(&self) -> bool {
-        self.checks_left > 0
+        self.checks.are_wanted()
     }
 
     /// Prefetches what [`insert`](Self::insert) would wait for.

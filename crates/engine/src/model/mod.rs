@@ -11,6 +11,7 @@ pub(crate) mod extent;
 pub(crate) mod field;
 pub(crate) mod fingerprint;
 pub(crate) mod function_stats;
+pub(crate) mod id_checks;
 pub(crate) mod integer;
 pub(crate) mod key;
 pub mod kind;

@@ -102,6 +102,10 @@ impl StoreWatch {
         matches!(self.inspection, Inspection::Passed)
     }
 
+    pub(crate) fn is_listing(&self) -> bool {
+        matches!(self.inspection, Inspection::Asked { .. })
+    }
+
     /// A spare asks too, so that no view has to wait for the listing. An error holds only if the
     /// view is still the newest, since a newer one would have stored later epochs.
     pub(crate) fn inspect(cx: &mut Context, is_joining: bool) -> Result<(), Halt> {

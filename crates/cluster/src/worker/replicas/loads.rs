@@ -51,7 +51,9 @@ impl Replicas {
         }
         let due = || {
             let absent = self.all.iter().filter(|(_, it)| it.is_absent() && it.role != Role::Owner);
-            absent.filter(|(_, it)| it.at == base && it.reach >= it.wanted_reach)
+            absent.filter(|(_, it)| {
+                it.at == base && (it.reach >= it.wanted_reach || it.is_unfed_heir(cx.now.elapsed))
+            })
         };
         let Some(role) = due().map(|(_, replica)| replica.role).min() else { return };
         let room = cx.settings.load_bytes / TUNING.standbys.batch_divisor;

@@ -127,6 +127,7 @@ impl Replicas {
         for (id, part) in fed.parts {
             if view.owner_of(id).is_some_and(|member| member.incarnation == owner) {
                 self.add(id, fed.epoch, fed.view, part);
+                self.all.entry(id).and_modify(|replica| replica.unfed_since = None);
             }
         }
         self.sweep.wake_by(cx.now.elapsed + TUNING.standbys.sweep_gap);

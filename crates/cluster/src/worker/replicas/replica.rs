@@ -7,6 +7,7 @@ use bytes::Bytes;
 use epochwright_engine::{Changes, Engine, Epoch, PartitionId, Standby};
 
 use crate::ViewNumber;
+use crate::tuning::TUNING;
 use crate::worker::checkpoint::history::History;
 
 /// Why a worker holds a partition, most urgent first.
@@ -40,6 +41,8 @@ pub(super) struct Replica {
     parts: VecDeque<((Epoch, ViewNumber), Bytes)>,
     /// Since when its reach has stood still behind the newest checkpoint.
     pub(super) stuck_since: Option<Duration>,
+    /// When it first lacked some writes, if it has been fed nothing since.
+    pub(super) unfed_since: Option<Duration>,
 }
 
 impl Replica {
@@ -53,6 +56,7 @@ impl Replica {
             wanted_reach: history.last_epoch(),
             parts: VecDeque::new(),
             stuck_since: None,
+            unfed_since: None,
         }
     }
 
@@ -70,6 +74,14 @@ impl Replica {
 
     pub(super) fn is_loading(&self) -> bool {
         matches!(self.contents, Contents::Loading)
+    }
+
+    /// Whether it is an heir whose feed does not work. It is loaded all the same, and kept however far it
+    /// falls behind, to show that the planned view fits. That view then takes as long as a failover
+    /// without standbys.
+    pub(super) fn is_unfed_heir(&self, now: Duration) -> bool {
+        self.role == Role::Heir
+            && self.unfed_since.is_some_and(|since| now - since >= TUNING.standbys.feed_patience)
     }
 
     pub(super) fn take_standby(&mut self) -> Option<Standby> {
@@ -167,7 +179,8 @@ impl Replica {
             engine.redo_standby(standby, &Vec::from_iter(parts.iter().map(|part| &part[..])));
         }
         for cut in history.cuts(first..=last.epoch) {
-            standby.close_epoch(cut.epoch, &cut.events.unpublished, !cut.inputs.is_empty());
+            let input_at = (!cut.inputs.is_empty()).then_some(cut.stamp.time);
+            standby.close_epoch(cut.epoch, &cut.events.unpublished, input_at);
             if let Some(announced) = &cut.checkpoint {
                 standby.release(announced.epoch);
             }

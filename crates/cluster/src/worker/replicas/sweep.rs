@@ -57,7 +57,8 @@ impl Replicas {
         let is_ready = planned.gains.is_empty()
             || self.sweep.prepared == Some(planned.fingerprint)
             || !cx.history.can_be_followed();
-        is_ready.then_some(planned.fingerprint)
+        // It could not enter the view before that ends, and all calls would wait.
+        (is_ready && !cx.store.is_listing()).then_some(planned.fingerprint)
     }
 
     pub(crate) fn are_standbys_ready(&self) -> bool {
@@ -99,11 +100,18 @@ impl Replicas {
 
     fn finish_sweep(&mut self, cx: &mut Context) {
         let (now, base) = (cx.now.elapsed, cx.history.base());
-        for replica in self.all.values_mut().filter(|replica| replica.reach < base) {
-            replica.stuck_since.get_or_insert(now);
+        for replica in self.all.values_mut().filter(|replica| replica.role != Role::Owner) {
+            replica.extend_reach(&cx.history, cx.application);
+            if replica.reach < base {
+                replica.stuck_since.get_or_insert(now);
+            }
+            if replica.reach < cx.history.last_epoch() {
+                replica.unfed_since.get_or_insert(now);
+            }
         }
         self.give_up(cx, |it| {
             it.stuck_since.is_some_and(|at| now - at >= TUNING.standbys.patience)
+                && !it.is_unfed_heir(now)
         });
         self.checks.advance(&mut cx.effects);
         self.subscribe(cx);
@@ -112,7 +120,9 @@ impl Replicas {
         let standbys = self.count(cx);
         self.sweep.is_complete = standbys.ready == standbys.assigned;
         let is_ready = |id| {
-            self.all.get(id).is_some_and(|it| it.is_held() && it.at >= base.max(it.wanted_reach))
+            self.all.get(id).is_some_and(|it| {
+                it.is_held() && (it.at >= base.max(it.wanted_reach) || it.is_unfed_heir(now))
+            })
         };
         let prepared = cx.planned_view.as_ref().filter(|it| it.gains.iter().all(is_ready));
         self.sweep.prepared = prepared.map(|planned| planned.fingerprint);

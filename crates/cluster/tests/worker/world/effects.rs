@@ -18,6 +18,7 @@ impl World {
             Effect::Save(_) => "saves",
             Effect::Load { .. } => "loads",
             Effect::ClaimStore(_) => "claims",
+            Effect::InspectStore(_) => "listings",
             _ => "",
         };
         if self.held.contains(kind) {

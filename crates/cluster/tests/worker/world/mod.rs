@@ -135,6 +135,10 @@ impl World {
         self.shards[shard].records.push(record);
     }
 
+    pub(crate) fn call_anew(&mut self) {
+        self.call(0, &[&format!("call-{}", self.ids.len())]);
+    }
+
     pub(crate) fn preview(&mut self, ids: &[&str]) {
         let (record, earliest) = (self.record(ids), self.shards[0].records.len() as u64);
         let preview = Preview { shard: 0, earliest, record };
@@ -212,6 +216,11 @@ impl World {
                 self.broken.insert((from.into(), to.into()));
             }
         }
+    }
+
+    pub(crate) fn report_preparation(&mut self, name: &str) {
+        let is_prepared = self.nodes[name].worker.condition().prepared.is_some();
+        self.say(name, format!("is {}prepared", if is_prepared { "" } else { "not " }));
     }
 
     pub(crate) fn status(&mut self) {

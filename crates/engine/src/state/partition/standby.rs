@@ -1,8 +1,8 @@
 //! A partition outside any engine, which follows the epochs that its owner runs.
 
 use super::Partition;
+use crate::model::id_checks::IdChecks;
 use crate::model::large::ValueCache;
-use crate::tuning::TUNING;
 use crate::{Changes, Epoch, PartitionId, Unpublished};
 
 /// A replica of a partition, as of some accepted epoch.
@@ -13,7 +13,7 @@ use crate::{Changes, Epoch, PartitionId, Unpublished};
 pub struct Standby {
     partition: Partition,
     /// For how many more epochs with new calls it may not know a repeat when it sees one.
-    pub(crate) id_checks: u32,
+    pub(crate) id_checks: IdChecks,
 }
 
 impl Standby {
@@ -21,13 +21,16 @@ impl Standby {
     /// number of them.
     pub fn new(mut partition: Partition, checkpoint: Epoch, partitions: usize) -> Self {
         partition.begin(partitions, checkpoint);
-        Self { partition, id_checks: if checkpoint > 0 { TUNING.commit.checked_epochs } else { 0 } }
+        Self {
+            partition,
+            id_checks: if checkpoint > 0 { IdChecks::AFTER_LOAD } else { IdChecks::default() },
+        }
     }
 
     /// Takes an owner's partition back to `epoch`.
     pub(crate) fn from_owned(mut partition: Partition, epoch: Epoch) -> Self {
         partition.rewind(epoch);
-        Self { partition, id_checks: 0 }
+        Self { partition, id_checks: IdChecks::default() }
     }
 
     pub(crate) fn into_owned(mut self, checkpoint: Epoch, epoch: Epoch) -> Partition {
@@ -59,10 +62,10 @@ impl Standby {
     }
 
     /// Does what the cut of `epoch` says. Call it after the writes of that epoch, and before any
-    /// checkpoint that follows them.
-    pub fn close_epoch(&mut self, epoch: Epoch, unpublished: &Unpublished, had_input: bool) {
+    /// checkpoint that follows them. `input_at` is its time, if it had new calls.
+    pub fn close_epoch(&mut self, epoch: Epoch, unpublished: &Unpublished, input_at: Option<u64>) {
         self.partition.remove_published(epoch, unpublished);
-        self.id_checks = self.id_checks.saturating_sub(had_input.into());
+        input_at.into_iter().for_each(|time| self.id_checks.count(time));
     }
 
     /// As [`Engine::checkpoint`](crate::Engine::checkpoint). `time` is that of the epoch.
