@@ -266,6 +266,8 @@ pub(crate) struct StoreTuning {
     pub(crate) max_clean_gap: Duration,
     /// A worker that has not seen worker 0's first snapshot for this long suspects another store.
     pub(crate) first_worker_wait: Duration,
+    /// Each member of a new cluster leaves the claim of the store to the one before it for this long.
+    pub(crate) claim_turn: Duration,
 }
 
 /// Spreading checkpoints and compaction over time. Rates are in bytes per second.
@@ -546,6 +548,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         scrub_round_gap: [Duration::from_secs(5), Duration::from_secs(120)],
         max_clean_gap: Duration::from_secs(5),
         first_worker_wait: Duration::from_secs(1),
+        claim_turn: Duration::from_millis(100),
     },
     pacing: PacingTuning {
         checkpoint_rate: 100e6,

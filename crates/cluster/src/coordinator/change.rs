@@ -150,11 +150,17 @@ impl Coordinator {
     }
 
     fn eviction(&self, health: &ClusterHealth<'_>, faults: &Faults<'_>) -> Option<Change> {
-        // Without the store no worker could take over, while the member may still come back.
-        if faults.is_empty() || !health.any_worker(|worker| worker.self_check.reaches_store) {
+        let has_store = health.any_worker(|worker| worker.self_check.reaches_store);
+        let mut faults = faults.clone();
+        faults.retain(|(_, it)| has_store || !(it.fault.is_about_store() || it.lets_epochs_run()));
+        if faults.is_empty() {
             return None;
         }
-        let (members, evicted) = (self.survivors(health, faults), named(faults));
+        let (members, evicted) = (self.survivors(health, &faults), named(&faults));
+        // Without the store only standbys could take over. Otherwise it is best that the member comes back.
+        if !has_store && !health.can_swap_to(&members) {
+            return None;
+        }
         let alive = evicted.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
         debug_assert!(faults.iter().all(|(faulty, _)| !members.contains(faulty)));
         debug_assert!(alive == 0 || Room::of(&members, health) > Room::None);

@@ -156,6 +156,11 @@ impl<'a> ClusterHealth<'a> {
         self.members.iter().find(|member| member.incarnation == incarnation)
     }
 
+    /// The members on the same machine, with this one.
+    pub(super) fn machine_of(&self, member: &Member) -> Vec<&'a Member> {
+        self.members.iter().filter(|other| other.machine() == member.machine()).collect()
+    }
+
     pub(super) fn heard_from(&self, member: &Member) -> Option<&Heartbeat> {
         self.heard.iter().copied().find(|heard| heard.member.incarnation == member.incarnation)
     }
@@ -227,6 +232,18 @@ impl<'a> ClusterHealth<'a> {
     pub(super) fn has_standbys(&self, member: &Member) -> bool {
         let condition = self.last_heartbeat(member).map(|it| it.condition);
         condition.is_some_and(|it| it.has_standbys && it.view == self.number)
+    }
+
+    /// Whether these are members that hold every partition already, as its owner or as a ready standby.
+    pub(super) fn can_swap_to(&self, members: &[Member]) -> bool {
+        let Some(view) = self.view else { return false };
+        let stays = |member: &&Member| members.contains(member);
+        let is_held = |id| {
+            view.owner_of(id).filter(stays).is_some()
+                || view.standby_of(id).filter(stays).is_some_and(|it| self.has_standbys(it))
+        };
+        members.iter().all(|member| self.members.contains(member))
+            && (0..view.placement.owners.len() as u32).all(is_held)
     }
 
     pub(super) fn keeps_standbys(&self, member: &Member) -> bool {

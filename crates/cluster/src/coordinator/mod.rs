@@ -28,6 +28,7 @@ mod balance;
 mod change;
 mod detector;
 mod heartbeats;
+mod lateness;
 mod moves;
 mod probation;
 mod proposal;
@@ -203,7 +204,9 @@ impl Coordinator {
     /// Whether workers should run a CPU probe, so that one worker's slow probe can be compared with
     /// theirs.
     pub fn wants_cpu_probes(&self) -> bool {
-        self.detector.wants_cpu_probes || self.probation.wants_cpu_probes
+        self.detector.wants_cpu_probes
+            || self.probation.wants_cpu_probes
+            || self.relief.wants_cpu_probes()
     }
 
     /// The size of the late part for which this worker should test the store, if any.

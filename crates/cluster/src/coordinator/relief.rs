@@ -11,7 +11,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::detector::Baseline;
 use super::heartbeats::ClusterHealth;
+use super::lateness::Lateness;
 use super::room::Room;
 use crate::Member;
 use crate::tuning::TUNING;
@@ -23,6 +25,7 @@ pub(super) struct Relief {
     slow: BTreeMap<u64, Duration>,
     /// Set when a move did not fit after all. Each such attempt gets calls refused for a moment.
     paused_until: Duration,
+    lateness: Lateness,
 }
 
 impl Relief {
@@ -30,18 +33,31 @@ impl Relief {
         self.slow.retain(|worker, found| {
             health.member(*worker).is_some() && now - *found < TUNING.detection.blocking
         });
+        let late = self.lateness.examine(now, health);
         for found in slow {
-            let is_beside = |other: &&Member| other.machine() == found.machine();
-            let machine = || health.members.iter().filter(is_beside);
-            // The rest of a slow machine would be found a little later, and cost another move.
-            if 2 * slow.iter().copied().filter(is_beside).count() >= machine().count() {
-                self.slow.extend(machine().map(|it| (it.incarnation, now)));
+            let machine = health.machine_of(found);
+            let found_there = machine.iter().filter(|it| slow.contains(it)).count();
+            // The rest of a slow machine would be found a little later, and cost another move. Often only
+            // its hub loses much time, since that runs most, and the next worker would take its place.
+            if 2 * found_there >= machine.len()
+                || (3 * machine.len() <= health.members.len()
+                    && Baseline::of(health).are_probes_slow(&machine))
+            {
+                self.slow.extend(machine.iter().map(|it| (it.incarnation, now)));
             }
             self.slow.insert(found.incarnation, now);
+        }
+        // Those must not take the room that a slower machine needs.
+        if self.slow.is_empty() {
+            self.slow.extend(late.iter().map(|it| (it.incarnation, now)));
         }
         if !self.slow.is_empty() && health.heard.iter().any(|it| it.condition.lacks_memory) {
             self.paused_until = now + TUNING.detection.memory;
         }
+    }
+
+    pub(super) fn wants_cpu_probes(&self) -> bool {
+        self.lateness.wants_cpu_probes()
     }
 
     pub(super) fn is_slow(&self, worker: u64) -> bool {

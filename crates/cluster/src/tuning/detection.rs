@@ -66,6 +66,9 @@ pub struct Detection {
     /// CPU probes take `held_back` times as long as the usual one.
     pub(crate) lost_time: f32,
     pub(crate) held_back: f32,
+    /// A machine is also relieved if the others wait for it alone for this share of their time, and most
+    /// of its workers lose half as much of their own, beyond `held_back` times the usual share.
+    pub(crate) late: f32,
     /// Timers on an idle machine are less late than this.
     pub(crate) late_timer: Duration,
     /// The CPU time of a CPU probe: several time slices of a scheduler, and more than two periods'
@@ -117,6 +120,7 @@ pub(super) const DETECTION: Detection = Detection {
     slowdown: 3.0,
     lost_time: 0.15,
     held_back: 1.5,
+    late: 0.07,
     late_timer: ms(3),
     cpu_probe: ms(25),
     spare_sample: 24,

@@ -239,6 +239,11 @@ impl Worker {
         running.membership.awaited(&self.context).filter(|(_, missing)| !missing.is_empty())
     }
 
+    /// Its place in the newest view, if it is a member.
+    pub fn index(&self) -> Option<WorkerIndex> {
+        self.context.history.view()?.index_of(&self.context.identity.member)
+    }
+
     /// The newest view and the newest checkpoint that it has read of.
     pub fn milestone(&self) -> (ViewNumber, Epoch) {
         (self.context.history.view_number(), self.context.history.base())

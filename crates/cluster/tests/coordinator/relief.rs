@@ -25,6 +25,47 @@ fn a_slow_machine_is_relieved_within_three_seconds_and_returns_once_it_has_recov
 }
 
 #[test]
+fn a_slow_machine_goes_whole_although_only_its_hub_loses_much_time() {
+    let mut rig = Rig::running_on_machines(16, 4).quiet();
+    rig.workers[4..8].iter_mut().for_each(|it| it.cpu_probe_share = 0.6);
+    rig.workers[4].engine_share = 0.6;
+    assert_eq!((rig.run(3000), rig.members()), (1, Vec::from_iter((0..4).chain(8..16))));
+}
+
+#[test]
+fn one_slow_process_does_not_take_its_machine_with_it() {
+    let mut rig = Rig::running_on_machines(16, 4).quiet();
+    give(&mut rig, 0..1, 0.6);
+    assert_eq!((rig.run(20_000), rig.members()), (1, Vec::from_iter(1..16)));
+}
+
+#[test]
+fn machines_that_are_often_last_are_relieved_if_they_also_lack_cpu_time() {
+    // Neither share is low enough by itself.
+    for shares in [(0.9, 1.0), (1.0, 0.75)] {
+        let mut rig = Rig::running_on_machines(32, 4).quiet();
+        rig.workers[..8].iter_mut().for_each(|it| (it.engine_share, it.cpu_probe_share) = shares);
+        assert_eq!(rig.run(30_000), 0);
+        for hub in [0, 4] {
+            rig.workers[hub].lateness = 0.1;
+        }
+        assert_eq!(rig.run(10_000), 0);
+        let is_relieved = |_| {
+            rig.run(500);
+            rig.members() == Vec::from_iter(8..32)
+        };
+        assert!((0..40).any(is_relieved));
+    }
+}
+
+#[test]
+fn a_machine_that_is_last_because_of_a_hot_key_stays() {
+    let mut rig = Rig::running_on_machines(16, 4).quiet();
+    (rig.workers[0].lateness, rig.workers[1].engine_share) = (0.5, 0.5);
+    assert_eq!(rig.run(60_000), 0);
+}
+
+#[test]
 fn a_worker_near_either_threshold_does_not_come_and_go() {
     for shares in [[0.6, 0.7], [0.3, 0.35]] {
         let mut rig = Rig::running(6).quiet();

@@ -3,7 +3,7 @@
 use epochwright_cluster::{Member, View, next_view};
 use epochwright_engine::Secret;
 
-use crate::rig::Rig;
+use crate::rig::{Node, Rig};
 
 /// Machines are dealt over the zones.
 fn members(workers: u64, each: u64, zones: u64) -> Vec<Member> {
@@ -132,5 +132,17 @@ fn a_failover_a_relief_and_a_return_leave_equal_shares_and_need_no_load() {
             }
             assert_equal_shares(&rig);
         }
+    }
+}
+
+#[test]
+fn a_failover_waits_for_the_store_only_if_a_partition_has_no_standby_left() {
+    for (killed, keeps_standbys, views) in [(1, true, 1), (2, true, 0), (1, false, 0)] {
+        let mut rig = Rig::running(6).quiet();
+        rig.workers.iter_mut().for_each(|it| it.keeps_standbys = keeps_standbys);
+        rig.separate(&Vec::from_iter((0..6).map(Node::Worker)), &[Node::Store]);
+        assert_eq!(rig.run(5000), 0);
+        (0..killed).for_each(|worker| rig.kill(worker));
+        assert_eq!((rig.run(200), rig.run(30_000)), (views, 0));
     }
 }

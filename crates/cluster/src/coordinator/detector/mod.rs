@@ -35,7 +35,7 @@ use std::time::Duration;
 use self::noise::Noise;
 use self::recoveries::Recoveries;
 use self::saves::Saves;
-pub(super) use self::slowness::Baseline;
+pub(super) use self::slowness::{Baseline, median};
 pub use self::symptom::{Cause, Fault};
 pub(super) use self::symptom::{Evidence, Symptom};
 use self::waits::Waits;

@@ -68,6 +68,21 @@ impl<'a> Baseline<'a> {
         spare.self_check.cpu_probe_slowdown <= Some(limit)
     }
 
+    /// Whether most of these members have CPU probes with which they would not be let back in.
+    pub(crate) fn are_probes_slow(&self, machine: &[&Member]) -> bool {
+        let heard = machine.iter().filter_map(|it| self.health.heard_from(it));
+        2 * heard.filter(|it| !self.has_recovered(it)).count() > machine.len()
+    }
+
+    /// Whether most of a machine's members get clearly less CPU time than is usual. A host that wakes its
+    /// guest late does not slow a probe, so lost time counts too, if too many lose it for work to explain.
+    pub(crate) fn lacks_cpu(&self, machine: &[&Member]) -> bool {
+        let limit = TUNING.detection.held_back * self.lost_time + TUNING.detection.late / 2.0;
+        let heard = machine.iter().filter_map(|it| self.health.heard_from(it));
+        let losers = heard.filter(|it| it.self_check.lost_time > limit).count();
+        self.are_probes_slow(machine) || (losers > 2 && 2 * losers > machine.len())
+    }
+
     /// Probes take CPU time from the calls, so they are run only when some member stands out.
     pub(super) fn wants_cpu_probes(&self) -> bool {
         let limit = self.slowdown.unwrap_or(1.0) * TUNING.detection.slowdown;
@@ -101,7 +116,9 @@ fn is_far_above(time: Option<Duration>, usual: Option<Duration>) -> bool {
 
 /// Takes the lower of two middle values, so that a slow prober cannot make a healthy peer look
 /// slow.
-fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = Option<T>>) -> Option<T> {
+pub(in crate::coordinator) fn median<T: Copy + PartialOrd>(
+    values: impl Iterator<Item = Option<T>>,
+) -> Option<T> {
     let mut values: Vec<T> = values.flatten().collect();
     values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
     values.get(values.len().checked_sub(1)? / 2).copied()

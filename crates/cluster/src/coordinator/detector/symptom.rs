@@ -38,7 +38,7 @@ impl Fault {
     pub(super) const STORE_READS: Self = Self::Blocking(Cause::StoreReads);
     pub(super) const STORE_WRITES: Self = Self::Blocking(Cause::StoreWrites);
 
-    pub(super) fn is_about_store(self) -> bool {
+    pub(crate) fn is_about_store(self) -> bool {
         self == Self::STORE_READS || self == Self::STORE_WRITES
     }
 }

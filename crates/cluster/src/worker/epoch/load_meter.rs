@@ -46,7 +46,8 @@ impl LoadMeter {
             // A worker with more partitions keeps fewer replies of each in memory.
             let held =
                 cx.engine.partitions().map(|it| (it.fixed_bytes() - it.reply_bytes()) as u64);
-            let load = Load { view: cx.history.view_number(), busy, held_bytes: held.sum(), work };
+            let (view, held_bytes) = (cx.history.view_number(), held.sum());
+            let load = Load { view, busy, held_bytes, work, waits: Vec::new() };
             cx.effects.push_back(Effect::Observe(Observation::Load(load)));
         }
         meter.busy_permille

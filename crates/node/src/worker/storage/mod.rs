@@ -20,7 +20,7 @@ use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Snapshots, To
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::pacer::Pacer;
@@ -103,26 +103,35 @@ impl Storage {
         }
     }
 
-    /// Returns a test that writes an object of some size and reads its end back. All workers write the same
-    /// one, so nothing has to be cleaned up, and the next small test replaces a large one.
+    /// Returns a test that writes an object of some size and reads its end back. The names are few, so
+    /// nothing has to be cleaned up.
+    ///
+    /// A store takes the writes of one object in turn, and in a stall all workers test at once. With one
+    /// name, the tests of a large cluster would queue up until the store answered nothing else.
     pub(super) fn write_test(
         &self,
         store: Arc<dyn ObjectStore>,
     ) -> impl Fn(u64) -> BoxFuture<'static, bool> + Clone + Send + use<> {
-        let inbox = self.inbox.clone();
+        let (inbox, own) = (self.inbox.clone(), rand::random::<u8>());
         move |bytes| {
             let (store, end) = (Arc::clone(&store), CLUSTER_TUNING.detection.test_bytes);
+            let is_large = bytes as usize > end;
+            let name =
+                if is_large { TEST_OBJECT.into() } else { format!("{TEST_OBJECT}-{own:02x}") };
             let testing = AbortOnDropHandle::new(inbox.runtime().spawn(async move {
-                store.put(TEST_OBJECT, vec![0; end.max(bytes as usize)].into()).await.is_ok()
-                    && store.get(TEST_OBJECT, Part::Last(end as u64)).await.is_ok()
+                store.put(&name, vec![0; end.max(bytes as usize)].into()).await.is_ok()
+                    && store.get(&name, Part::Last(end as u64)).await.is_ok()
             }));
             testing.map(|passed| passed.unwrap_or(false)).boxed()
         }
     }
 
-    pub(super) fn claim(&mut self, secret: Secret) {
+    /// Claims the store, unless a member before this one does so in time. For the same reason as in
+    /// [`write_test`](Self::write_test), they must not all write at once.
+    pub(super) fn claim(&mut self, secret: Secret, me: WorkerIndex) {
         let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
         self.inbox.detach(|inbox| async move {
+            await_claim(&snapshots, secret, me).await;
             let claimed = retry.until_available(|| snapshots.claim(secret)).await;
             inbox.tell(Event::Claimed(claimed.map(|()| secret).map_err(|e| e.to_string()))).await;
         });
@@ -311,6 +320,22 @@ impl Storage {
     }
 }
 
+/// Returns when the store has a claim, or when it is this member's turn to make one.
+async fn await_claim(snapshots: &Snapshots, secret: Secret, me: WorkerIndex) {
+    let watching = async {
+        let mut pause = TUNING.store.claim_turn / 4;
+        loop {
+            sleep(pause).await;
+            match snapshots.check_claim(secret).await {
+                Err(error) if error.is_transient() || matches!(error, Error::Missing { .. }) => {}
+                _ => return,
+            }
+            pause *= 2;
+        }
+    };
+    let _ = timeout(TUNING.store.claim_turn * u32::from(me), watching).await;
+}
+
 /// Gives access to the snapshots only after verifying that the store belongs to this cluster.
 #[derive(Clone)]
 struct VerifiedSnapshots {
@@ -326,5 +351,27 @@ impl VerifiedSnapshots {
             theirs if theirs == ours => Ok(&self.snapshots),
             theirs => Err(Error::Foreign { ours, theirs }),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_claims_the_store_only_if_those_before_it_have_not() {
+        let store = Arc::new(epochwright_snapshot::MemoryStore::default());
+        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), Default::default());
+        let (secret, turn) = (Secret::new(1), TUNING.store.claim_turn);
+        let wait_of = async |me| {
+            let began = Instant::now();
+            await_claim(&snapshots, secret, me).await;
+            began.elapsed()
+        };
+        assert_eq!([wait_of(0).await, wait_of(95).await], [std::time::Duration::ZERO, turn * 95]);
+        snapshots.claim(secret).await.unwrap();
+        assert!(wait_of(95).await < turn);
     }
 }
