@@ -3,13 +3,15 @@
 from datetime import timedelta
 from typing import Annotated, Literal
 
-from epochwright import Abort, Entity, SortedMap, Value, internal, read_only
+from epochwright import Abort, Entity, Failure, SortedMap, Value, internal, read_only
 from msgspec import Meta
+
+from payments import charge, refund
 
 Cents = Annotated[int, Meta(ge=0)]
 Number = Annotated[int, Meta(ge=1)]
 Seats = Annotated[tuple[Number, ...], Meta(min_length=1, max_length=20)]
-Status = Literal["unknown", "held", "confirmed", "expired"]
+Status = Literal["unknown", "held", "confirmed", "expired", "refunded"]
 
 HOLD = timedelta(minutes=10)
 PAGE = 1000
@@ -75,6 +77,12 @@ class Show(Entity):
         self.orders[order] = total
         self.emit("sales", {"order": order, "total": total})
 
+    @internal
+    def record_refund(self, order: str, tickets: int, total: Cents) -> None:
+        self.tickets -= tickets
+        self.revenue -= total
+        del self.orders[order]
+
     @read_only
     def sales(self) -> Sales:
         return Sales(self.tickets, self.revenue)
@@ -112,6 +120,9 @@ class Section(Entity):
 class Order(Entity):
     status: Status = "unknown"
     receipt: Receipt | None = None
+    is_paying: bool = False
+    #: The charge that has paid for it, if a card has.
+    paid_by: str | None = None
 
     @internal
     def hold(self, receipt: Receipt) -> None:
@@ -128,16 +139,60 @@ class Order(Entity):
         Show(receipt.show).record_sale(self.key, len(receipt.seats), receipt.total)
         self.emit("orders", receipt)
 
+    def pay(self, card: str) -> None:
+        """Charges the card, and then confirms the order if it is still held."""
+        total = self._held().total
+        if self.is_paying:
+            raise Abort("paying", "a card is being charged for this order")
+        self.is_paying = True
+        self.start(charge(card, total), then=self.settle, failed=self.decline, undo=self.pay_back)
+
+    @internal
+    def settle(self, charge: str) -> None:
+        self.confirm()
+        self.is_paying = False
+        self.paid_by = charge
+
+    @internal
+    def decline(self, failure: Failure) -> None:
+        self.is_paying = False
+        if not failure.refused:
+            self.pay_back(failure.id)
+
+    @internal
+    def pay_back(self, charge: str) -> None:
+        self.start(refund(charge))
+
+    def abandon(self) -> None:
+        """Ends the hold early."""
+        self.cancel("expire")
+        self.expire()
+
+    def give_back(self) -> None:
+        """Returns the tickets, and refunds the card."""
+        if self.status != "confirmed" or self.receipt is None or self.paid_by is None:
+            raise Abort("not_paid", "no card has paid for this order")
+        self.status = "refunded"
+        self._release(self.receipt)
+        Show(self.receipt.show).record_refund(self.key, len(self.receipt.seats), self.receipt.total)
+        self.pay_back(self.paid_by)
+
     @internal
     def expire(self) -> None:
-        receipt = self._held()
+        self._release(self._held())
         self.status = "expired"
-        Section(f"{receipt.show}/{receipt.section}").release(receipt.seats)
-        Fan(receipt.fan).give_back(receipt.show, len(receipt.seats))
+
+    @read_only
+    def payment(self) -> str | None:
+        return self.paid_by
 
     @read_only
     def get(self) -> tuple[Status, Receipt | None]:
         return self.status, self.receipt
+
+    def _release(self, receipt: Receipt) -> None:
+        Section(f"{receipt.show}/{receipt.section}").release(receipt.seats)
+        Fan(receipt.fan).give_back(receipt.show, len(receipt.seats))
 
     def _held(self) -> Receipt:
         if self.status != "held" or self.receipt is None:

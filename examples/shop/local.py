@@ -1,11 +1,13 @@
 """Starts the shop on this machine, and runs the load against it."""
 
+import asyncio
 import contextlib
 import json
 import os
 import subprocess
 import sys
 import time
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -15,9 +17,13 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parents[1] / "target"))
 
 
 @contextlib.contextmanager
-def cluster(folder: Path, *options: str) -> Iterator[list[str]]:
-    """Runs `epochwright up` with these options, and gives the gateways' addresses."""
-    command = [sys.executable, "-m", "epochwright", "up", str(HERE / "app.py"), f"--dir={folder}"]
+def cluster(folder: Path, *options: str, program: Path | None = None) -> Iterator[list[str]]:
+    """Runs `epochwright up` with these options, and gives the gateways' addresses.
+
+    A Rust `program` takes the shop's place.
+    """
+    shop = [sys.executable, "-m", "epochwright", str(HERE / "app.py")]
+    command = [*([str(program)] if program else shop), "up", f"--dir={folder}"]
     manifest = folder / "cluster.json"
     with subprocess.Popen([*command, *options], stdout=subprocess.DEVNULL) as up:
         try:
@@ -28,6 +34,26 @@ def cluster(folder: Path, *options: str) -> Iterator[list[str]]:
             yield json.loads(manifest.read_text())["gateways"]
         finally:
             up.terminate()
+
+
+async def finish_actions(gateway: str) -> float:
+    """Waits until no action is left, and returns that time. Fails if any is stuck."""
+
+    def count() -> Any:
+        with urllib.request.urlopen(f"{gateway}/v1/actions?limit=0", timeout=60) as response:
+            return json.load(response)["result"]["counts"]
+
+    counts, deadline = None, time.monotonic() + 600
+    while time.monotonic() < deadline:
+        # A gateway that was killed may not be back yet.
+        with contextlib.suppress(OSError):
+            counts = await asyncio.to_thread(count)
+            if any(it["stuck"] for it in counts.values()):
+                break
+            if not any(it["waiting"] or it["running"] for it in counts.values()):
+                return time.monotonic()
+        await asyncio.sleep(0.25)
+    raise RuntimeError(f"some actions have not finished: {counts}")
 
 
 def load(program: Path, folder: Path, history: Path, *options: str) -> Any:

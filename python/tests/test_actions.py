@@ -220,6 +220,19 @@ def wait(attempt: Attempt, number: int) -> str:
 )
 
 
+def test_a_refusal_after_a_restore_is_unknown(tmp_path: Path) -> None:
+    app, (old, backup, new) = tmp_path / "app" / "jobs.py", (tmp_path / it for it in "abc")
+    app.parent.mkdir()
+    app.write_text(WITH_ACTIONS)
+    with up(app, old, "--runners=0") as cluster, Client(cluster.gateways) as client:
+        client.entity("job", "1").run(how="refuse")
+        assert run("backup", "--dir", old, "--to", backup).returncode == 0
+    assert run("restore", app, "--from", backup, "--dir", new).returncode == 0
+    with up(app, new, "--runners=1") as cluster, Client(cluster.gateways) as client:
+        wait_until(client.entity("job", "1").get)
+        assert client.entity("job", "1").get() == ["False no"]
+
+
 def test_on_a_cluster_through_upgrades(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     app, data = tmp_path / "app" / "jobs.py", tmp_path / "data"
     app.parent.mkdir()

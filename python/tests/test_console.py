@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
-from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, eight_days_ago, run, up
+from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, eight_days_ago, run, up, wait_until
 from epochwright import Client
 
 pytestmark = pytest.mark.slow
@@ -33,6 +33,10 @@ def cluster(tmp_path: Path, is_old: bool) -> Iterator[Cluster]:
 
 @pytest.fixture
 def page(cluster: Cluster) -> Iterator[Page]:
+    yield from open_console(cluster)
+
+
+def open_console(cluster: Cluster) -> Iterator[Page]:
     chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
     assert chromium, "install Chromium, or name a browser in $CHROMIUM"
     with (
@@ -48,6 +52,31 @@ def page(cluster: Cluster) -> Iterator[Page]:
         yield page
         assert not errors
         assert all(url.startswith(cluster.gateways[0]) for url in fetched)
+
+
+def test_a_stuck_action_can_be_retried_and_given_up(tmp_path: Path) -> None:
+    app = tmp_path / "app" / "mail.py"
+    app.parent.mkdir()
+    app.write_text(
+        "from epochwright import *\n"
+        "@action\n"
+        "async def send(attempt: Attempt) -> None: raise Refused('bounced', '<b>no</b>')\n"
+        "class Mail(Entity):\n"
+        "    def post(self) -> str: return self.start(send())\n"
+    )
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        for page in open_console(cluster):
+            stuck, id = page.locator("#stuck-actions"), client.entity("mail", "1").post()
+            expect(stuck).to_contain_text(f"send {id}mail/1refused, bounced: <b>no</b>")
+            with page.expect_response("**/retry") as retry:
+                stuck.get_by_role("button", name="Retry").click()
+            assert retry.value.ok
+            wait_until(lambda: run("actions", "list", "--stuck", "--dir", cluster.folder).stdout)
+            page.on("dialog", lambda dialog: dialog.accept())
+            with page.expect_response("**/give-up"):
+                stuck.get_by_role("button", name="Give up").click()
+            assert run("actions", "list", "--dir", cluster.folder).stdout == ""
+            expect(stuck).to_be_empty()
 
 
 def test_a_function_can_be_called_and_its_request_looked_up(page: Page) -> None:

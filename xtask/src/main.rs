@@ -63,6 +63,8 @@ enum Task {
         #[arg(long)]
         quick: bool,
     },
+    /// Take the shop's card payments while nodes are killed and frozen, and check every charge
+    Shop,
     /// Follow docs/guide/tutorial.md in an empty folder
     Tutorial,
     /// Check the TypeScript client, and test it against a cluster
@@ -93,6 +95,7 @@ fn main() -> anyhow::Result<()> {
         Task::Product => product::check(),
         Task::Links => links::check(),
         Task::Python { quick } => python::test(quick),
+        Task::Shop => python::install().and_then(|venv| python::shop(&venv)),
         Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
         Task::Typescript => typescript::test(),
         Task::Packages => packages::check(),

@@ -30,6 +30,10 @@ fn run_from(venv: &Path, folder: &str, line: &[&str]) -> anyhow::Result<()> {
     run(Command::new(venv.join("bin").join(line[0])).args(&line[1..]).current_dir(folder))
 }
 
+pub(crate) fn shop(venv: &Path) -> anyhow::Result<()> {
+    run_from(venv, SHOP, &["python", "faults.py"])
+}
+
 pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
     let venv = install()?;
     let tool = |line: &[&str]| run_from(&venv, "python", line);

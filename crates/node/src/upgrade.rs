@@ -132,6 +132,12 @@ impl Cluster {
             println!("The workers already run this version.");
             return Ok(());
         }
+        // The new workers check the newest checkpoint, which may have actions that have finished since.
+        if self.control.borrow().schema().has_actions()
+            && let Ok(pinned) = timeout(TUNING.upgrade.stop_timeout, self.pin_checkpoint()).await
+        {
+            pinned?.lease.release().await;
+        }
         println!("Waiting for the workers of version {version}.");
         let Some(dir) = dir else {
             self.hand_over(request).await?;

@@ -56,6 +56,11 @@ impl SchemaHistory {
         self.versions.last().copied()
     }
 
+    /// Whether the version that took the checkpoint has actions.
+    pub fn has_actions(&self) -> bool {
+        self.types.iter().any(|it| it.stored == super::action::TYPE)
+    }
+
     /// Whether `application` is known to have the stored types of the version that took the checkpoint.
     pub(crate) fn has_same_types(&self, application: &dyn Application) -> bool {
         let others = application.same_types_as().iter().map(String::as_str);

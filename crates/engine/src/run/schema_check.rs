@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::model::action::{PENDING, STUCK};
+use crate::model::action::{PENDING, STUCK, TYPE};
 use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD};
@@ -183,11 +183,9 @@ impl SchemaCheck {
         entry: &[u8],
         value: &[u8],
     ) -> Result<(), Unreadable> {
-        if [PENDING, STUCK].contains(&id) {
-            return self.check_action(key, value);
-        }
-        if key.tag() == Catalog::tag(crate::model::action::TYPE) {
-            return Ok(());
+        if key.tag() == Catalog::tag(TYPE) {
+            let is_record = [PENDING, STUCK].contains(&id);
+            return if is_record { self.check_action(key, value) } else { Ok(()) };
         }
         self.with_type(key, |stored| {
             if id == TIMERS {

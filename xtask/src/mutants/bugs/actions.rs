@@ -3,7 +3,7 @@
 use super::{Area, Finder, Mutant};
 
 pub(super) const AREA: Area = Area {
-    name: "actions",
+    name: "action_queues",
     finder: Finder::Seeds { flags: "--actions", first: 0 },
     mutants: MUTANTS,
 };

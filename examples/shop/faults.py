@@ -1,0 +1,142 @@
+"""Takes card payments while a real cluster's nodes are killed and frozen, and checks the money.
+
+It exits with 0 only if every charge belongs to one confirmed order or has been refunded.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import random
+import signal
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from epochwright import Aborted, AsyncClient
+
+import local
+import provider
+from check import Wrong
+
+SHOWS = [f"show-{number}" for number in range(5)]
+#: Each fault hits one of these in turn.
+ROLES = ["runner", "worker", "gateway", "runner", "worker", "coordinator", "log"]
+
+
+async def buy(client: AsyncClient, number: int) -> str:
+    """One fan's visit. Returns the order's key."""
+    show, seats = random.choice(SHOWS), [*range(1, random.randint(2, 4))]
+    fan = client.entity("fan", f"fan-{number}")
+    key: str = (await fan.reserve(show=show, section=number + 1, seats=seats))["order"]
+    order = client.entity("order", key)
+    await order.pay(card=random.choices(["good", "stolen"], [9, 1])[0])
+    await asyncio.sleep(random.uniform(0, 3))
+    try:
+        match random.randrange(6):
+            case 0:
+                await order.abandon()
+            case 1:
+                await order.give_back()
+            case 2:
+                await order.pay(card="another")
+    except Aborted as abort:
+        if abort.code not in ("not_held", "not_paid", "paying"):
+            raise
+    return key
+
+
+async def break_nodes(folder: Path, until: float, done: Counter[str]) -> None:
+    """`up` restarts the dead. A runner stays frozen until its actions have gone to the other."""
+
+    async def hit(role: str, is_killed: bool) -> None:
+        nodes = json.loads((folder / "cluster.json").read_text())["processes"]
+        pid = random.choice([it["pid"] for it in nodes if it["role"] == role])
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL if is_killed else signal.SIGSTOP)
+            done[f"{role} {'killed' if is_killed else 'frozen'}"] += 1
+            if not is_killed:
+                try:
+                    await asyncio.sleep(18 if role == "runner" else random.uniform(1, 4))
+                finally:
+                    os.kill(pid, signal.SIGCONT)
+
+    async with asyncio.TaskGroup() as faults:
+        turn = 0
+        while time.monotonic() < until:
+            await asyncio.sleep(random.uniform(1, 3))
+            faults.create_task(hit(ROLES[turn % len(ROLES)], is_killed=turn % 2 == 0))
+            turn += 1
+
+
+def check(ledger: Any, orders: dict[str, Any], revenue: int) -> None:
+    """`orders` has each order's status, its total and the charge that paid for it."""
+    charges, refunds = ledger["charges"], {*ledger["refunds"]}
+    unclaimed = {it: cents for it, cents in charges.items() if it not in refunds}
+    kept = sum(unclaimed.values())
+    for key, (status, total, charge) in orders.items():
+        if status == "confirmed" and unclaimed.pop(charge, None) != total:
+            raise Wrong(f"{key} is confirmed, but no charge of {total} was kept for it alone")
+        if status == "refunded" and not (charges.get(charge) == total and charge in refunds):
+            raise Wrong(f"{key} was given back, but its charge of {total} was not")
+    if unclaimed:
+        raise Wrong(f"these charges have neither an order nor a refund: {unclaimed}")
+    if revenue != kept:
+        raise Wrong(f"the shows' revenue is {revenue}, but the provider has {kept}")
+
+
+async def run(folder: Path, gateways: list[str], url: str, seconds: float, rate: float) -> None:
+    faults: Counter[str] = Counter()
+    async with AsyncClient(gateways, timeout=120) as client:
+        for show in SHOWS:
+            terms = {"limit": 4, "sections": 10**6, "seats_per_section": 4}
+            await client.entity("show", show).open(price=random.randint(1000, 9000), **terms)
+        async with asyncio.TaskGroup() as tasks:
+            began, visits = time.monotonic(), []
+            tasks.create_task(break_nodes(folder, began + seconds, faults))
+            for number in range(int(seconds * rate)):
+                await asyncio.sleep(began + number / rate - time.monotonic())
+                visits.append(tasks.create_task(buy(client, number)))
+        await local.finish_actions(gateways[0])
+        # A request that arrives late must find its charge refused.
+        await asyncio.sleep(8)
+
+        async def describe(key: str) -> Any:
+            status, receipt = await client.entity("order", key).get()
+            return status, receipt["total"], await client.entity("order", key).payment()
+
+        keys = [it.result() for it in visits]
+        orders = dict(zip(keys, await asyncio.gather(*map(describe, keys)), strict=True))
+        revenue = sum([(await client.entity("show", it).sales())["revenue"] for it in SHOWS])
+    ledger = provider.read_ledger(url)
+    print("faults:", dict(faults))
+    print("requests to the provider:", ledger["counts"])
+    print("orders:", dict(Counter(it[0] for it in orders.values())))
+    check(ledger, orders, revenue)
+    refunded = len(ledger["charges"].keys() & ledger["refunds"])
+    if not refunded or not revenue:
+        raise Wrong("no charge was kept, or none was refunded, so this run has shown nothing")
+    print(f"each of {len(ledger['charges'])} charges has an order or a refund; {refunded} a refund")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--rate", type=float, default=200, help="orders a second")
+    parser.add_argument("--port", type=int, default=11900)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, provider.running(delay=0.5, faults=0.4) as url:
+        os.environ["PROVIDER_URL"] = url
+        with local.cluster(Path(name), "--workers=3", f"--port={args.port}") as gateways:
+            try:
+                asyncio.run(run(Path(name), gateways, url, args.seconds, args.rate))
+            except Wrong as wrong:
+                sys.exit(f"error: {wrong}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,42 @@
+"""The shop's calls to its card provider, whose address the runners find in `PROVIDER_URL`."""
+
+import asyncio
+import json
+import os
+from datetime import timedelta
+from urllib.parse import urlsplit
+
+from epochwright import Attempt, Refused, TryLater, action
+
+TIMEOUT = timedelta(seconds=5)
+
+
+@action(attempts=4, concurrency=10_000, timeout=TIMEOUT)
+async def charge(attempt: Attempt, card: str, cents: int) -> str:
+    """Returns the charge's ID, which is its idempotency key."""
+    await post("charges", attempt.id, card=card, cents=cents)
+    return attempt.id
+
+
+@action(attempts=100, concurrency=1000, timeout=TIMEOUT, backoff=timedelta(milliseconds=50))
+async def refund(attempt: Attempt, charge: str) -> None:
+    """If there is no such charge yet, the provider refuses it from now on."""
+    await post("refunds", attempt.id, charge=charge)
+
+
+async def post(path: str, idempotency_key: str, **fields: object) -> None:
+    """This stands in for the provider's own library."""
+    url, body = urlsplit(os.environ["PROVIDER_URL"]), json.dumps(fields)
+    reader, writer = await asyncio.open_connection(url.hostname, url.port)
+    try:
+        headers = f"Idempotency-Key: {idempotency_key}\r\nContent-Length: {len(body)}"
+        writer.write(f"POST /{path} HTTP/1.0\r\n{headers}\r\n\r\n{body}".encode())
+        status = (await reader.readuntil(b"\r\n\r\n")).split()[1]
+    finally:
+        writer.close()
+    if status == b"402":
+        raise Refused("declined")
+    if status == b"429":
+        raise TryLater("the provider is busy")
+    if status != b"200":
+        raise ConnectionError(f"the provider answered {status.decode()}")

@@ -1,0 +1,79 @@
+# Actions
+
+## The problem
+
+The promise of no retry code ended at the first card payment. The guide's answer was a program that read events, called the provider, called the cluster back and saved a cursor.
+It made one payment at a time, which was 2 a second against a slow provider. It could not tell a decline from a lost answer, and if its call back aborted, the card stayed charged.
+[The guide](../docs/guide/actions.md) describes what replaced it.
+
+## Where an action is kept
+
+Only the last of these was built. The others were rejected on paper.
+
+| option | verdict |
+|---|---|
+| An event, with a runner that reads the topic | A topic has no place for a retry's time or a stuck result. It expires after a day, and is not in a backup. |
+| A timer on the starting entity, which the owner hands to an IO thread | A deletion removes it, with the charge in flight. It needs a new index, a new effect and a way for a worker to put an outcome into the log. A limit on concurrency needs agreement among the workers, and a listing needs a scan. |
+| An entity for each action, and a queue of IDs | It spreads the memory, but each claim then reads hundreds of remote entities. |
+| **A sorted map in one of 16 queues for each action, which are entities of a built-in type** | Claims and reports start at the queue's owner. The commit protocol, the state, the log and the workers needed no change. |
+
+The built-in functions use the same `Scope` as an application's. So crashes, moves, standbys and backups need no code for actions, and nothing is scanned after a failover: a queue's index by time is state too.
+A queue has no fields, so an empty one does not exist, and an application can drop its last action without declaring anything.
+
+The price is that one action's backlog lives on at most 16 workers, and on one at the default concurrency. And a function that starts an action calls another entity, which costs an epoch if it is itself a callee.
+
+## Where it runs
+
+| option | verdict |
+|---|---|
+| On the workers, in other threads | In Python those share the engine's interpreter lock, and in any language a crash takes partitions down. Workers would need the providers' secrets. |
+| In a child of each gateway | Nobody could forget to deploy it. But gateways face the clients, and their number follows another load. |
+| **In a process of its own, which is a client** | No reply leaves before its cut is accepted, so no attempt can begin for a transaction that is rolled back. |
+
+A runner finds work by asking with a read, every 10 to 100 ms. An event could wake it sooner, but emitting from a callee costs the starting transaction an epoch, and a provider takes hundreds of milliseconds anyway.
+Idle queues ask at the same moments, since each read at a moment of its own would start an epoch.
+
+## One continuation
+
+The report that ends an action also removes it and calls the continuation, in one transaction. So a second report finds nothing, under any request ID, and the runner's IDs can expire after two minutes.
+
+A transaction cannot catch an abort. So if the continuation aborts, the runner sends its report again with that abort, and this one only stores the outcome. If the runner dies between the two, the lease runs out, as it would have a moment earlier.
+Always storing the outcome first would have cost every action a second claim and a second report.
+
+**Refused or unknown.** One flag says that some attempt may have had its effect, and nothing clears it. A timeout sets it, and so do an unexpected error and a lease that runs out. An attempt is counted when it is claimed, so one that kills its runner is not tried for ever.
+
+Two more cases were easy to miss. A backup may show an action that has had no attempt, although the lost cluster went on to make one. So a runner asks when the cluster was restored, after its claim, and an older action is in doubt.
+An operator's give-up has no such answer at hand, so it is always unknown.
+
+**A deleted entity.** Running `then` on the defaults would be simplest. But a hold that lapses deletes itself, its key may be used again, and the old charge would then pay for another fan's hold.
+So the entity keeps the IDs that it awaits in a reserved map, which a deletion clears.
+
+**The ID** is 122 of the transaction's random bits, which depend on the cluster's secret, the request and the epoch's seed. Deriving it from the request ID would also cover a call that is sent again after a restore.
+But two calls that use one ID, before and after a restore, need not be the same purchase, and the provider would then skip a charge.
+
+## Concurrency
+
+Each queue has its exact part of the limit, and counts its own leases. One entity that hands out slots to runners would use them better, but needs a second kind of lease.
+With few slots a queue would often be full while another was idle, so each gets at least 64, and a smaller limit uses fewer queues. After an upgrade that lowers it, a claim on a queue that is no longer used passes its actions on.
+
+A lease is the timeout plus ten seconds, and is never renewed. Renewing would notice a dead runner sooner, at the cost of writes for every action in flight.
+
+## Measurements
+
+MEASUREMENTS
+
+## Checks
+
+- The simulator with `--actions` has runners that die and freeze at each point, a provider that charges and then fails, deletions and an operator. Its oracle runs the same queues, so it also keeps its own account of what the provider did. SIMULATOR
+- `cargo xtask shop` takes 6,000 orders in 30 s while runners, workers, gateways, a coordinator and the log are killed and frozen, and the provider has a fault in four requests of ten. SHOP
+
+Its first run never ended. One refund of some thousands had failed nine times in a row, and with a backoff of one second its next attempt was minutes away. That is as designed, and the shop's refunds now begin with 50 ms.
+
+A test found that an upgrade was refused for an action that had just finished. The new workers check the newest checkpoint, which can be 30 s old. So where there are actions, `upgrade` now asks for a checkpoint first.
+
+## What is not solved
+
+- The Helm chart and the Compose file start no runners.
+- A runner whose threads are blocked goes on claiming until the first attempt is 4 s past its timeout. What it claims meanwhile loses an attempt, and in Python becomes unknown. An action that crashes its runner does the same to all that run beside it.
+- The simulator does not restore a backup or change the version while actions are pending. Tests on real clusters do each once.
+- Nothing was measured on more than one machine.
