@@ -7,6 +7,7 @@ mod shop;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +66,9 @@ struct Facts {
     /// It may have had two leases at once.
     has_lapsed: bool,
     was_removed: bool,
+    /// The highest number of an attempt that a runner was given.
+    last_claimed: u32,
+    is_over: bool,
 }
 
 #[derive(Default)]
@@ -185,6 +189,11 @@ impl Account {
 
     async fn carry_out(&self, Lease { id, lease, attempt }: Lease, until: u64) {
         let (world, queue) = (&self.world, queue_key(ACTION, 0));
+        let number = attempt.as_ref().map_or(u32::MAX, |it| it.number);
+        if attempt.is_some() {
+            self.facts(&id, |it| it.last_claimed = it.last_claimed.max(number));
+        }
+        let is_replaced = || self.facts(&id, |it| it.last_claimed > number);
         // Returns whether the runner has died. It may also freeze until its lease is another's.
         let mishap = async || {
             let roll = if world.is_fault_period() { world.below(40) } else { usize::MAX };
@@ -192,8 +201,9 @@ impl Account {
                 self.facts(&id, |it| it.has_lapsed = true);
                 world.count("actions: leases that ran out");
             }
-            if roll == 1 {
-                world.sleep_random(9000..14_000).await;
+            let end = world.scheduler.now() + world.millis(9000..14_000);
+            while roll == 1 && world.scheduler.now() < end && !is_replaced() {
+                world.sleep_random(0..50).await;
             }
             roll == 0
         };
@@ -206,8 +216,15 @@ impl Account {
         };
         let mut report = Report { id: id.clone(), lease, ending, aborted: None, restored: 0 };
         while !mishap().await {
+            let is_late = is_replaced();
             match self.call([TYPE, &queue, "report"], &report).await {
                 Ok(Reported::Gone) => return world.count("actions: reports after the end"),
+                Ok(reported) if is_late && reported != Reported::Late => {
+                    return world.fail(format!("a report on {id} counted under an old lease"));
+                }
+                Ok(Reported::Finished) if self.facts(&id, |it| replace(&mut it.is_over, true)) => {
+                    return world.fail(format!("the action {id} has finished twice"));
+                }
                 Ok(_) => {
                     let is_done = matches!(report.ending, Ending::Done(_));
                     return self.facts(&id, |it| it.has_result |= is_done);
