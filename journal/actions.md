@@ -74,6 +74,6 @@ A test found that an upgrade was refused for an action that had just finished. T
 ## What is not solved
 
 - The Helm chart and the Compose file start no runners.
-- A runner whose threads are blocked goes on claiming until the first attempt is 4 s past its timeout. What it claims meanwhile loses an attempt, and in Python becomes unknown. An action that crashes its runner does the same to all that run beside it.
+- An action that crashes its runner, or blocks Python's event loop, costs all that run beside it an attempt, and leaves them in doubt.
 - The simulator does not restore a backup or change the version while actions are pending. Tests on real clusters do each once.
 - Nothing was measured on more than one machine.

@@ -10,7 +10,6 @@ It prints its URL, and serves:
 import argparse
 import asyncio
 import contextlib
-import email.parser
 import json
 import random
 import resource
@@ -33,14 +32,14 @@ class Provider:
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
-            line, _, rest = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
-            headers = email.parser.BytesHeaderParser().parsebytes(rest)
-            body = await reader.readexactly(int(headers.get("Content-Length", 0)))
+            line, *rest = (await reader.readuntil(b"\r\n\r\n")).strip().split(b"\r\n")
+            headers = dict(it.decode().lower().split(": ", 1) for it in rest)
+            body = await reader.readexactly(int(headers.get("content-length", 0)))
             status: int | None
             if (path := line.split()[1]) == b"/ledger":
                 status, answer = 200, self.ledger()
             else:
-                status, answer = await self.post(path, headers["Idempotency-Key"], body), ""
+                status, answer = await self.post(path, headers["idempotency-key"], body), ""
             if status:
                 head = f"HTTP/1.0 {status} \r\nContent-Length: {len(answer)}\r\n\r\n"
                 writer.write((head + answer).encode())
@@ -58,7 +57,7 @@ class Provider:
         self.counts[fault] += 1
         self.in_flight += 1
         self.most_in_flight = max(self.most_in_flight, self.in_flight)
-        await asyncio.sleep(8 if fault == "arrives late" else self.delay * random.uniform(0.5, 1.5))
+        await asyncio.sleep(8 if fault == "arrives late" else self.delay * random.uniform(0.8, 1.2))
         self.in_flight -= 1
         if fault in ("busy", "fails before"):
             return 429 if fault == "busy" else 500

@@ -206,6 +206,11 @@ def _loop() -> asyncio.AbstractEventLoop:
         return _loops[0]
 
 
+def after_a_turn(report: Callable[[Ending], None]) -> None:
+    """A runner claims more only once the loop has got to all that it was given before."""
+    _loop().call_soon_threadsafe(report, TIMED_OUT)
+
+
 class _Decorator(Protocol):
     @overload
     def __call__(

@@ -112,6 +112,17 @@ pub(crate) fn perform(
     })
 }
 
+/// Waits for a turn of the event loop.
+pub(crate) async fn catch_up() {
+    let (sender, turned) = oneshot::channel();
+    let reporter = Reporter(Mutex::new(Some(sender)));
+    attach(|py| {
+        py.import("epochwright._action")?.call_method1("after_a_turn", (reporter,)).map(drop)
+    })
+    .expect("the event loop never closes");
+    drop(turned.await);
+}
+
 /// Takes an attempt's ending.
 #[pyclass(frozen, module = "epochwright._native")]
 struct Reporter(Mutex<Option<oneshot::Sender<Ending>>>);

@@ -263,6 +263,10 @@ impl epochwright_engine::Application for Functions {
         })
     }
 
+    fn catch_up(&self) -> Task<()> {
+        Box::pin(action::catch_up())
+    }
+
     fn perform(&self, action: usize, attempt: Attempt, expired: Task<()>) -> Task<Ending> {
         action::perform(self.actions[action].0.clone(), attempt, expired)
     }

@@ -442,7 +442,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         shortest_poll: Duration::from_millis(10),
         longest_poll: Duration::from_millis(100),
         unused_poll: Duration::from_secs(10),
-        claim_limit: 200,
+        claim_limit: 100,
         grace: Duration::from_secs(4),
         request_timeout: Duration::from_secs(60),
         error_pause: Duration::from_secs(1),

@@ -395,6 +395,10 @@ impl Application for Layer {
         self.inner.continuation_parameter(function, given)
     }
 
+    fn catch_up(&self) -> Task<()> {
+        self.inner.catch_up()
+    }
+
     fn perform(&self, action: usize, attempt: Attempt, expired: Task<()>) -> Task<Ending> {
         self.inner.perform(action, attempt, expired)
     }

@@ -132,7 +132,7 @@ pub trait Application: Send + Sync {
         crate::limits::TRANSACTION_BYTES
     }
 
-    /// Its [actions](crate::actions). The next three methods are used only if it has some.
+    /// Its [actions](crate::actions). The next four methods are used only if it has some.
     fn actions(&self) -> &[ActionType] {
         &[]
     }
@@ -155,6 +155,11 @@ pub trait Application: Send + Sync {
     /// Makes one attempt, in a runner. Once `expired` is ready, it ends as soon as the action has stopped.
     fn perform(&self, _action: usize, _attempt: Attempt, _expired: Task<()>) -> Task<Ending> {
         Box::pin(std::future::ready(Ending::Skipped))
+    }
+
+    /// Ends once whatever runs its attempts has got to all that were given to it before.
+    fn catch_up(&self) -> Task<()> {
+        Box::pin(std::future::ready(()))
     }
 
     /// Runs a function. It may panic: the engine catches that.

@@ -80,7 +80,8 @@ impl Queue {
         }
         let claim =
             Claim { version: application.version().into(), limit: TUNING.actions.claim_limit };
-        while !stopping.is_cancelled() {
+        // Attempts that wait for a busy thread would time out together, and then be tried together.
+        while stopping.run_until_cancelled(self.catch_up()).await.is_some() {
             let claimed = Arc::new(Claimed { sent: Instant::now(), restored: OnceCell::new() });
             let leases: Vec<Lease> = self.call("claim", &claim).await?;
             let is_last = leases.len() < claim.limit as usize;
@@ -92,6 +93,11 @@ impl Queue {
             }
         }
         Ok(true)
+    }
+
+    async fn catch_up(&self) {
+        let application = self.runner.application.clone();
+        drop(self.runner.action_threads.spawn(async move { application.catch_up().await }).await);
     }
 
     async fn carry_out(self: Arc<Self>, lease: Lease, claimed: Arc<Claimed>) {
