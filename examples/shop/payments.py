@@ -9,6 +9,8 @@ from urllib.parse import urlsplit
 from epochwright import Attempt, Refused, TryLater, action
 
 TIMEOUT = timedelta(seconds=5)
+#: A runner's open connections to the provider.
+idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
 
 
 @action(attempts=4, concurrency=10_000, timeout=TIMEOUT)
@@ -27,13 +29,15 @@ async def refund(attempt: Attempt, charge: str) -> None:
 async def post(path: str, idempotency_key: str, **fields: object) -> None:
     """This stands in for the provider's own library."""
     url, body = urlsplit(os.environ["PROVIDER_URL"]), json.dumps(fields)
-    reader, writer = await asyncio.open_connection(url.hostname, url.port)
+    reader, writer = idle.pop() if idle else await asyncio.open_connection(url.hostname, url.port)
     try:
         headers = f"Idempotency-Key: {idempotency_key}\r\nContent-Length: {len(body)}"
-        writer.write(f"POST /{path} HTTP/1.0\r\n{headers}\r\n\r\n{body}".encode())
+        writer.write(f"POST /{path} HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode())
         status = (await reader.readuntil(b"\r\n\r\n")).split()[1]
-    finally:
+    except BaseException:
         writer.close()
+        raise
+    idle.append((reader, writer))
     if status == b"402":
         raise Refused("declined")
     if status == b"429":

@@ -32,19 +32,20 @@ class Provider:
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
-            line, *rest = (await reader.readuntil(b"\r\n\r\n")).strip().split(b"\r\n")
-            headers = dict(it.decode().lower().split(": ", 1) for it in rest)
-            body = await reader.readexactly(int(headers.get("content-length", 0)))
-            status: int | None
-            if (path := line.split()[1]) == b"/ledger":
-                status, answer = 200, self.ledger()
-            else:
-                status, answer = await self.post(path, headers["idempotency-key"], body), ""
-            if status:
-                head = f"HTTP/1.0 {status} \r\nContent-Length: {len(answer)}\r\n\r\n"
-                writer.write((head + answer).encode())
-            else:
-                await reader.read()
+            while True:
+                line, *rest = (await reader.readuntil(b"\r\n\r\n")).strip().split(b"\r\n")
+                headers = dict(it.decode().lower().split(": ", 1) for it in rest)
+                body = await reader.readexactly(int(headers.get("content-length", 0)))
+                status: int | None
+                if (path := line.split()[1]) == b"/ledger":
+                    status, answer = 200, self.ledger()
+                else:
+                    status, answer = await self.post(path, headers["idempotency-key"], body), ""
+                if status:
+                    head = f"HTTP/1.1 {status} \r\nContent-Length: {len(answer)}\r\n\r\n"
+                    writer.write((head + answer).encode())
+                else:
+                    await reader.read()
 
     def ledger(self) -> str:
         counts = {**self.counts, "most in flight": self.most_in_flight}
