@@ -73,13 +73,13 @@ async def measure(gateways: list[str], url: str, count: int, is_rust: bool) -> N
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--orders", type=int, default=60_000)
-    parser.add_argument("--delay", type=float, default=3, help="the provider's mean, in seconds")
+    parser.add_argument("--orders", type=int, default=30_000)
+    parser.add_argument("--delay", type=float, default=5, help="the provider's mean, in seconds")
     parser.add_argument("--rust", type=Path, metavar="PROGRAM")
     parser.add_argument("--port", type=int, default=11900)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name, provider.running(args.delay, faults=0) as url:
-        os.environ["PROVIDER_URL"] = url
+        os.environ.update(PROVIDER_URL=url, PROVIDER_TIMEOUT="15")
         options = ["--workers=4", f"--port={args.port}"]
         with local.cluster(Path(name), *options, program=args.rust) as gateways:
             asyncio.run(measure(gateways, url, args.orders, bool(args.rust)))

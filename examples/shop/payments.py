@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 from epochwright import Attempt, Refused, TryLater, action
 
-TIMEOUT = timedelta(seconds=5)
+TIMEOUT = timedelta(seconds=float(os.environ.get("PROVIDER_TIMEOUT", 5)))
 #: A runner's open connections to the provider.
 idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
 

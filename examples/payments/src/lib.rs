@@ -78,7 +78,7 @@ impl Order {
 }
 
 /// Returns the charge's ID, which is its idempotency key.
-#[action(attempts = 5, concurrency = 10_000, timeout = "5s", backoff = "200ms")]
+#[action(attempts = 5, concurrency = 10_000, timeout = "15s", backoff = "200ms")]
 async fn charge(attempt: Attempt, card: &str, cents: u64) -> action::Result<String> {
     post("charges", &attempt, json!({"card": card, "cents": cents})).await?;
     Ok(attempt.id)
