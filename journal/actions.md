@@ -60,12 +60,24 @@ A lease is the timeout plus ten seconds, and is never renewed. Renewing would no
 
 ## Measurements
 
-MEASUREMENTS
+`examples/shop/in_flight.py` starts 30,000 payments at once against a mock that takes 4 to 6 s, with a concurrency of 10,000, and checks every charge. So 2,000 a second is the ceiling, and the last ones' wait takes that to about 1,600.
+These are release builds with 4 workers and 2 runners, on 32 cores with a load average of 100 to 230 from other work. A quiet machine has not run it.
+
+| | most in flight at the provider | payments a second | attempts that were repeated | another call before, p50 / p99 in ms | meanwhile |
+|---|--:|--:|--:|--:|--:|
+| Python, the shop | 10,000, 9,961, 10,000 | 1,074, 850, 1,028 | 92, 1,535, 258 | 10 / 21 to 30 | 62 to 86 / 126 to 149 |
+
+The workers run each continuation, which in the shop confirms an order in Python. We did not separate that from the load on the machine as the cause of the slower calls.
+
+**The first runs collapsed,** with a timeout of 5 s and a mock that took up to 4.5 s, and then up to 3.6 s. Nearly every attempt timed out, and the runners took their threads for blocked and exited.
+We blamed a runner that claimed thousands while its threads were behind. So it now waits for a turn of those threads before each claim, which also keeps a blocked runner from claiming. That did not end the collapse.
+The machine then had 46,000 sockets in `TIME_WAIT` and 28,000 ports, because the mock closed each connection, and each timeout closes one too. Keeping connections open did not end it either, and a timeout of 15 s did.
+A timeout must leave room for a burst of new connections.
 
 ## Checks
 
-- The simulator with `--actions` has runners that die and freeze at each point, a provider that charges and then fails, deletions and an operator. Its oracle runs the same queues, so it also keeps its own account of what the provider did. SIMULATOR
-- `cargo xtask shop` takes 6,000 orders in 30 s while runners, workers, gateways, a coordinator and the log are killed and frozen, and the provider has a fault in four requests of ten. SHOP
+- The simulator with `--actions` has runners that die and freeze at each point, a provider that charges and then fails, deletions and an operator. Its oracle runs the same queues, so it also keeps its own account of what the provider did. 200 seeds passed, with 3,700 actions and 299 lost or frozen attempts. It finds each of 11 planted bugs within 40 seeds. At first it missed a report that counts under an old lease, because a frozen runner seldom woke during the next attempt. Now it wakes just then.
+- `cargo xtask shop` takes 6,000 orders in 30 s while runners, workers, gateways, a coordinator and the log are killed and frozen, and the provider has a fault in four requests of ten. In two runs, each of 5,408 and of 5,428 charges had an order or a refund.
 
 Its first run never ended. One refund of some thousands had failed nine times in a row, and with a backoff of one second its next attempt was minutes away. That is as designed, and the shop's refunds now begin with 50 ms.
 
