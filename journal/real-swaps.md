@@ -38,7 +38,8 @@ A new process must list the whole store before it enters one, and it reported th
 **The start of 45 s.** With 96 workers and Ceph on the crowded host, an empty cluster had no cut after four minutes. Every worker waited for the store, whose requests took up to 213 s.
 All 96 claim the store by writing the same two objects. After 2 s they all test it, by writing one more shared object every second or two, at up to three gateways. A request that they give up stays in the store's queue.
 On a quieter host, 96 writes took 0.22 to 0.24 s for one name, and 0.14 to 0.16 s for 96 names. That is a small difference, but writes of one object take turns, and each turn is longer between machines.
-Members now claim one after another, and stop once someone has. Tests use up to 256 names. The host was starved in that run, so it does not prove that these were the cause.
+Members now claim one after another, and stop once someone has. Tests use up to 256 names. **That start still failed afterwards:** it was not ready within two minutes, at a load average of up to 270, and we kept no logs of it. With a folder as the store, it took 10 s.
+So either Ceph is simply starved on that host, or the cause lies elsewhere. The probes are a suspect, since each asks several gateways for a missing object, twice a second on every worker.
 
 **Relief took only the hub.** A hub runs most, so it alone lost enough time to stand out. A CPU probe is the same work everywhere, so the whole machine now goes if most of its probes are slow too.
 
@@ -54,6 +55,7 @@ Only the coordinators' tests cover this, since the simulator does not measure wh
 | Values of 256 KiB at 50 MB/s, which is more than the host could carry, with 16 kills and freezes | The check passed. |
 | Two upgrades under holds and timers, each with a worker killed while it was prepared | Both went through, and the check passed. |
 | Two of eight workers killed three times | Survivors had the same 22 mappings afterwards, and 73 to 76 descriptors throughout. |
+| 96 workers on one machine at 500 calls a second, with six killed | The check passed. No worker had over 70 mappings or 144 descriptors. |
 | One of four workers unable to share memory, by a limit on file sizes, while the others were killed in turn | It ended with none of its links shared, and the check passed. |
 
 By reading, the rings and the doorbell lose no wake-up. Every access is sequentially consistent, a sleeper looks for bytes after it has armed each ring, and a writer that finds its ring full wakes the reader whatever that waits for.
@@ -64,4 +66,7 @@ On a quiet cluster's machines we did not time detection again.
 
 ## Not tried
 
-A zone cut off, 96 workers under load, workers in network namespaces of their own, standbys near the limit with small values, and the standbys' planted bugs.
+A zone cut off, workers in network namespaces of their own, standbys near the limit with small values, and the standbys' planted bugs.
+
+The simulator's poison seed 101,202 failed before these changes, and still does. Screening lasts for 3 s of a view, which a backlog of repeats fills before the bad call is reached.
+The killed workers then return, and since that view was not short, the next one does not screen.
