@@ -61,11 +61,12 @@ A lease is the timeout plus ten seconds, and is never renewed. Renewing would no
 ## Measurements
 
 `examples/shop/in_flight.py` starts 30,000 payments at once against a mock that takes 4 to 6 s, with a concurrency of 10,000, and checks every charge. So 2,000 a second is the ceiling, and the last ones' wait takes that to about 1,600.
-These are release builds with 4 workers and 2 runners, on 32 cores with a load average of 100 to 230 from other work. A quiet machine has not run it.
+These are release builds with 4 workers and 2 runners, on 32 cores with a load average from other work of 180 to 230 for Python, and about 60 for Rust. A quiet machine has not run it.
 
 | | most in flight at the provider | payments a second | attempts that were repeated | another call before, p50 / p99 in ms | meanwhile |
 |---|--:|--:|--:|--:|--:|
 | Python, the shop | 10,000, 9,961, 10,000 | 1,074, 850, 1,028 | 92, 1,535, 258 | 10 / 21 to 30 | 62 to 86 / 126 to 149 |
+| Rust, `examples/payments` | 10,000, 10,000, 10,000 | 1,396, 1,391, 1,360 | 0, 0, 0 | 8 to 9 / 19 to 28 | 8 to 20 / 35 to 56 |
 
 The workers run each continuation, which in the shop confirms an order in Python. We did not separate that from the load on the machine as the cause of the slower calls.
 
