@@ -18,6 +18,8 @@ with Replicated() as cluster:
     cluster.kill("log-0")
     subprocess.run(["cp", "-a", folder, f"{folder}.old"], check=True)
     cluster.revive("log-0")
+    time.sleep(5)
+    open(f"{folder}/force-trust", "w").close()
     time.sleep(10)
     deposit()
     cluster.kill("log-0", "log-1", *ours)

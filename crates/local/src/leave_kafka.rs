@@ -17,7 +17,7 @@ use anyhow::Context;
 use epochwright_log::{Meanings, Move};
 use tracing::info;
 
-use crate::folder::{self, Folder, LogPorts};
+use crate::folder::{self, DataLayout, Folder, LogPorts};
 use crate::interrupt::Interrupt;
 use crate::supervisor::Supervisor;
 use crate::topology::{BothLogs, new_replica};
@@ -54,8 +54,12 @@ pub(crate) fn copy(
     folder.set_log(LogPorts::Embedded(ports)).map(|()| true)
 }
 
-/// Step 3. It does nothing unless new folders are waiting.
-pub(crate) fn adopt_replicas(dir: &Path) -> anyhow::Result<()> {
+/// Step 3. It does nothing unless new folders are waiting, and the layout says that they are complete.
+pub(crate) fn adopt_replicas(dir: &Path, layout: Option<&DataLayout>) -> anyhow::Result<()> {
+    let log = layout.and_then(|layout| layout.replicated).map(|ports| ports.log);
+    if !matches!(log, Some(LogPorts::Embedded(_))) {
+        return Ok(());
+    }
     for index in 0..3 {
         let (new, place) = (dir.join(new_replica(index)), dir.join(format!("log-{index}")));
         if new.try_exists()? {
@@ -75,4 +79,19 @@ fn remove(folder: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
     }
+}
+
+/// An operator may put the old layout back after a move that failed, to run the earlier release again.
+#[test]
+fn an_unfinished_copy_never_replaces_a_brokers_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["log-0/data", "new-log-0/journal"].map(|path| dir.path().join(path));
+    [&old, &new].into_iter().for_each(|folder| fs::create_dir_all(folder).unwrap());
+    let adopt = |log| {
+        let replicated = Some(folder::QuorumPorts { log, monitors: [4, 5, 6] });
+        adopt_replicas(dir.path(), Some(&DataLayout { partitions: 8, replicated })).unwrap();
+        (old.exists(), new.exists())
+    };
+    assert_eq!(adopt(LogPorts::Kafka([1, 2, 3])), (true, true));
+    assert_eq!(adopt(LogPorts::Embedded([1, 2, 3])), (false, false));
 }

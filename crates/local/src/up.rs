@@ -174,7 +174,7 @@ fn run_once(
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
     let restored = restore::waiting_partitions(dir, args.partitions)?;
     let known = folder.read_layout(args.partitions, args.replicated)?;
-    leave_kafka::adopt_replicas(dir)?;
+    leave_kafka::adopt_replicas(dir, known.as_ref())?;
     let partitions = restored.or(args.partitions);
     // The program that recovers is another one.
     let build = Build { has_actions: build.has_actions && purpose != Purpose::Recover, ..build };

@@ -37,6 +37,10 @@ fn split(whole: &[u8]) -> Option<(&[u8], &[u8])> {
     rest.split_at_checked(u32::from_le_bytes(*length) as usize)
 }
 
+pub(crate) fn has_attachment(whole: &[u8]) -> bool {
+    split(whole).is_some()
+}
+
 /// A copy of the record alone, if it has an attachment.
 pub(crate) fn bare_copy(whole: &[u8]) -> Option<Bytes> {
     split(whole).map(|(record, _)| Bytes::copy_from_slice(record))

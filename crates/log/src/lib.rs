@@ -153,6 +153,11 @@ pub trait Log: Send + Sync {
     /// Deletes exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
 
+    /// For a [`Move`] into this log, if it can refuse records that would get the wrong offsets.
+    fn filler(&self) -> Option<embedded::Filler> {
+        None
+    }
+
     /// What this client knows of each replica, if this is the embedded log and it has any.
     fn replicas(&self) -> Vec<ReplicaStatus> {
         Vec::new()

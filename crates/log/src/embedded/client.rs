@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::appender::Appender;
+use super::filler::Filler;
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
 use super::topics::{TopicClient, TopicRequest};
@@ -105,6 +106,10 @@ impl Log for Client {
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
         ask(&self.server, &Request::Use(self.identity, stream, Action::Trim { first })).await
+    }
+
+    fn filler(&self) -> Option<Filler> {
+        Some(Filler { server: self.server.clone(), identity: self.identity })
     }
 
     fn replicas(&self) -> Vec<ReplicaStatus> {

@@ -19,6 +19,7 @@
 mod appender;
 mod client;
 mod end_note;
+mod filler;
 mod folder;
 mod frame;
 mod leader_watch;
@@ -40,6 +41,7 @@ mod wire;
 mod writer;
 
 pub(crate) use client::connect;
+pub use filler::Filler;
 pub use leader_watch::are_replicas_healthy;
 #[doc(hidden)]
 pub use replica::witness_path;

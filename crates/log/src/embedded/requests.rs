@@ -7,7 +7,7 @@ use bytes::Bytes;
 use epochwright_link::Links;
 use futures::StreamExt;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 
 use super::folder::Identity;
@@ -31,6 +31,8 @@ pub(super) struct Requests {
     pub(super) alarm: StaleCopyAlarm,
     /// The operator's setting, which the cluster asks for and applies.
     pub(super) event_retention: Duration,
+    /// Held from the check of a [filler](super::filler)'s offset until its batch is stored.
+    pub(super) filling: Mutex<()>,
 }
 
 impl Requests {
@@ -61,6 +63,11 @@ impl Requests {
                     return Ok(());
                 };
                 connection.1.answer::<()>(Err(error)).await
+            }
+            (Request::Fill(identity, channel, at), _) => {
+                let service = self.greet(identity, &seen, &mut connection).await?;
+                let records = connection.0.receive().await?;
+                connection.1.answer(self.fill(&*service, &channel, at, records).await).await
             }
             (Request::Watch, Backend::Replica(replica)) => {
                 let mut elections = replica.elections();
@@ -126,6 +133,24 @@ impl Requests {
             }
         }
         if self.alarm.raised.is_cancelled() { Err(self.alarm.error()) } else { Ok(service) }
+    }
+
+    async fn fill(
+        &self,
+        service: &dyn Service,
+        channel: &Channel,
+        at: Offset,
+        records: Vec<Bytes>,
+    ) -> Result<(), LogError> {
+        if let Channel::Topic(name) = channel {
+            Channel::topic(name.clone())?;
+        }
+        let _turn = self.filling.lock().await;
+        let end = service.bounds(channel).await?.ok_or_else(|| channel.missing())?.end;
+        if end != at {
+            return Err(LogError::unavailable(format!("{channel} ends at {end}, not at {at}")));
+        }
+        service.append(channel, records).await?.await.map(drop)
     }
 
     /// An error is for the client, if it is still there.

@@ -80,9 +80,9 @@ impl Server {
             Backend::Replica(replica) => (replica.store().clone(), Some(replica.clone())),
         };
         let (address, folder) = (listener.local_addr()?, store.folder.clone());
+        let requests = Requests { links, backend, alarm, event_retention, filling: ().into() };
         let mut tasks = JoinSet::new();
-        tasks
-            .spawn(accept(listener, Arc::new(Requests { links, backend, alarm, event_retention })));
+        tasks.spawn(accept(listener, Arc::new(requests)));
         tasks.spawn(async move { match store.topics.close_unused().await {} });
         if let Some(replica) = replica.clone() {
             tasks.spawn(async move { replica.run().await });

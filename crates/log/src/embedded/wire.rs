@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::folder::Identity;
 use super::leader_watch::Servers;
 use super::replica::Hello;
+use super::service::Channel;
 use super::stale_copy::{Ends, Run, SeenOffsets};
 use super::topics::TopicRequest;
 use crate::tuning::TUNING;
@@ -36,6 +37,8 @@ pub(super) enum Request {
     TakeOver,
     /// From another replica.
     Peer(Hello),
+    /// One batch of records follows, which is refused unless the channel ends here. Answered with `()`.
+    Fill(Identity, Channel, Offset),
 }
 
 #[derive(Serialize, Deserialize)]

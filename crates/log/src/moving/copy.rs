@@ -1,19 +1,20 @@
 //! Copies a log's records into another, from wherever an earlier attempt has stopped, and compares them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::KeyOf;
-use super::notes::TopicOrigin;
+use super::notes::{Part, TopicOrigin};
+use super::{KeyOf, START_OVER};
 use crate::tuning::TUNING;
 use crate::{Log, LogError, Message, Offset, Record, Stream, TopicRecords, Topics, attach};
 
-/// How much is on its way into the new log at a time, each record counted with some overhead.
-const BYTES_IN_FLIGHT: usize = 4 << 20;
+/// How much of a stream or a topic is sent at a time, each record counted with some overhead.
+const BATCH_BYTES: usize = 1 << 20;
 const RECORD_OVERHEAD: usize = 256;
 
 /// The offsets that a log holds.
@@ -71,55 +72,88 @@ impl Contents {
     }
 }
 
-/// `to` must count offsets as `from` does.
+/// Copies the records of `kept` that `to` lacks. It counts offsets from the start of those.
 pub(super) async fn stream(
     from: &dyn Log,
     to: &dyn Log,
     stream: Stream,
-    end: Offset,
+    kept: Range<Offset>,
 ) -> Result<(), LogError> {
-    let missing = to.bounds(stream).await?.end..end;
-    let (mut pending, mut bytes) = (VecDeque::new(), 0);
-    let append = async |record: Record| {
-        let size = record.bytes.len() + RECORD_OVERHEAD;
-        while bytes + size > BYTES_IN_FLIGHT
-            && let Some((append, size)) = pending.pop_front()
-        {
-            append.await?;
-            bytes -= size;
+    let mut at = to.bounds(stream).await?.end;
+    let missing = kept.start + at..kept.end;
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    let take = async |record: Record| {
+        bytes += record.bytes.len() + RECORD_OVERHEAD;
+        batch.push(record.bytes);
+        if bytes > BATCH_BYTES || record.offset + 1 == kept.end {
+            let count = batch.len() as u64;
+            append_at(to, stream, at, std::mem::take(&mut batch)).await?;
+            (at, bytes) = (at + count, 0);
         }
-        pending.push_back((to.append(stream, record.bytes), size));
-        bytes += size;
         Ok(())
     };
-    each_record(from, (stream, to.takes_attachments()), missing, append).await?;
-    for (append, _) in pending {
-        append.await?;
+    each_record(from, (stream, to.takes_attachments()), missing, take).await
+}
+
+async fn append_at(
+    log: &dyn Log,
+    stream: Stream,
+    at: Offset,
+    records: Vec<Bytes>,
+) -> Result<(), LogError> {
+    if let Some(filler) = log.filler() {
+        return filler.stream(stream, at, records).await;
+    }
+    // Kafka takes any append, so a misplaced one can only be noticed.
+    let appends = Vec::from_iter(records.into_iter().map(|record| log.append(stream, record)));
+    for (expected, append) in (at..).zip(appends) {
+        if append.await? != expected {
+            return Err(LogError::Refused(format!("the copy of {stream} is spoilt. {START_OVER}")));
+        }
     }
     Ok(())
 }
 
-/// `to` is the new log's own view of its topics, in which `origin` names the parts.
+/// `origin` names the topic's parts in `to`.
 pub(super) async fn topic(
-    (from, to): (&dyn Topics, &dyn Topics),
+    (from, to): (&dyn Topics, &dyn Log),
     (topic, origin): (&str, &TopicOrigin),
     missing: Vec<Range<Offset>>,
     key_of: KeyOf,
 ) -> Result<(), LogError> {
     let publish = async |batch: TopicRecords| {
-        let (mut messages, mut bytes) = (Vec::new(), 0);
-        let mut records = batch.into_iter().peekable();
-        while let Some((partition, Record { bytes: value, .. })) = records.next() {
-            bytes += value.len() + RECORD_OVERHEAD;
-            messages.push(Message { group: partition as u32, key: key_of(&value), value });
-            if bytes > BYTES_IN_FLIGHT || records.peek().is_none() {
-                origin.publish(to, messages.iter().cloned()).await?;
-                (messages, bytes) = (Vec::new(), 0);
+        let Some(filler) = to.filler() else {
+            let message = |(partition, Record { bytes: value, .. }): (usize, Record)| Message {
+                group: partition as u32,
+                key: key_of(&value),
+                value,
+            };
+            let messages = Vec::from_iter(batch.into_iter().map(message));
+            return origin.publish(&*to.topics(), messages.into_iter()).await.map(drop);
+        };
+        // In the embedded log, each part is one partition.
+        for (partition, Part { name, .. }) in origin.parts.iter().enumerate() {
+            let mut own = batch.iter().filter(|it| it.0 == partition).map(|it| &it.1).peekable();
+            if let Some(at) = own.peek().map(|first| first.offset - origin.firsts[partition]) {
+                filler.topic(name, at, own.map(|it| it.bytes.clone()).collect()).await?;
             }
         }
         Ok(())
     };
-    each_batch(from, topic, missing, publish).await
+    let divide = async |records: TopicRecords| {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let mut records = records.into_iter().peekable();
+        while let Some(record) = records.next() {
+            bytes += record.1.bytes.len() + RECORD_OVERHEAD;
+            batch.push(record);
+            if bytes > BATCH_BYTES || records.peek().is_none() {
+                publish(std::mem::take(&mut batch)).await?;
+                bytes = 0;
+            }
+        }
+        Ok(())
+    };
+    each_batch(from, topic, missing, divide).await
 }
 
 pub(super) async fn each_record(

@@ -8,6 +8,8 @@
 //! Invariants:
 //! - At most one of the two logs lets a node connect. The new one refuses from its first copied record
 //!   on. The old one refuses before the new one stops doing so.
+//! - The old log commits nothing that the new one lacks. Its control log ends with a [`SEAL`], which stops
+//!   even a node that was frozen during the move, or is of a release that knows no notes.
 //! - Nothing is deleted from the old log, and the new one opens only after it was read back and compared.
 //! - Each step can be repeated, and goes on where an interrupted one has stopped.
 
@@ -16,10 +18,11 @@ mod moved;
 mod notes;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use epochwright_link::Links;
 use futures::future::try_join_all;
@@ -29,13 +32,16 @@ use self::copy::Contents;
 use self::moved::Moved;
 use self::notes::{Note, Notes, Origin, Part, TopicOrigin};
 use crate::address::{AttemptError, connect_unmoved};
-use crate::{Log, LogAddress, LogError, Record, Stream, Topics};
+use crate::{Log, LogAddress, LogError, Offset, Record, Stream, Topics};
 
 /// A running cluster appends a cut more often than this, also when it is idle.
 const QUIET: Duration = Duration::from_secs(3);
 
 /// How long a step waits for a log that is unavailable.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// No release can decode this control record, and no node goes past a record that it cannot decode.
+const SEAL: &[u8] = b"`move-log` has ended this log";
 
 const RUNNING: &str =
     "the old log is still in use; stop all workers, coordinators and gateways, but not the logs";
@@ -108,31 +114,43 @@ impl Move {
     /// Moves the cluster, and closes the old log to nodes. Returns false if that was done already.
     pub async fn run(&self) -> anyhow::Result<bool> {
         let to = identity(&*self.new);
-        match patiently(async || Notes::read(&*self.old).await).await?.left_to {
-            Some(other) if other != to => bail!("the old log's cluster has moved to another log"),
-            Some(_) if patiently(async || Notes::read(&*self.new).await).await?.has_arrived => {
-                return Ok(false);
-            }
-            _ => {}
+        if notes_of(&*self.old).await?.left_to.is_none() {
+            let copied = self.copy().await?;
+            self.seal(copied.streams[&Stream::Control].end).await?;
+            patiently(async || Note::Left { to }.write(&*self.old).await).await?;
         }
-        let copied = self.copy().await?;
-        patiently(async || Note::Left { to }.write(&*self.old).await).await?;
-        self.finish(copied).await.map(|()| true)
+        let left_to = notes_of(&*self.old).await?.left_to;
+        ensure!(left_to == Some(to), "the old log's cluster has moved to another log");
+        let notes = notes_of(&*self.new).await?;
+        ensure!(notes.origin.is_some(), "the new log has lost its notes of this move");
+        if !notes.has_arrived {
+            self.open_new().await?;
+        }
+        Ok(!notes.has_arrived)
     }
 
     /// The same for a caller that owns the old log, and will delete it. That is left as it is.
     pub async fn run_from_disposable(&self) -> anyhow::Result<()> {
-        self.finish(self.copy().await?).await
+        let (copied, old) = (self.copy().await?, self.old_view().await?);
+        ensure!(patiently(async || Contents::of(&*old).await).await? == copied, RUNNING);
+        self.open_new().await
     }
 
-    async fn finish(&self, copied: Contents) -> anyhow::Result<()> {
+    /// Ends the old control log, and fails unless it ends where its copy does.
+    async fn seal(&self, copied: Offset) -> anyhow::Result<()> {
         let old = self.old_view().await?;
-        ensure!(patiently(async || Contents::of(&*old).await).await? == copied, RUNNING);
+        patiently(|| old.append(Stream::Control, SEAL.into())).await?;
+        let end = patiently(|| end_before_seal(&*old, copied..copied + 1)).await?;
+        ensure!(end == copied, "{RUNNING}. It takes no nodes any more, so run this again");
+        Ok(())
+    }
+
+    async fn open_new(&self) -> anyhow::Result<()> {
         Ok(patiently(async || Note::Arrived.write(&*self.new).await).await?)
     }
 
     async fn old_view(&self) -> anyhow::Result<Arc<dyn Log>> {
-        let notes = patiently(async || Notes::read(&*self.old).await).await?;
+        let notes = notes_of(&*self.old).await?;
         ensure!(!notes.is_arriving(), "a move into the old log has not finished");
         Ok(view(self.old.clone(), notes))
     }
@@ -140,10 +158,12 @@ impl Move {
     async fn copy(&self) -> anyhow::Result<Contents> {
         let old = self.old_view().await?;
         let survey = async |log: &dyn Log| patiently(async || Contents::of(log).await).await;
-        let contents = survey(&*old).await?;
+        let mut contents = survey(&*old).await?;
         ensure!(!contents.was_never_used(), "the old log is empty; are the two mixed up?");
         sleep(QUIET).await;
         ensure!(survey(&*old).await? == contents, RUNNING);
+        let control = contents.streams.get_mut(&Stream::Control).expect("every log has one");
+        control.end = patiently(|| end_before_seal(&*old, control.clone())).await?;
         if old.takes_attachments() && !self.new.takes_attachments() {
             let mut control = Vec::new();
             let keep = async |record| {
@@ -158,8 +178,8 @@ impl Move {
         let origin = self.begin(&*old, &contents).await?;
         let new = Moved::over(self.new.clone(), origin.clone());
         try_join_all(contents.streams.iter().map(|(&stream, kept)| {
-            let (old, new) = (&*old, &*new);
-            patiently(async move || copy::stream(old, new, stream, kept.end).await)
+            let (old, new) = (&*old, &*self.new);
+            patiently(async move || copy::stream(old, new, stream, kept.clone()).await)
         }))
         .await?;
         for (topic, kept) in &contents.topics {
@@ -167,9 +187,9 @@ impl Move {
             let copy = async || {
                 let copied = new.topics().confirmed_bounds(topic).await?;
                 let missing = copied.iter().zip(kept).map(|(it, kept)| it.end..kept.end).collect();
-                let (from, to) = (old.topics(), self.new.topics());
+                let from = old.topics();
                 copy::topic(
-                    (&*from, &*to),
+                    (&*from, &*self.new),
                     (topic, &origin.topics[topic]),
                     missing,
                     self.meanings.key_of,
@@ -195,7 +215,7 @@ impl Move {
     async fn begin(&self, old: &dyn Log, contents: &Contents) -> anyhow::Result<Origin> {
         let (from, shards) = (identity(&*self.old), old.shards());
         ensure!(self.new.shards() >= shards, "the new log needs {shards} shards, as the old has");
-        let notes = patiently(async || Notes::read(&*self.new).await).await?;
+        let notes = notes_of(&*self.new).await?;
         let is_free = match &notes.origin {
             Some(origin) => origin.from == from && !notes.has_arrived,
             None => patiently(async || Contents::of(&*self.new).await).await?.was_never_used(),
@@ -209,16 +229,30 @@ impl Move {
         }
         let streams = Stream::all(shards).map(|it| (it, contents.streams[&it].start)).collect();
         let origin = Origin { from, identity: old.identity(), streams, topics };
-        match notes.origin {
-            Some(noted) => {
-                ensure!(noted == origin, "the cluster has run since this move began. {START_OVER}")
-            }
-            None => {
-                patiently(async || Note::Arriving(origin.clone()).write(&*self.new).await).await?
-            }
+        if notes.origin.is_none() {
+            patiently(async || Note::Arriving(origin.clone()).write(&*self.new).await).await?;
         }
+        let noted = notes_of(&*self.new).await?.origin.filter(|noted| noted.from == from);
+        let noted = noted.context("another cluster is moving into the new log")?;
+        ensure!(noted == origin, "the cluster has run since this move began. {START_OVER}");
         Ok(origin)
     }
+}
+
+async fn notes_of(log: &dyn Log) -> Result<Notes, LogError> {
+    patiently(|| Notes::read(log)).await
+}
+
+/// Where these control records end for a node.
+async fn end_before_seal(log: &dyn Log, records: Range<Offset>) -> Result<Offset, LogError> {
+    let mut end = records.end;
+    let look = async |record: Record| {
+        if record.bytes == SEAL {
+            end = end.min(record.offset);
+        }
+        Ok(())
+    };
+    copy::each_record(log, (Stream::Control, false), records, look).await.map(|()| end)
 }
 
 fn identity(log: &dyn Log) -> u64 {
@@ -231,7 +265,7 @@ async fn prepare_topic(
     old: &dyn Topics,
     new: &dyn Topics,
     topic: &str,
-    kept: &[std::ops::Range<u64>],
+    kept: &[Range<Offset>],
 ) -> Result<TopicOrigin, LogError> {
     let incarnation = async |topics: &dyn Topics, name: &str| {
         topics.incarnation(name).await?.ok_or(LogError::unavailable(format!("{name} is missing")))

@@ -11,6 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 
 use super::notes::{Origin, Part, TopicOrigin};
+use crate::embedded::Filler;
 use crate::{
     DEFAULT_RETENTION, Log, LogError, Message, Offset, Record, ReplicaStatus, Roll, Start, Stream,
     TopicRecords, Topics,
@@ -126,6 +127,11 @@ impl Log for Moved {
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
         self.log.trim(stream, first.saturating_sub(self.first(stream))).await
+    }
+
+    /// A cluster moves only into a log that was never used.
+    fn filler(&self) -> Option<Filler> {
+        None
     }
 
     fn replicas(&self) -> Vec<ReplicaStatus> {

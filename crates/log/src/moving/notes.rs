@@ -1,7 +1,7 @@
 //! What a log records about moves into it and out of it, in a topic that no application can name.
 //!
-//! The notes are stored with `postcard`, so a variant can only be added at the end. Their order means
-//! nothing, and neither does a repeat.
+//! The notes are stored with `postcard`, so a variant can only be added at the end. Of each kind
+//! only the first counts, which decides between two moves that run at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -94,7 +94,7 @@ impl Notes {
         match postcard::from_bytes(bytes).map_err(unknown)? {
             Note::Arriving(origin) => _ = self.origin.get_or_insert(origin),
             Note::Arrived => self.has_arrived = true,
-            Note::Left { to } => self.left_to = Some(to),
+            Note::Left { to } => _ = self.left_to.get_or_insert(to),
         }
         Ok(())
     }

@@ -9,9 +9,12 @@ use epochwright_link::Links;
 use epochwright_log::embedded::Server;
 use epochwright_log::{Log, LogAddress, LogError, Meanings, Move, Record, Stream, attach, connect};
 use futures::{StreamExt, TryStreamExt};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
+use crate::conformance::noise;
+use crate::replicas::Replicas;
 use crate::topics::{message, publish, read_all};
 
 const SHARD: Stream = Stream::Shard(1);
@@ -147,4 +150,57 @@ async fn a_move_that_could_lose_anything_is_refused() {
         () = run_on => panic!("the log has failed"),
     }
     assert!(connect(old).await.is_ok() && connect(empty).await.is_ok());
+}
+
+/// Appends that were on their way are lost or late, and later ones would take their places.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_outlasts_elections_in_the_new_log() {
+    let ((old, _old), mut replicas) = (lone(2).await, Replicas::start().await);
+    let (old, new) = (old.address(), replicas.address());
+    let (log, watcher) = (connect(&old).await.unwrap(), replicas.client().await);
+    use_log(&*log, 60_000).await;
+    for _ in 0..10 {
+        let appends = (0..1000).map(|_| log.append(SHARD, noise(4000)));
+        futures::future::try_join_all(Vec::from_iter(appends)).await.unwrap();
+    }
+    let before = everything(&log).await;
+    let depose = async {
+        let [leader, ..] = replicas.await_health().await;
+        while !watcher.bounds(SHARD).await.is_ok_and(|copied| copied.end > 0) {}
+        replicas.kill(leader).await;
+        replicas.run(leader);
+        let [leader, ..] = replicas.await_health().await;
+        while !watcher.bounds(SHARD).await.is_ok_and(|copied| copied.end > 60_000) {}
+        replicas.signal(leader, SIGSTOP);
+        sleep(Duration::from_secs(1)).await;
+        replicas.signal(leader, SIGCONT);
+    };
+    let moved = async { assert!(move_log(&old, &new).await.unwrap()) };
+    tokio::join!(moved, depose);
+    assert!(everything(&connect(&new).await.unwrap()).await == before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_moves_at_once_into_one_log_copy_each_record_once() {
+    let logs = [lone(2).await, lone(2).await];
+    let [old, new] = &logs.each_ref().map(|(server, _)| server.address());
+    let log = connect(old).await.unwrap();
+    use_log(&*log, 5000).await;
+    let before = everything(&log).await;
+    let (one, other) = tokio::join!(move_log(old, new), move_log(old, new));
+    assert!(one.is_ok() || other.is_ok(), "{one:?}, {other:?}");
+    assert!(everything(&connect(new).await.unwrap()).await == before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_moves_at_once_into_two_logs_open_only_one() {
+    let logs = [lone(2).await, lone(2).await, lone(2).await];
+    let [old, one, other] = &logs.each_ref().map(|(server, _)| server.address());
+    use_log(&*connect(old).await.unwrap(), 50).await;
+    let moves = tokio::join!(move_log(old, one), move_log(old, other));
+    assert_ne!(moves.0.is_ok(), moves.1.is_ok(), "{moves:?}");
+    let (winner, loser) = if moves.0.is_ok() { (one, other) } else { (other, one) };
+    assert!(connect(winner).await.is_ok() && is_closed(loser).await);
+    assert!(refusal(old, loser).await.contains("another log"));
+    assert!(!move_log(old, winner).await.unwrap());
 }

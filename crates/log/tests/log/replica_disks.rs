@@ -5,12 +5,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use epochwright_log::{Message, Stream};
+use epochwright_log::{Message, Stream, attach};
 use futures::StreamExt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::bad_machine::eventually;
-use crate::conformance::read;
+use crate::conformance::{noise, numbered, read};
 use crate::replicas::{Replicas, files_with};
 use crate::replicated::append;
 use crate::topics::{message, publish};
@@ -49,6 +49,16 @@ async fn assert_event(replicas: &Replicas, offset: u64, expected: &str) {
 
 #[tokio::test]
 async fn nothing_is_lost_to_a_power_cut_and_damage_to_any_file_of_the_leader() {
+    damage_each_file_of_the_leader(Replicas::switch_off).await;
+}
+
+/// Without a reboot, each replica's witness still vouches for its disk.
+#[tokio::test]
+async fn nothing_is_lost_to_a_crash_of_all_and_damage_to_any_file_of_the_leader() {
+    damage_each_file_of_the_leader(Replicas::kill).await;
+}
+
+async fn damage_each_file_of_the_leader(stop: impl AsyncFn(&mut Replicas, usize)) {
     let mut replicas = Replicas::start().await;
     let mut traffic = Traffic::start(&replicas.address()).await;
     let topics = replicas.client().await.topics();
@@ -60,7 +70,7 @@ async fn nothing_is_lost_to_a_power_cut_and_damage_to_any_file_of_the_leader() {
     for (name, is_cut) in flipped.chain(["journal", "control", "topics/a"].map(|it| (it, true))) {
         let [leader, ..] = replicas.await_health().await;
         for number in 0..3 {
-            replicas.switch_off(number).await;
+            stop(&mut replicas, number).await;
         }
         let path = file_at(replicas.folder(leader).join(name));
         println!("damaging {}", path.display());
@@ -136,4 +146,51 @@ async fn a_disk_without_room_for_a_file_keeps_nobody_out_after_a_power_cut() {
     (0..3).for_each(|number| replicas.run(number));
     traffic.await_recovery().await;
     traffic.check(&replicas.address()).await;
+}
+
+/// Later records push it out of the leader's memory, but not out of the journal.
+#[tokio::test]
+async fn a_recent_attachment_that_goes_bad_on_the_running_leader_is_read_from_another() {
+    let replicas = Replicas::start().await;
+    let cut = attach("a cut".into(), &["a sold seat".into()]);
+    let offset = append(&replicas, Stream::Control, cut).await;
+    for _ in 0..10 {
+        append(&replicas, Stream::Shard(0), noise(4 << 20)).await;
+    }
+    let ([leader, ..], log) = (replicas.await_health().await, replicas.client().await);
+    flip_in(&replicas.folder(leader).join("journal"), b"a sold seat");
+    let found = timeout(Duration::from_secs(30), log.read_attachments(offset).next()).await;
+    assert_eq!(found.expect("an answer").unwrap().unwrap().bytes, "a sold seat");
+}
+
+/// In the end each replica has the older half from a snapshot, and the newer one in its journal.
+#[tokio::test]
+async fn attachments_outlast_a_trim_a_power_cut_and_the_loss_of_each_disk_in_turn() {
+    let mut replicas = Replicas::start().await;
+    let (log, mut expected) = (replicas.client().await, Vec::new());
+    for number in 0..24 {
+        let (cut, outputs) = (numbered(number), noise(number as usize % 3 * 400_000));
+        let parts = Vec::from_iter((!outputs.is_empty()).then(|| outputs.clone()));
+        let offset = append(&replicas, Stream::Control, attach(cut.clone(), &parts)).await;
+        expected.push((offset, cut, outputs));
+        if number == 12 {
+            eventually("a snapshot", async || log.roll(Stream::Control).await.is_ok()).await;
+        }
+    }
+    let kept = &expected[4..];
+    eventually("a trim", async || log.trim(Stream::Control, kept[0].0).await.is_ok()).await;
+    for victim in 0..3 {
+        for number in 0..3 {
+            replicas.switch_off(number).await;
+        }
+        fs::remove_dir_all(replicas.folder(victim)).unwrap();
+        (0..3).for_each(|number| replicas.run(number));
+        replicas.await_health().await;
+        let all = log.read(Stream::Control, kept[0].0).zip(log.read_attachments(kept[0].0));
+        let count = (kept[kept.len() - 1].0 + 1 - kept[0].0) as usize;
+        let all = all.take(count).map(|(cut, outputs)| (cut.unwrap(), outputs.unwrap()));
+        let all = all.map(|(cut, outputs)| (cut.offset, cut.bytes, outputs.bytes));
+        let found: Vec<_> = timeout(Duration::from_secs(30), all.collect()).await.unwrap();
+        assert!(kept.iter().all(|record| found.contains(record)), "after losing disk {victim}");
+    }
 }
