@@ -147,14 +147,24 @@ async fn a_trim_is_exact(log: &dyn Log, other: &dyn Log, stream: Stream) {
 
 /// `folder` holds one replica. Disk space is freed one whole segment at a time.
 pub(crate) async fn a_trim_frees_disk(address: &LogAddress, folder: &Path) {
+    a_trim_frees_disk_despite(0, address, folder).await;
+}
+
+/// For a log whose timeouts are so short that a busy machine causes elections, and so that many failures.
+pub(crate) async fn a_trim_frees_disk_despite(failures: u32, address: &LogAddress, folder: &Path) {
+    let mut failures = 0..failures;
+    let mut has_failed = |outcome: Result<(), LogError>| match outcome {
+        Err(LogError::Unavailable(_)) if failures.next().is_some() => true,
+        outcome => outcome.map(|()| false).unwrap(),
+    };
     // Random, since a log may compress.
     let megabyte = Bytes::from_iter(std::iter::repeat_with(rand::random::<u8>).take(1 << 20));
     let log = connect(address).await.unwrap();
     for _ in 0..140 {
-        log.append(Stream::Shard(0), megabyte.clone()).await.unwrap();
+        while has_failed(log.append(Stream::Shard(0), megabyte.clone()).await.map(drop)) {}
     }
     let full = disk_bytes(folder);
-    log.trim(Stream::Shard(0), 139).await.unwrap();
+    while has_failed(log.trim(Stream::Shard(0), 139).await) {}
     let freed = async {
         while disk_bytes(folder) + (100 << 20) > full {
             tokio::time::sleep(Duration::from_millis(100)).await;

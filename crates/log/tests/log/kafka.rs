@@ -380,6 +380,38 @@ async fn a_missing_folder_does_not_pass_for_an_empty_log() {
     damage_the_only_other_copy(&cluster, traffic, lose).await;
 }
 
+/// The notes are put back as they were, because Kafka can remove the folder before it rewrites them.
+/// If that counted as damage, no disk would be left to believe.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn the_nodes_go_on_after_a_topic_is_deleted() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let (admin, options) = (cluster.admin(), AdminOptions::new());
+    let brief = NewTopic::new("brief", 1, TopicReplication::Fixed(3));
+    admin.create_topics([&brief], &options).await.unwrap().remove(0).unwrap();
+    let mut notes = Vec::new();
+    for node in ALL {
+        cluster.await_noted(node, "brief 0").await;
+        let file = cluster.folder(node).join("data/replication-offset-checkpoint");
+        notes.push((fs::read(&file).unwrap(), file));
+    }
+    admin.delete_topics(&["brief"], &options).await.unwrap().remove(0).unwrap();
+    let entries = |node| fs::read_dir(cluster.folder(node).join("data")).unwrap().flatten();
+    let names = || ALL.into_iter().flat_map(entries).map(|entry| entry.file_name());
+    let start = Instant::now();
+    while names().any(|name| name.to_string_lossy().starts_with("brief")) {
+        assert!(start.elapsed() < Duration::from_secs(120), "the topic's folder stays");
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.await_health().await;
+    cluster.kill(&ALL);
+    notes.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    ALL.into_iter().for_each(|node| cluster.hide_changes(node));
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    traffic.await_progress().await;
+    traffic.check(&cluster.address("test")).await;
+}
+
 /// Every kind of file in a node's folder, by the folder that it is in and the end of its name.
 const FILES: [(&str, &str); 16] = [
     ("data/test-control-0", ".log"),
@@ -650,7 +682,7 @@ async fn a_cluster_is_copied_over_an_earlier_copy_of_itself() {
     let address = cluster.address("test");
     cluster.await_health().await;
     ALL.into_iter().for_each(|node| cluster.back_up(node));
-    conformance::a_trim_frees_disk(&address, &cluster.folder(0)).await;
+    conformance::a_trim_frees_disk_despite(5, &address, &cluster.folder(0)).await;
     let bounds = async || connect(&address).await.unwrap().bounds(Stream::Shard(0)).await.unwrap();
     let before = bounds().await;
     cluster.kill(&ALL);

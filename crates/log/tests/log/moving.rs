@@ -180,6 +180,20 @@ async fn a_move_outlasts_elections_in_the_new_log() {
     assert!(everything(&connect(&new).await.unwrap()).await == before);
 }
 
+/// A node that is frozen, or of an earlier release, does not look at the notes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_that_is_appended_after_a_move_comes_after_a_seal() {
+    let logs = [lone(2).await, lone(2).await];
+    let [old, new] = &logs.each_ref().map(|(server, _)| server.address());
+    let log = connect(old).await.unwrap();
+    use_log(&*log, 50).await;
+    assert!(move_log(old, new).await.unwrap());
+    let end = connect(new).await.unwrap().bounds(Stream::Control).await.unwrap().end;
+    assert!(log.append(Stream::Control, "a late cut".into()).await.unwrap() > end);
+    let next = log.read(Stream::Control, end).next().await.unwrap().unwrap();
+    assert_eq!(next.bytes, "`move-log` has ended this log");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn two_moves_at_once_into_one_log_copy_each_record_once() {
     let logs = [lone(2).await, lone(2).await];

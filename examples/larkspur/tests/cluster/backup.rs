@@ -109,6 +109,12 @@ fn a_backup_in_a_bucket_is_restored_into_replicas_and_ceph() {
 }
 
 #[test]
+#[ignore = "slow: runs Kafka and Ceph twice"]
+fn a_backup_in_a_bucket_is_restored_into_kafka_and_ceph() {
+    restore_after_faults(&["--replicated", "--on-kafka"], 2);
+}
+
+#[test]
 fn a_restored_cluster_runs_beside_its_original_with_its_replies_values_and_timers() {
     let (dir, original) = start(&["--workers", "2", "--partitions", "8"]);
     let scratch = tempfile::tempdir().unwrap();

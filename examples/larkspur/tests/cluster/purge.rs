@@ -2,10 +2,12 @@
 //!
 //! Each secret is a random text. The test decodes every object in the store, and searches every byte of
 //! every other file of the cluster, its nodes' own output included. Kafka compresses with LZ4, which leaves a
-//! random text as it is. Only Ceph's raw devices are left out, since they keep freed blocks.
+//! random text as it is. Input and outputs may be compressed with zstd, so the test expands each such frame.
+//! Only Ceph's raw devices are left out, since they keep freed blocks.
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -19,12 +21,20 @@ use serde_json::{Value, json};
 use crate::client::{Client, eventually};
 use crate::{LARKSPUR, start};
 
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+
 fn secret() -> String {
     Alphanumeric.sample_string(&mut rand::rng(), 24)
 }
 
 fn found_in<'a>(bytes: &[u8], secrets: &[&'a str]) -> Vec<&'a str> {
-    let text = String::from_utf8_lossy(bytes);
+    let mut text = String::from_utf8_lossy(bytes).into_owned();
+    for (start, _) in bytes.array_windows().enumerate().filter(|(_, it)| **it == ZSTD_MAGIC) {
+        let (mut frame, mut inside) = (zstd::Decoder::new(&bytes[start..]).unwrap(), Vec::new());
+        // What follows the frame is an error, which keeps all that was read before it.
+        let _ = frame.read_to_end(&mut inside);
+        text += &String::from_utf8_lossy(&inside);
+    }
     secrets.iter().copied().filter(|secret| text.contains(secret)).collect()
 }
 
@@ -145,6 +155,13 @@ fn purge_leaves_no_trace(options: &[&str]) {
         folders(Role::Log).iter().all(has_all).then_some(())
     });
     assert_eq!(in_store(&cluster, &doomed[..4]).len(), 4);
+
+    // This output is too large for its cut, so it is attached to it, or on Kafka goes to a shard.
+    let in_output = secret();
+    let profile = format!("{in_output}{}", secret().repeat(4000));
+    set_profile("written", &profile);
+    call("written/close", json!({}));
+    let doomed = [&doomed[..], &[&*in_output]].concat();
 
     let mut purge = Command::new(LARKSPUR);
     let purge =

@@ -121,7 +121,7 @@ fn on_replicas_and_ceph_and_then_through_a_crash_of_everything() {
 
 #[test]
 #[ignore = "slow: runs Kafka and Ceph"]
-fn a_kafka_node_whose_sidecar_is_killed_crashes_and_can_come_back() {
+fn on_kafka_through_a_killed_sidecar_a_lost_disk_and_a_crash_of_everything() {
     let (_dir, mut cluster) =
         start(&["--replicated", "--on-kafka", "--workers", "2", "--no-restart"]);
     sell(&mut cluster, |cluster| {
@@ -134,5 +134,11 @@ fn a_kafka_node_whose_sidecar_is_killed_crashes_and_can_come_back() {
         cluster.revive("log-1").unwrap();
     });
     cluster.pid("log-1").unwrap();
+
+    // On Kafka a recovery finds the outputs in the shards, which the embedded log seldom uses for them.
+    cluster.kill("log-0").unwrap();
+    cluster.wipe("log-0").unwrap();
+    cluster.revive("log-0").unwrap();
+    sell_through_a_crash(&mut cluster, 5);
     cluster.stop().unwrap();
 }
