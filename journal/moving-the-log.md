@@ -23,7 +23,7 @@ Only the last was built. The others were judged by reading.
 
 The new log counts from 0, and a note in its topic `_moves` has the old first offsets, identity and incarnations. `connect` reads the note and wraps the log. Four partitions become four topics of the embedded log. No other code knows of moves, and a log that never moved pays one listing of topics when a node connects.
 
-The same topic makes the move safe to interrupt: *arriving* closes the new log, *left* closes the old one, and *arrived* opens the new one, in that order. The old log closes only after the comparison, so that an operator can give a move up.
+The same topic makes the move safe to interrupt: *arriving* closes the new log, *left* closes the old one, and *arrived* opens the new one, in that order. The old log closes only after the comparison, so that an operator can give a move up. [An independent check](default-log-check.md) added a seal, and appends that name their offsets.
 
 Our first design started each attempt afresh, by trimming the new log to its end. Then a topic's records begin above 0 there. If an operator later deleted that topic, the first events of its successor would be hidden. Resuming keeps the shift a plain addition, and is quicker too. Its price is that a cluster which has run in between needs another empty log.
 

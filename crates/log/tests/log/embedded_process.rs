@@ -16,11 +16,12 @@ use tokio::time::sleep;
 
 use crate::conformance::{numbered, read};
 use crate::free_address;
+use crate::replicas::freezable;
 use crate::traffic::Traffic;
 
 fn start(listen: &str, dir: &Path) -> Child {
     // With this signal ignored, a write beyond the limit on file sizes fails as on a full disk.
-    let mut shell = tokio::process::Command::new("sh");
+    let mut shell = freezable("sh");
     shell.args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_embedded-log")]);
     shell.args(["--listen", listen, "--dir"]).arg(dir).kill_on_drop(true).spawn().unwrap()
 }

@@ -63,14 +63,14 @@ impl Replicas {
 
     /// A process with a command line of its own, on a machine without faults.
     pub(crate) fn spawn(listen: &str, replicas: &[String], number: usize, folder: &Path) -> Child {
-        let mut server = Command::new(env!("CARGO_BIN_EXE_embedded-log"));
+        let mut server = freezable(env!("CARGO_BIN_EXE_embedded-log"));
         server.args(["--listen", listen, "--replicas", &replicas.join(",")]);
         server.args(["--replica", &number.to_string(), "--dir"]).arg(folder);
         server.kill_on_drop(true).spawn().unwrap()
     }
 
     pub(crate) fn run(&mut self, number: usize) {
-        let mut server = Command::new(env!("CARGO_BIN_EXE_embedded-log"));
+        let mut server = freezable(env!("CARGO_BIN_EXE_embedded-log"));
         server.args(["--listen", &self.addresses[number], "--replicas", &self.addresses.join(",")]);
         server.arg("--dir").arg(self.folder(number));
         server.env("LD_PRELOAD", self.dir.path().join("faults.so"));
@@ -148,6 +148,14 @@ impl Drop for Replicas {
             fs::remove_file(witness_path(&machine.unwrap().path().join("log"))).ok();
         }
     }
+}
+
+/// A program that a test may freeze. It has its own process group, since the kernel hangs up on a frozen
+/// member of the test's group when the shell that started the test exits. So it dies with the test's thread.
+pub(crate) fn freezable(program: &str) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL", program]).process_group(0);
+    command
 }
 
 pub(crate) fn pid(server: &Child) -> Pid {
