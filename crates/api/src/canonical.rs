@@ -13,6 +13,7 @@
 use std::ops::Range;
 
 use crate::limits;
+use crate::plain::unescaped_length;
 
 /// A fraction that would start with more zeros than this is written with an exponent.
 const MAX_LEADING_ZEROS: i64 = 64;
@@ -202,8 +203,10 @@ impl<'a> Pass<'a> {
     fn string(&mut self) -> Result<(), Invalid> {
         self.punctuation(b'"');
         loop {
-            let plain = self.take_while(|byte| byte >= b' ' && byte != b'"' && byte != b'\\');
-            self.out.push_str(plain);
+            let rest = &self.text[self.at..];
+            let length = unescaped_length(rest.as_bytes());
+            self.out.push_str(&rest[..length]);
+            self.at += length;
             if self.skip(b'"') {
                 self.out.push('"');
                 return Ok(());
@@ -276,10 +279,16 @@ impl<'a> Pass<'a> {
     }
 
     fn number(&mut self) -> Result<(), Invalid> {
-        let negative = self.skip(b'-');
+        let (start, negative) = (self.at, self.skip(b'-'));
         let whole = self.digits()?;
         if whole.len() > 1 && whole.starts_with('0') {
             return self.fail("a number starts with a zero");
+        }
+        let is_short_integer =
+            whole.len() <= 20 && !matches!(self.byte(), Some(b'.' | b'e' | b'E'));
+        if is_short_integer && whole != "0" && self.out.len() <= self.too_long {
+            self.out.push_str(&self.text[start..self.at]);
+            return Ok(());
         }
         let fraction = if self.skip(b'.') { self.digits()? } else { "" };
         let exponent = self.exponent()?;

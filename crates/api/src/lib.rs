@@ -7,5 +7,6 @@ pub mod canonical;
 pub mod checks;
 mod event;
 pub mod limits;
+pub mod plain;
 
 pub use event::Event;

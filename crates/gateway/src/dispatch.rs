@@ -38,14 +38,19 @@ impl Dispatcher {
         let (mut arrivals, mut events) = (Vec::new(), Vec::new());
         let mut failing = vec![false; log.shards().into()];
         loop {
-            let now = Instant::now();
+            let (now, in_flight_before) = (Instant::now(), appends.len());
             while let Some((shard, record)) = in_flight.next_record(now) {
                 let record = bytes::Bytes::from(record);
-                let append = log.append(Stream::Shard(shard), record.clone());
+                // Tasks run in the order in which they are woken, and an append first compresses.
                 if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
-                    previews.send(Preview { shard, earliest, record });
+                    previews.send(Preview { shard, earliest, record: record.clone() });
                 }
+                let append = log.append(Stream::Shard(shard), record);
                 appends.push(append.map(move |outcome| (shard, now, outcome)));
+            }
+            if appends.len() > in_flight_before {
+                // Those tasks share this thread, and would otherwise wait while it handles replies.
+                tokio::task::yield_now().await;
             }
             let wake_at = in_flight.wake_at(now).into();
             if wake_at != timer.deadline() {

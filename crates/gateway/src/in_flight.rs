@@ -76,6 +76,14 @@ struct Pending {
     /// Whether the client has stopped waiting for the replies.
     abandoned: bool,
     times: SubmissionTimes,
+    age: Age,
+}
+
+/// A submission's age when it last had replies. All that arrive together share it.
+struct Age {
+    at: Instant,
+    took: Duration,
+    is_prompt: bool,
 }
 
 pub(crate) struct TimedReply<'a> {
@@ -149,6 +157,7 @@ impl InFlight {
             unanswered: submission.calls.len(),
             flow: submission.calls.main_flow(),
             times: SubmissionTimes::new(submission.received, now),
+            age: Age { at: now, took: now - submission.received, is_prompt: true },
             submission,
             stage: Stage::Queued,
             resend: Resend::Unasked,
@@ -271,7 +280,7 @@ impl InFlight {
             replies.map(Into::into).filter(|reply| self.answer(reply, &mut last, now)).count();
         for number in self.unflushed.drain(..) {
             if let Some(pending) = self.pending.get_mut(&number) {
-                pending.submission.client.flush();
+                pending.submission.client.flush(&self.metrics);
                 pending.submission.backlog.set(pending.unanswered);
             }
         }
@@ -305,6 +314,11 @@ impl InFlight {
             return false;
         }
         let Submission { calls, client, received, .. } = &mut pending.submission;
+        if pending.age.at != now {
+            // A slower reply shows that the log already has more than enough work.
+            let is_prompt = now - pending.sent < Tuning::DEFAULT.hold;
+            pending.age = Age { at: now, took: now - *received, is_prompt };
+        }
         if let Some(trace) = calls.take_trace(index) {
             let stages = times.map(|times| self.timer.spans(&pending.times, times, now));
             trace.finish(&reply.answer, &stages.unwrap_or_default());
@@ -314,18 +328,17 @@ impl InFlight {
         let rejection = is_unknown.then(|| calls.rejection(index).cloned()).flatten();
         let Some((id, flows, bytes, tag)) = calls.answer(index) else { return false };
         if let Some(function) = function {
-            self.metrics.functions.record(function, id, &reply.answer, now - *received);
+            self.metrics.functions.record(function, id, &reply.answer, pending.age.took);
         }
         self.rates.count(flows, bytes, &reply.answer, now);
         if matches!(reply.answer, Answer::Overloaded(_)) {
             self.detector.since_shed = Duration::ZERO;
-        } else if now - pending.sent < Tuning::DEFAULT.hold {
-            // A slower reply shows that the log already has more than enough work.
+        } else if pending.age.is_prompt {
             self.queue.credit += Tuning::DEFAULT.surplus.1 * overload::weight(bytes);
         }
         if !pending.abandoned {
             if let Some(times) = times {
-                self.timer.answered(number, &pending.times, times);
+                self.timer.answered(number, &mut pending.times, times);
             }
             let answer = reply.answer;
             let large = large_part(answer);
@@ -352,7 +365,7 @@ impl InFlight {
         }
         pending.unanswered -= 1;
         if pending.unanswered == 0 {
-            client.flush();
+            client.flush(&self.metrics);
             self.metrics.submission_seconds.observe((now - pending.arrived).as_secs_f64());
             self.queue.remove(number, pending.flow);
             self.pending.remove(&number);

@@ -38,6 +38,7 @@ mod events;
 mod http;
 mod in_flight;
 mod latency;
+mod line;
 mod links;
 mod metrics;
 mod openapi;

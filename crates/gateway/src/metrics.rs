@@ -60,6 +60,15 @@ impl Metrics {
         self.by_outcome[Outcome::of(status) as usize].inc_by(replies);
     }
 
+    /// Writes each counter at most once, since all threads share them.
+    pub(crate) fn replied_all(&self, statuses: impl Iterator<Item = StatusCode>) {
+        let mut counts = [0; Outcome::ALL.len()];
+        statuses.for_each(|status| counts[Outcome::of(status) as usize] += 1);
+        for (counter, count) in self.by_outcome.iter().zip(counts).filter(|(_, count)| *count > 0) {
+            counter.inc_by(count);
+        }
+    }
+
     pub(crate) fn resent(&self, reason: &'static str, calls: usize) {
         self.resent_calls.get_or_create(&[("reason", reason)]).inc_by(calls as u64);
     }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use epochwright_api::checks::BadCall;
+use epochwright_api::plain::{Scanner, write_string};
 use epochwright_engine::{Answer, Position};
 use hyper::StatusCode;
 use serde_json::value::RawValue;
@@ -223,7 +224,10 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
 
 fn write_opening(id: Option<&str>, outcome: Outcome, out: &mut Vec<u8>) {
     out.extend_from_slice(b"{\"id\":");
-    write_json(&id, out);
+    match id {
+        Some(id) => write_string(id, out),
+        None => out.extend_from_slice(b"null"),
+    }
     out.extend_from_slice(b",\"outcome\":\"");
     out.extend_from_slice(outcome.name().as_bytes());
     out.push(b'"');
@@ -232,9 +236,11 @@ fn write_opening(id: Option<&str>, outcome: Outcome, out: &mut Vec<u8>) {
 /// A result is already JSON. A line break in it can only be whitespace, and is removed to keep the
 /// reply on one line. An earlier version could store other text, which is given as a string.
 fn write_result(result: &[u8], out: &mut Vec<u8>) {
-    if serde_json::from_slice::<&RawValue>(result).is_err() {
-        write_json(&String::from_utf8_lossy(result), out);
-    } else if memchr::memchr2(b'\n', b'\r', result).is_none() {
+    let is_plain =
+        str::from_utf8(result).is_ok_and(|it| Scanner::read(it, Scanner::value).is_some());
+    if !is_plain && serde_json::from_slice::<&RawValue>(result).is_err() {
+        write_string(&String::from_utf8_lossy(result), out);
+    } else if is_plain || memchr::memchr2(b'\n', b'\r', result).is_none() {
         out.extend_from_slice(result);
     } else {
         out.extend(result.iter().filter(|byte| !matches!(byte, b'\n' | b'\r')));
@@ -243,20 +249,18 @@ fn write_result(result: &[u8], out: &mut Vec<u8>) {
 
 fn write_error(code: &str, message: &str, out: &mut Vec<u8>) {
     out.extend_from_slice(b",\"error\":{\"code\":");
-    write_json(&code, out);
+    write_string(code, out);
     out.extend_from_slice(b",\"message\":");
-    write_json(&message, out);
+    write_string(message, out);
     out.push(b'}');
 }
 
 fn write_closing(position: Position, out: &mut Vec<u8>) {
-    out.extend_from_slice(b",\"position\":");
-    write_json(&(position.epoch, position.rank), out);
-    out.extend_from_slice(b"}\n");
-}
-
-fn write_json(value: &impl serde::Serialize, out: &mut Vec<u8>) {
-    serde_json::to_writer(out, value).expect("a vector takes any write");
+    out.extend_from_slice(b",\"position\":[");
+    out.extend_from_slice(itoa::Buffer::new().format(position.epoch).as_bytes());
+    out.push(b',');
+    out.extend_from_slice(itoa::Buffer::new().format(position.rank).as_bytes());
+    out.extend_from_slice(b"]}\n");
 }
 
 #[cfg(test)]

@@ -114,9 +114,8 @@ impl ReplyWriter {
         let start = self.text.len();
         let status = line(&mut self.text);
         self.lines.push(Line { tag, status, length: self.text.len() - start });
-        metrics.replied(status, 1);
         if self.text.len() >= TUNING.http.chunk_bytes {
-            self.flush();
+            self.flush(metrics);
         }
     }
 
@@ -130,8 +129,9 @@ impl ReplyWriter {
         let _ = self.sender.unbounded_send(Chunk { text, lines, _memory });
     }
 
-    pub(crate) fn flush(&mut self) {
+    pub(crate) fn flush(&mut self, metrics: &Metrics) {
         if self.has_lines() {
+            metrics.replied_all(self.lines.iter().map(|line| line.status));
             let (text, lines) = (std::mem::take(&mut self.text), std::mem::take(&mut self.lines));
             let bytes = text.capacity() + lines.capacity() * size_of::<Line>();
             self.memory.set(bytes);

@@ -8,6 +8,8 @@
 //!
 //! If all shards share [one queue](epochwright_log::Log::has_one_queue), a slow or failed append says
 //! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
+//! Such a log also shares one fsync among all waiting appends. So they are spaced only enough that
+//! some shard is always idle.
 
 use std::time::{Duration, Instant};
 
@@ -110,8 +112,12 @@ impl Shards {
     /// The earliest time at which a record that is not full may be appended, if that is in the
     /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
-        let spacing =
-            (self.usual_latency / 2).clamp(TUNING.append.min_spacing, TUNING.append.max_spacing);
+        let (parts, least) = match self.has_one_queue {
+            // Leave a quarter of the shards idle, for the appends that take longer than usual.
+            true => ((self.count() as u32 * 3 / 4).max(2), TUNING.append.min_shared_spacing),
+            false => (2, TUNING.append.min_spacing),
+        };
+        let spacing = (self.usual_latency / parts).clamp(least, TUNING.append.max_spacing);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
@@ -233,6 +239,33 @@ mod tests {
 
         shards.finish(0, None, at(2000));
         assert_eq!(shards.choose(at(2000) + TUNING.append.min_spacing), Some(0));
+    }
+
+    #[test]
+    fn with_one_queue_records_leave_three_times_as_often_and_still_find_a_shard() {
+        let records = |has_one_queue| {
+            let start = Instant::now();
+            let mut shards = Shards::new(8, has_one_queue, 0, start);
+            let (mut appends, mut left) = (std::collections::VecDeque::new(), 0);
+            for tick in 0..20_000 {
+                let now = start + Duration::from_micros(100 * tick);
+                while let Some((shard, _)) = appends.pop_front_if(|(_, ends)| *ends <= now) {
+                    shards.finish(shard, Some(0), now);
+                }
+                let is_measured = tick >= 10_000;
+                match shards.choose(now) {
+                    _ if shards.spaced_until(now).is_some() => {}
+                    Some(shard) => {
+                        shards.begin(shard, Vec::new(), now);
+                        appends.push_back((shard, now + Duration::from_millis(12)));
+                        left += u32::from(is_measured);
+                    }
+                    None => assert!(!is_measured, "a record had to wait for a shard"),
+                }
+            }
+            left
+        };
+        assert_eq!([false, true].map(|it| (records(it) + 5) / 10), [17, 50]);
     }
 
     #[test]

@@ -249,6 +249,6 @@ impl Submission {
             self.client.write(entry.tag, metrics, |out| refusal.write(Some(entry.id(text)), out));
         }
         self.calls.traces.clear();
-        self.client.flush();
+        self.client.flush(metrics);
     }
 }

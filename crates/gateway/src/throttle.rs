@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use epochwright_cluster::overload::{Flow, Flows, Tuning};
 use epochwright_engine::Answer;
 
@@ -38,21 +38,8 @@ impl Throttle {
         Self { origin, limiters: ArcSwap::default(), refusals: AtomicU32::new(0) }
     }
 
-    pub(crate) fn allows(&self, flows: Flows, now: impl FnOnce() -> Instant) -> bool {
-        let limiters = self.limiters.load();
-        let Some(limiter) = limiters.get(&flows.entity).or_else(|| limiters.get(&flows.function))
-        else {
-            return true;
-        };
-        let now = self.nanos(now());
-        let earliest = now.saturating_sub(TUNING.rate_window.as_nanos() as u64);
-        let advance =
-            |next: u64| (next <= now).then(|| next.max(earliest) + limiter.interval.load(Relaxed));
-        let is_allowed = limiter.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
-        if !is_allowed {
-            self.refused(1);
-        }
-        is_allowed
+    pub(crate) fn gate(&self) -> Gate<'_> {
+        Gate { throttle: self, limiters: self.limiters.load(), refusals: 0 }
     }
 
     fn nanos(&self, time: Instant) -> u64 {
@@ -69,6 +56,38 @@ impl Throttle {
 
     pub(crate) fn flows(&self) -> usize {
         self.limiters.load().len()
+    }
+}
+
+/// One thread's use of the throttle, for a short run of calls. A refusal writes nothing that threads share.
+pub(crate) struct Gate<'a> {
+    throttle: &'a Throttle,
+    limiters: Guard<Arc<BTreeMap<Flow, Arc<RateLimiter>>>>,
+    refusals: usize,
+}
+
+impl Gate<'_> {
+    #[inline]
+    pub(crate) fn allows(&mut self, flows: Flows, now: Instant) -> bool {
+        let limiter = self.limiters.get(&flows.entity);
+        let Some(limiter) = limiter.or_else(|| self.limiters.get(&flows.function)) else {
+            return true;
+        };
+        let now = self.throttle.nanos(now);
+        let earliest = now.saturating_sub(TUNING.rate_window.as_nanos() as u64);
+        let advance =
+            |next: u64| (next <= now).then(|| next.max(earliest) + limiter.interval.load(Relaxed));
+        let is_allowed = limiter.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
+        self.refusals += usize::from(!is_allowed);
+        is_allowed
+    }
+}
+
+impl Drop for Gate<'_> {
+    fn drop(&mut self) {
+        if self.refusals > 0 {
+            self.throttle.refused(self.refusals);
+        }
     }
 }
 

@@ -5,8 +5,6 @@
 //! call's ID may belong to a call that another version ran. So an unknown function or a wrong
 //! argument is rejected only after a worker has checked the ID.
 
-use std::borrow::Cow;
-use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
@@ -19,15 +17,13 @@ use epochwright_engine::{Application, FunctionId};
 use hyper::StatusCode;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
-use serde::de::{IgnoredAny, MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
 
 use crate::caller::Caller;
 use crate::limits;
+use crate::line::{Line, Text};
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Rejection};
-use crate::throttle::Throttle;
+use crate::throttle::{Gate, Throttle};
 use crate::traces::{Parent, Trace};
 
 /// The functions that clients may call.
@@ -108,7 +104,9 @@ pub(crate) struct Unchecked<'a> {
 
 pub(crate) struct Validator<'a> {
     catalog: &'a Catalog,
-    throttle: &'a Throttle,
+    gate: Gate<'a>,
+    /// When the application last checked arguments, which is all that can take long.
+    now: Instant,
     caller: &'a Caller,
     canonicalizer: Canonicalizer,
     /// The bytes that writing out numbers has added to this request.
@@ -117,7 +115,18 @@ pub(crate) struct Validator<'a> {
 
 impl<'a> Validator<'a> {
     pub(crate) fn new(catalog: &'a Catalog, throttle: &'a Throttle, caller: &'a Caller) -> Self {
-        Self { catalog, throttle, caller, canonicalizer: Canonicalizer::default(), growth: 0 }
+        let (gate, now, canonicalizer) =
+            (throttle.gate(), Instant::now(), Canonicalizer::default());
+        Self { catalog, gate, now, caller, canonicalizer, growth: 0 }
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.now
+    }
+
+    /// Catches up with the time and the throttle, after other tasks have run.
+    pub(crate) fn resume(&mut self, throttle: &'a Throttle) {
+        (self.gate, self.now) = (throttle.gate(), Instant::now());
     }
 
     /// Adds the call to `calls` if it is valid or its ID must be checked, unless it is throttled.
@@ -132,7 +141,7 @@ impl<'a> Validator<'a> {
         check_key(key)?;
         let function = self.catalog.find(entity, name);
         let flows = Flows::of(entity, key, name);
-        if function.is_ok() && !is_read && !self.throttle.allows(flows, Instant::now) {
+        if function.is_ok() && !is_read && !self.gate.allows(flows, self.now) {
             return Err(Refusal::OVERLOADED);
         }
         if self.growth > limits::BATCH_BYTES {
@@ -148,6 +157,7 @@ impl<'a> Validator<'a> {
             let checked = match function {
                 Ok(function) => {
                     let fits = self.catalog.check_arguments(function, canonical);
+                    self.now = Instant::now();
                     fits.ok_or(Refusal::SLOW_CHECK)?.map(|()| function).map_err(|problem| {
                         let message = format!("wrong arguments for {entity}.{name}: {problem}");
                         Refusal::bad_request(message)
@@ -170,25 +180,27 @@ impl<'a> Validator<'a> {
     /// Adds a valid line of a batch to `calls` or to `reads`. `parent` is that of the whole batch.
     pub(crate) fn line(
         &mut self,
-        line: &[u8],
+        line: &Line<'_>,
         parent: &Parent,
         calls: &mut Calls,
         reads: &mut Calls,
     ) -> Result<(), Refusal> {
-        if line.len() > limits::CALL_BYTES {
-            return Err(Refusal::too_large("a call", limits::CALL_BYTES, "bytes"));
-        }
-        let Line { id, entity, key, function, args, read: is_read, traceparent } =
-            Line::parse(line)?;
-        let own_parent = traceparent.map(|Text(text)| Parent::parse(Some(&text)));
-        let parent = own_parent.as_ref().unwrap_or(parent);
-        let id_is_new = id.is_none();
-        let id = id.map_or_else(|| self.caller.make_id().into(), |Text(id)| id);
-        let arguments = args.map_or("{}", RawValue::get);
-        let (entity, key, function) = (&*entity.0, &*key.0, &*function.0);
-        let call =
-            Unchecked { id: &id, id_is_new, is_read, entity, key, function, arguments, parent };
-        self.call(&call, if is_read { reads } else { calls })
+        let Line { id, entity, key, function, args, read, traceparent } = line;
+        let own_parent = traceparent.as_ref().map(|Text(text)| Parent::parse(Some(text)));
+        let call = Unchecked {
+            id: match id {
+                Some(Text(id)) => id,
+                None => &self.caller.make_id(),
+            },
+            id_is_new: id.is_none(),
+            is_read: *read,
+            entity: &entity.0,
+            key: &key.0,
+            function: &function.0,
+            arguments: args.unwrap_or("{}"),
+            parent: own_parent.as_ref().unwrap_or(parent),
+        };
+        self.call(&call, if *read { reads } else { calls })
     }
 }
 
@@ -211,74 +223,6 @@ pub(crate) fn utf8<'a>(what: &str, bytes: &'a [u8]) -> Result<&'a str, Refusal> 
     str::from_utf8(bytes).map_err(|error| {
         Refusal::bad_request(format!("{what} is not UTF-8 at byte {}", error.valid_up_to()))
     })
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Line<'a> {
-    #[serde(borrow, default, deserialize_with = "not_null")]
-    id: Option<Text<'a>>,
-    entity: Text<'a>,
-    key: Text<'a>,
-    function: Text<'a>,
-    #[serde(default, deserialize_with = "not_null")]
-    args: Option<&'a RawValue>,
-    #[serde(default)]
-    read: bool,
-    #[serde(borrow, default)]
-    traceparent: Option<Text<'a>>,
-}
-
-/// A string that is borrowed from the input unless it has escapes.
-#[derive(Deserialize)]
-#[serde(transparent)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-
-/// Deserializes an optional field, but does not treat `null` as absent.
-fn not_null<'a, D: Deserializer<'a>, T: Deserialize<'a>>(field: D) -> Result<Option<T>, D::Error> {
-    T::deserialize(field).map(Some)
-}
-
-impl<'a> Line<'a> {
-    fn parse(line: &'a [u8]) -> Result<Self, Refusal> {
-        let refuse = |problem: &dyn fmt::Display| {
-            let form = r#"{"id":"…","entity":"…","key":"…","function":"…","args":{…}}"#;
-            Refusal::bad_request(format!("a line must have the form {form}: {problem}"))
-        };
-        if !line.trim_ascii_start().starts_with(b"{") {
-            return Err(refuse(&"it is not a JSON object"));
-        }
-        serde_json::from_str(utf8("the line", line)?).map_err(|error| refuse(&error))
-    }
-}
-
-/// The ID of an invalid line, if the line can be parsed that far.
-pub(crate) fn salvage_id(line: &[u8]) -> Option<String> {
-    struct Finder<'a>(&'a mut Option<String>);
-
-    impl<'de> Visitor<'de> for Finder<'_> {
-        type Value = ();
-
-        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-            formatter.write_str("an object")
-        }
-
-        fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
-            while let Some(Text(name)) = map.next_key()? {
-                if name == "id" {
-                    *self.0 = Some(map.next_value()?);
-                    break;
-                }
-                map.next_value::<IgnoredAny>()?;
-            }
-            Ok(())
-        }
-    }
-
-    let mut id = None;
-    // Any error after the ID has already been reported.
-    let _ = serde_json::Deserializer::from_slice(line).deserialize_map(Finder(&mut id));
-    id
 }
 
 #[cfg(test)]

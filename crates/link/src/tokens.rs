@@ -65,7 +65,7 @@ fn read(file: Option<&Path>, variable: &str) -> anyhow::Result<Option<String>> {
         (None, Err(VarError::NotPresent)) => return Ok(None),
         (None, Err(VarError::NotUnicode(_))) => bail!("${variable} must be ASCII"),
     };
-    let token = text.trim();
+    let token = text.trim_start_matches('\u{feff}').trim();
     ensure!(
         !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
         "{source} must hold a token: one word of printable ASCII"

@@ -18,12 +18,13 @@ use super::{Frontend, body, routes};
 use crate::backpressure::Charge;
 use crate::caller::Caller;
 use crate::limits;
+use crate::line::{Line, salvage_id};
 use crate::outcome::Refusal;
 use crate::reply_writer::{Chunk, Chunks, ReplyWriter};
 use crate::submission::{Calls, Submission};
 use crate::traces::Parent;
 use crate::tuning::TUNING;
-use crate::validate::{Validator, salvage_id};
+use crate::validate::Validator;
 
 impl Frontend {
     pub(super) async fn batch(
@@ -75,13 +76,14 @@ impl Frontend {
             unparsed.set(admitted.amount());
             if !rest.is_empty() {
                 tokio::task::yield_now().await;
+                validator.resume(&self.backpressure.throttle);
                 // Rejections can be far larger than their lines.
                 if !unread.may_grow(0, TUNING.backlog.unread_bytes) {
                     return Err(Refusal::OVERLOADED);
                 }
             }
         }
-        drop((sender, admitted, unparsed, unparsed_reads, lines));
+        drop((sender, validator, admitted, unparsed, unparsed_reads, lines));
         drop(body);
 
         Ok(match chunks.next().await {
@@ -105,20 +107,27 @@ impl Frontend {
         let bytes: usize = lines[..most].iter().map(|line| line.len()).sum();
         let mut calls = Calls::with_capacity(most, bytes.min(TUNING.append.submission_bytes));
         let (mut reads, mut read) = (Calls::default(), 0);
-        let end = Instant::now() + TUNING.append.submission_time;
+        let end = validator.now() + TUNING.append.submission_time;
         while read < TUNING.append.submission_bytes
-            && (read == 0 || Instant::now() < end)
+            && validator.now() < end
             && !calls.is_full()
             && !reads.is_full()
             && let Some(line) = lines.split_off_first()
         {
             read += line.len();
-            if let Err(refusal) = validator.line(line, parent, &mut calls, &mut reads) {
-                let id = salvage_id(line);
-                client.write(0, &self.metrics, |out| refusal.write(id.as_deref(), out));
+            let mut refuse = |refusal: Refusal, id: Option<&str>| {
+                client.write(0, &self.metrics, |out| refusal.write(id, out));
+            };
+            match Line::parse(line) {
+                Ok(line) => {
+                    if let Err(refusal) = validator.line(&line, parent, &mut calls, &mut reads) {
+                        refuse(refusal, line.id.as_ref().map(|id| &*id.0));
+                    }
+                }
+                Err(refusal) => refuse(refusal, salvage_id(line).as_deref()),
             }
         }
-        client.flush();
+        client.flush(&self.metrics);
         (calls, reads)
     }
 
@@ -148,11 +157,13 @@ impl Frontend {
     }
 }
 
-/// The lines that are not blank, without their endings.
+/// The lines that are not blank, without their endings. Files that were joined may each begin with a
+/// byte order mark.
 fn split_lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut start = 0;
     let lines = memchr::memchr_iter(b'\n', body).chain([body.len()]).map(move |end| {
         let line = &body[std::mem::replace(&mut start, end + 1)..end];
+        let line = line.strip_prefix(body::BYTE_ORDER_MARK).unwrap_or(line);
         line.strip_suffix(b"\r").unwrap_or(line)
     });
     lines.filter(|line| !line.trim_ascii_start().is_empty())

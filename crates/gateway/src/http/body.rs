@@ -1,8 +1,10 @@
 //! Reads request bodies, with limits on their size, their time and their total memory.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
+use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
+use hyper::header::CONTENT_ENCODING;
 use hyper::http::request::Parts;
 use tokio::time::{sleep, timeout};
 
@@ -12,12 +14,15 @@ use crate::backpressure::{Backpressure, Charge};
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
 
+pub(super) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 pub(super) struct Received {
     pub(super) bytes: Bytes,
     _memory: Option<Charge>,
 }
 
-/// Reads all of `body`, which may have at most `most` bytes. `what` names it in errors.
+/// Reads all of `body`, which may have at most `most` bytes, and returns it without a byte order mark.
+/// `what` names it in errors.
 pub(super) async fn receive(
     head: &Parts,
     body: &mut Incoming,
@@ -57,11 +62,33 @@ pub(super) async fn receive(
         }
         Ok(Received { bytes: pieces.into(), _memory: memory })
     };
-    tokio::select! {
+    let mut received = tokio::select! {
         biased;
-        received = read => received,
-        () = overdue(backpressure) => Err(Refusal::BODY_INCOMPLETE),
+        received = read => received?,
+        () = overdue(backpressure) => return Err(Refusal::BODY_INCOMPLETE),
+    };
+    check_encoding(head, &received.bytes)?;
+    if received.bytes.starts_with(BYTE_ORDER_MARK) {
+        received.bytes.advance(BYTE_ORDER_MARK.len());
     }
+    Ok(received)
+}
+
+/// Refuses a compressed body or one in UTF-16 as a whole, since its lines would be noise.
+fn check_encoding(head: &Parts, body: &[u8]) -> Result<(), Refusal> {
+    let found = match body {
+        [0x1f, 0x8b, ..] => "is compressed with gzip".into(),
+        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => "has the byte order mark of UTF-16".into(),
+        // Some clients name a character set in this header, so it counts only if the body is not UTF-8.
+        _ => match head.headers.get(CONTENT_ENCODING) {
+            Some(name) if name != "identity" && str::from_utf8(body).is_err() => {
+                format!("has the Content-Encoding {name:?}")
+            }
+            _ => return Ok(()),
+        },
+    };
+    let message = format!("the body {found}; send it as UTF-8, without compression");
+    Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_request", message))
 }
 
 /// Ends when a body has had its time, which is short if slow bodies are about to get others refused.

@@ -186,7 +186,7 @@ async fn serve_connection(
             let Some(open) = open else { return Err("too many requests are open") };
             let origin = frontend.access().allowed_origin(request.headers()).cloned();
             let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
-                true => cors::preflight(),
+                true => cors::preflight(request.headers()),
                 false => frontend.respond(request, &open).await,
             };
             if let Some(origin) = origin {

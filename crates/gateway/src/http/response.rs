@@ -7,10 +7,14 @@ use futures::stream::BoxStream;
 use http_body_util::{Either, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
-use hyper::header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use hyper::header::{
+    ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER,
+    WWW_AUTHENTICATE,
+};
 
 pub(super) const JSON: &str = "application/json";
 pub(super) const NDJSON: &str = "application/x-ndjson";
+const ACCEL_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 
 pub(super) type Frames = BoxStream<'static, io::Result<Frame<Bytes>>>;
 pub(super) type Body = Either<Full<Bytes>, StreamBody<Frames>>;
@@ -31,8 +35,14 @@ pub(super) fn readiness(is_ready: bool) -> Response {
     whole(status, JSON, format!(r#"{{"ready":{is_ready}}}"#))
 }
 
+/// Asks proxies to pass each frame on at once, and not to hold it back to buffer or compress it.
 pub(super) fn streamed(kind: &'static str, frames: Frames) -> Response {
-    build(StatusCode::OK, kind, Either::Right(StreamBody::new(frames)))
+    let mut response = build(StatusCode::OK, kind, Either::Right(StreamBody::new(frames)));
+    response.headers_mut().insert(ACCEL_BUFFERING, HeaderValue::from_static("no"));
+    response
+        .headers_mut()
+        .insert(CACHE_CONTROL, HeaderValue::from_static("no-store, no-transform"));
+    response
 }
 
 fn build(status: StatusCode, kind: &'static str, body: Body) -> Response {
@@ -45,6 +55,8 @@ fn build(status: StatusCode, kind: &'static str, body: Body) -> Response {
         set(RETRY_AFTER, "1");
     } else if status == StatusCode::UNAUTHORIZED {
         set(WWW_AUTHENTICATE, "Bearer");
+    } else if status == StatusCode::UNSUPPORTED_MEDIA_TYPE {
+        set(ACCEPT_ENCODING, "identity");
     }
     response
 }

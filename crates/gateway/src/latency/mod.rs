@@ -8,8 +8,8 @@
 //! - Where stages overlap, the earlier one is shortened. For example, if a worker reads a record
 //!   before the gateway learns that it was appended, the append stage ends at the read.
 //! - A point that was not reported gets the time of the next one that was.
-//! - The calls of one submission in one frame of replies share all their times, and are counted
-//!   together.
+//! - The calls of one submission and epoch whose replies arrive together are counted together, with
+//!   the times of the first one's worker.
 
 mod by_function;
 mod histograms;
@@ -93,11 +93,13 @@ pub(crate) struct SubmissionTimes {
     appended: Option<Instant>,
     /// The number of the first submission in the newest record that contains this one.
     record: u64,
+    /// Where its newest [`Group`] is, unless that has been counted.
+    group: usize,
 }
 
 impl SubmissionTimes {
     pub(crate) fn new(received: Instant, queued: Instant) -> Self {
-        Self { received, queued, sent: None, appended: None, record: 0 }
+        Self { received, queued, sent: None, appended: None, record: 0, group: 0 }
     }
 
     pub(crate) fn sent(&mut self, record: u64, now: Instant) {
@@ -119,8 +121,8 @@ struct Taken {
 
 /// Calls that were answered together.
 struct Group {
-    /// Their submission's number, and the time at which the worker released the replies.
-    key: (u64, Instant),
+    /// Their submission's number, and their epoch.
+    key: (u64, Epoch),
     moments: StageStarts,
     calls: u64,
 }
@@ -154,14 +156,15 @@ impl CallTimer {
     pub(crate) fn answered(
         &mut self,
         number: u64,
-        submission: &SubmissionTimes,
+        submission: &mut SubmissionTimes,
         epoch: &EpochTimes<Instant>,
     ) {
-        let key = (number, epoch.confirmed);
-        match self.answered.last_mut() {
+        let key = (number, epoch.epoch);
+        match self.answered.get_mut(submission.group) {
             Some(group) if group.key == key => group.calls += 1,
             _ => {
                 let moments = self.moments(submission, epoch);
+                submission.group = self.answered.len();
                 self.answered.push(Group { key, moments, calls: 1 });
             }
         }

@@ -175,7 +175,7 @@ impl InFlightReads {
         }
         for number in self.unflushed.drain(..) {
             if let Some(pending) = self.pending.get_mut(&number) {
-                pending.submission.client.flush();
+                pending.submission.client.flush(&self.reads.metrics);
                 pending.submission.backlog.set(pending.unanswered);
             }
         }
@@ -209,7 +209,7 @@ impl InFlightReads {
         });
         pending.unanswered -= 1;
         if pending.unanswered == 0 {
-            client.flush();
+            client.flush(&self.reads.metrics);
             self.pending.remove(&number);
         }
     }

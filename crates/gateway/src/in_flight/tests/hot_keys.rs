@@ -95,7 +95,7 @@ fn throttling_one_entity_refuses_no_call_to_another() {
     let answer = Answer::Overloaded(flows(0).entity);
     in_flight.replied([Reply { ticket: 0, answer }].into_iter(), now);
     in_flight.advance(None, now);
-    let allows = |key: &u32| in_flight.backpressure.throttle.allows(flows(*key), || now);
+    let allows = |key: &u32| in_flight.backpressure.throttle.gate().allows(flows(*key), now);
     assert!([0; 1000].into_iter().filter(allows).count() < 200);
     assert_eq!(Vec::from_iter((0..1 << 20).filter(|key| !allows(key))), [0]);
 }

@@ -98,7 +98,7 @@ fn submit_at(
         let key = key().to_le_bytes().map(|byte| byte & 0x7f);
         let key = str::from_utf8(&key).unwrap();
         let flows = Flows::of("e", key, name);
-        if in_flight.backpressure.throttle.allows(flows, || now) {
+        if in_flight.backpressure.throttle.gate().allows(flows, now) {
             let arguments = |text: &mut String| {
                 text.push_str(&"1".repeat(bytes));
                 Ok(Ok(FunctionId(function)))

@@ -22,16 +22,19 @@ pub(super) struct Exchange {
     route: usize,
     connection: Option<Connection>,
     /// The calls, sorted by ID. A call is removed when its reply has been read.
-    calls: Vec<(u64, Option<Open>)>,
+    calls: Vec<Option<Open>>,
+    /// Their IDs again, so that a search touches little memory.
+    ids: Vec<u64>,
     gateway_failed: bool,
 }
 
 impl Exchange {
-    pub(super) fn new(send_loop: Rc<SendLoop>, calls: impl IntoIterator<Item = Open>) -> Self {
+    pub(super) fn new(send_loop: Rc<SendLoop>, mut calls: Vec<Open>) -> Self {
         let route = send_loop.gateways.take(send_loop.sender.clock.now());
-        let mut calls: Vec<_> = calls.into_iter().map(|open| (open.task.id, Some(open))).collect();
-        calls.sort_by_key(|&(id, _)| id);
-        Self { send_loop, route, connection: None, calls, gateway_failed: false }
+        calls.sort_by_key(|open| open.task.id);
+        let ids = calls.iter().map(|open| open.task.id).collect();
+        let calls = calls.into_iter().map(Some).collect();
+        Self { send_loop, route, connection: None, calls, ids, gateway_failed: false }
     }
 
     /// Sends the request. Every call is either settled, or returned to the send loop for another
@@ -73,7 +76,7 @@ impl Exchange {
 
     async fn batch(&mut self) -> anyhow::Result<()> {
         let mut lines = Vec::with_capacity(self.calls.len() * 128);
-        for open in self.calls.iter().filter_map(|(_, open)| open.as_ref()) {
+        for open in self.calls.iter().flatten() {
             self.send_loop.sender.wire.write_line(
                 open.task.id,
                 open.task.until,
@@ -106,7 +109,7 @@ impl Exchange {
             partial.extend_from_slice(&data[start..]);
         }
         self.read_line(&partial, self.send_loop.sender.clock.now());
-        if self.calls.iter().any(|(_, open)| open.is_some()) {
+        if self.calls.iter().any(Option::is_some) {
             self.settle_the_rest(Reply::Improper("no line in its batch's response".into()));
         }
         Ok(())
@@ -117,8 +120,9 @@ impl Exchange {
             return;
         }
         let matched = self.send_loop.sender.wire.read_reply(line).and_then(|(id, heard)| {
-            let first = self.calls.partition_point(|&(other, _)| other < id);
-            let mut same_id = self.calls[first..].iter_mut().take_while(|(other, _)| *other == id);
+            let first = self.find(id);
+            let calls = self.ids[first..].iter().zip(&mut self.calls[first..]);
+            let mut same_id = calls.take_while(|(other, _)| **other == id);
             Some((same_id.find_map(|(_, open)| open.take())?, heard))
         });
         match matched {
@@ -127,8 +131,21 @@ impl Exchange {
         }
     }
 
+    /// Where the first call with this ID is, or would be. IDs are mostly evenly spaced.
+    fn find(&self, id: u64) -> usize {
+        if let [first, second, ..] = self.ids[..]
+            && let Some(guess) = id.saturating_sub(first).checked_div(second - first)
+            && let guess = guess as usize
+            && self.ids.get(guess) == Some(&id)
+            && (guess == 0 || self.ids[guess - 1] < id)
+        {
+            return guess;
+        }
+        self.ids.partition_point(|&other| other < id)
+    }
+
     async fn single(&mut self) -> anyhow::Result<()> {
-        let task = self.calls[0].1.as_ref().expect("the call has no reply yet").task;
+        let task = self.calls[0].as_ref().expect("the call has no reply yet").task;
         let send_loop = self.send_loop.clone();
         let wire = &send_loop.sender.wire;
         let id = wire.request_id(task.id, task.until);
@@ -159,7 +176,7 @@ impl Exchange {
             Some((id, heard))
                 if id == task.id && heard.status().is_none_or(|due| due == status) =>
             {
-                let open = self.calls[0].1.take().expect("the call has no reply yet");
+                let open = self.calls[0].take().expect("the call has no reply yet");
                 self.hear(open, heard, self.send_loop.sender.clock.now());
                 Ok(())
             }
@@ -222,14 +239,14 @@ impl Exchange {
 
     fn settle_the_rest(&mut self, reply: Reply) {
         let now = self.send_loop.sender.clock.now();
-        for open in self.calls.drain(..).filter_map(|(_, open)| open) {
+        for open in self.calls.drain(..).flatten() {
             self.send_loop.settle(open, reply.clone(), now);
         }
     }
 
     fn retry_the_rest(&mut self, failure: Failure) {
         let now = self.send_loop.sender.clock.now();
-        for open in self.calls.drain(..).filter_map(|(_, open)| open) {
+        for open in self.calls.drain(..).flatten() {
             self.send_loop.retry(open, failure, now);
         }
     }

@@ -1,6 +1,6 @@
 //! One thread's share of the calls. It decides what to send and when, and records the replies.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::iter::Peekable;
 use std::rc::Rc;
@@ -81,6 +81,8 @@ pub(super) struct SendLoop {
     pub gateways: Gateways,
     pace: Pace,
     queue: RefCell<SendQueue>,
+    /// How many calls the next batch is given room for.
+    likely_batch: Cell<usize>,
 }
 
 struct SendQueue {
@@ -114,7 +116,7 @@ pub(crate) fn drive(
         last_progress: sender.clock.now(),
     });
     let gateways = Gateways::new(&sender.target, pace.transport, pace.max_in_flight);
-    let send_loop = Rc::new(SendLoop { sender, gateways, pace, queue });
+    let send_loop = Rc::new(SendLoop { sender, gateways, pace, queue, likely_batch: Cell::new(0) });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (local, watcher) = (LocalSet::new(), send_loop.clone());
     local.spawn_local(async move { watcher.gateways.watch().await });
@@ -167,16 +169,21 @@ impl SendLoop {
 
     fn dispatch(self: &Rc<Self>, mut ready: impl Iterator<Item = Open>) {
         let (mut batch, mut weight) = (Vec::new(), 0);
-        let send =
-            |batch: Vec<Open>| drop(spawn_local(Exchange::new(self.clone(), batch).run(true)));
+        let send = |batch: Vec<Open>| {
+            self.likely_batch.set(batch.len() + batch.len() / 8);
+            spawn_local(Exchange::new(self.clone(), batch).run(true));
+        };
         while self.gateways.in_flight() < self.pace.max_in_flight
             && let Some(open) = ready.next()
         {
             if self.pace.transport == Transport::Batch && !open.task.alone {
+                if batch.is_empty() {
+                    batch.reserve(self.likely_batch.get());
+                }
                 weight += open.task.weight();
                 batch.push(open);
             } else {
-                spawn_local(Exchange::new(self.clone(), [open]).run(false));
+                spawn_local(Exchange::new(self.clone(), vec![open]).run(false));
             }
             if weight >= BATCH_WEIGHT {
                 send(std::mem::take(&mut batch));

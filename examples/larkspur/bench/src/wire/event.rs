@@ -3,6 +3,7 @@
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::envelope::Returned;
 use super::{HOLD, Wire};
 use crate::call::{Answer, Code, Topic};
 use crate::history::{Position, Reply};
@@ -44,7 +45,7 @@ impl Wire {
         let Line { cursor, position, index, entity, key, value } =
             serde_json::from_slice(line).ok()?;
         let answer = match topic {
-            Topic::Tickets | Topic::Lapses => self.read_result(value.get()),
+            Topic::Tickets | Topic::Lapses => self.read_result(&Returned::parse(value.get())),
             Topic::FailedTimers => (serde_json::from_str::<FailedTimer>(value.get()).ok())
                 .filter(|failed| failed.function == "lapse")
                 .map(|failed| Answer::Aborted(failed.error.code)),

@@ -3,6 +3,7 @@
 //! Every key and request ID begins with the name of the run, so runs can share a cluster: in run
 //! `k3x9`, wallet 7 is `k3x9-w7` and request 7 is `k3x9-7`.
 
+mod envelope;
 mod event;
 mod reply;
 mod request;

@@ -2,17 +2,14 @@
 //! so a missing or an extra field makes an answer that the model will not accept.
 
 use std::borrow::Cow;
-use std::fmt;
 use std::str::FromStr;
 
-use serde::de::{MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
-use smallvec::SmallVec;
+use serde::Deserialize;
 
+use super::envelope::{Envelope, Fields, Refusal, Returned};
 use super::{FLOOR, REQUEST, SEAT, WALLET, Wire};
 use crate::call::{Answer, Ticket};
-use crate::history::{Position, Reply};
+use crate::history::Reply;
 
 /// A gateway's reply to one call.
 pub(crate) enum ParsedReply {
@@ -35,46 +32,27 @@ impl ParsedReply {
     }
 }
 
-#[derive(Deserialize)]
-struct Envelope<'a> {
-    id: &'a str,
-    outcome: &'a str,
-    #[serde(borrow, default, deserialize_with = "even_if_null")]
-    result: Option<&'a RawValue>,
-    #[serde(borrow)]
-    error: Option<Refusal<'a>>,
-    position: Option<Position>,
-}
-
-#[derive(Deserialize)]
-struct Refusal<'a> {
-    #[serde(borrow)]
-    code: &'a RawValue,
-    #[serde(borrow)]
-    message: &'a RawValue,
-}
-
 impl Wire {
     /// Returns the request's number and its reply, or `None` if the text is not a reply.
     pub(crate) fn read_reply(&self, text: &[u8]) -> Option<(u64, ParsedReply)> {
         let text = str::from_utf8(text).ok()?;
-        let Envelope { id, outcome, result, error, position } = serde_json::from_str(text).ok()?;
+        let Envelope { id, outcome, result, error, position } = Envelope::parse(text)?;
         let foreign = || Answer::Foreign(Reply::excerpt(text.as_bytes()));
         let position = position.filter(|position| !position.is_empty());
         let heard = match (outcome, result, error, position) {
             ("committed", Some(result), None, Some(position)) => {
-                let answer = self.read_result(result.get()).unwrap_or_else(foreign);
+                let answer = self.read_result(&result).unwrap_or_else(foreign);
                 ParsedReply::Settled(Reply::Final { position, answer, message_digest: 0 })
             }
             ("aborted", None, Some(Refusal { code, message }), Some(position)) => {
-                let answer = parse(code.get()).map_or_else(foreign, Answer::Aborted);
-                let message_digest = xxhash_rust::xxh3::xxh3_64(message.get().as_bytes()) as u16;
+                let answer = parse(code).map_or_else(foreign, Answer::Aborted);
+                let message_digest = xxhash_rust::xxh3::xxh3_64(message.as_bytes()) as u16;
                 ParsedReply::Settled(Reply::Final { position, answer, message_digest })
             }
             ("retry", None, Some(Refusal { code, .. }), None) => {
-                ParsedReply::Retry { overloaded: unquote(code.get())? == "overloaded" }
+                ParsedReply::Retry { overloaded: unquote(code)? == "overloaded" }
             }
-            ("rejected", None, Some(Refusal { code, .. }), None) => match unquote(code.get())? {
+            ("rejected", None, Some(Refusal { code, .. }), None) => match unquote(code)? {
                 "id_reused" => ParsedReply::Settled(Reply::IdReused),
                 "id_expired" => ParsedReply::Settled(Reply::Expired),
                 _ => ParsedReply::Settled(Reply::Improper(Reply::excerpt(text.as_bytes()))),
@@ -86,11 +64,10 @@ impl Wire {
         Some((self.read_name(REQUEST, id)?, heard))
     }
 
-    pub(super) fn read_result(&self, result: &str) -> Option<Answer> {
-        if result == "null" {
-            return Some(Answer::Null);
-        }
-        let Fields(fields) = parse(result)?;
+    pub(super) fn read_result(&self, result: &Returned<'_>) -> Option<Answer> {
+        let Returned::Object(Fields(fields)) = result else {
+            return (*result == Returned::Null).then_some(Answer::Null);
+        };
         let wallet = |json| self.read_name(WALLET, unquote(json)?);
         let ticket = |json| self.read_ticket(unquote(json)?);
         Some(match fields[..] {
@@ -133,13 +110,15 @@ impl Wire {
     }
 
     fn read_ticket(&self, key: &str) -> Option<Ticket> {
-        let (source, sale) = key.rsplit_once('#')?;
-        let sale = sale.parse().ok()?;
-        match source.split_once(':')? {
-            ("seat", key) => Some(Ticket::Seat { seat: self.read_name(SEAT, key)?, sale }),
-            ("floor", key) => Some(Ticket::Floor { floor: self.read_name(FLOOR, key)?, sale }),
-            _ => None,
-        }
+        let (source, sale) = key.split_at(key.bytes().rposition(|byte| byte == b'#')?);
+        let sale = sale[1..].parse().ok()?;
+        Some(match source.strip_prefix("seat:") {
+            Some(key) => Ticket::Seat { seat: self.read_name(SEAT, key)?, sale },
+            None => Ticket::Floor {
+                floor: self.read_name(FLOOR, source.strip_prefix("floor:")?)?,
+                sale,
+            },
+        })
     }
 
     pub(super) fn read_name<N: FromStr>(&self, kind: &str, name: &str) -> Option<N> {
@@ -153,33 +132,4 @@ fn parse<'a, T: Deserialize<'a>>(json: &'a str) -> Option<T> {
 
 fn unquote(json: &str) -> Option<&str> {
     json.strip_prefix('"')?.strip_suffix('"')
-}
-
-fn even_if_null<'a, D: Deserializer<'a>>(json: D) -> Result<Option<&'a RawValue>, D::Error> {
-    Deserialize::deserialize(json).map(Some)
-}
-
-/// An object's fields, sorted by name, with their values still as JSON.
-struct Fields<'a>(SmallVec<[(&'a str, &'a str); 3]>);
-
-impl<'a> Deserialize<'a> for Fields<'a> {
-    fn deserialize<D: Deserializer<'a>>(json: D) -> Result<Self, D::Error> {
-        json.deserialize_map(Fields(SmallVec::new()))
-    }
-}
-
-impl<'a> Visitor<'a> for Fields<'a> {
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<M: MapAccess<'a>>(mut self, mut object: M) -> Result<Self, M::Error> {
-        while let Some((name, value)) = object.next_entry::<&str, &RawValue>()? {
-            self.0.push((name, value.get()));
-        }
-        self.0.sort_unstable_by_key(|&(name, _)| name);
-        Ok(self)
-    }
 }
