@@ -2,7 +2,9 @@
 
     python3 xtask/gateway_cost.py target/release/larkspur sale:250k all-buy:1M "transfer:20k --transport http1"
 
-Each load gets a new cluster. Refused calls are not sent again until the load has ended.
+Each load gets a new cluster. Refused calls are not sent again until the load has ended. Each line gives:
+the CPU time of an offered call in the gateways' dispatchers, in their connections and in the generator;
+the latency and the generator's lag; the means of FRONT_STAGES; and the commits of each second.
 """
 
 import argparse
@@ -20,13 +22,12 @@ FRONT_STAGES = ("gateway", "append_wait", "input_append", "input_read", "reply")
 
 
 def usage(processes: list[Process]) -> Counter[str]:
-    """The CPU seconds of their main threads and of the others, and how often any was scheduled."""
+    """The CPU nanoseconds of their main threads and of the others."""
     used: Counter[str] = Counter()
     for process in processes:
         for thread in Path(f"/proc/{process.pid}/task").iterdir():
-            nanos, _, runs = (thread / "schedstat").read_text().split()
+            nanos = (thread / "schedstat").read_text().split()[0]
             used["main" if thread.name == str(process.pid) else "others"] += int(nanos)
-            used["runs"] += int(runs)
     return used
 
 
@@ -51,12 +52,16 @@ def measure(args: argparse.Namespace, load: str, addresses: str, gateways: list[
     calls = (time.monotonic() - began) * float(rate.replace("k", "e3").replace("M", "e6"))
     result: dict[str, Any] = json.loads(bench.communicate()[0])
     assert bench.returncode == 0, result["check"]
-    if args.json:
-        print(json.dumps(result))
-    return (
-        f"{load}: ns/call dispatcher {gateway['main'] / calls:.0f} connections {gateway['others'] / calls:.0f}"
-        f" bench {(generator['main'] + generator['others']) / calls:.0f};"
-        f" p50 {result['committed']['p50_ms']:.1f} p99 {result['committed']['p99_ms']:.1f}"
+    committed, stages = result["committed"], {it["name"]: it["mean_ms"] for it in result["breakdown"]["stages"]}
+    costs = [gateway["main"], gateway["others"], generator["main"] + generator["others"]]
+    return " | ".join(
+        [
+            load,
+            "ns " + " ".join(f"{cost / calls:.0f}" for cost in costs),
+            f"p50 {committed['p50_ms']:.1f} p99 {committed['p99_ms']:.1f} lag {result['lag']['p99_ms']:.1f}",
+            "ms " + " ".join(f"{stages[name]:.2f}" for name in FRONT_STAGES),
+            "k/s " + " ".join(str(it["commits_received"] // 1000) for it in result["timeline"][: args.seconds]),
+        ]
     )
 
 
@@ -68,7 +73,6 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=5)
     parser.add_argument("--port", type=int, default=7400)
     parser.add_argument("--perf", metavar="FILE", help="also profile them into this file")
-    parser.add_argument("--json", action="store_true", help="also print the generator's report")
     args = parser.parse_args(namespace=argparse.Namespace(log_program=None))
     for load in args.loads:
         nodes: list[Process] = []

@@ -316,7 +316,8 @@ def test_the_openapi_document_is_valid() -> None:
     transfer = document["paths"]["/v1/call/wallet/{key}/transfer"]["post"]
     assert transfer["summary"].startswith("Moves money")
     arguments = transfer["requestBody"]["content"]["application/json"]["schema"]
-    assert arguments["properties"] == {"to": {"type": "string"}, "amount": {"type": "integer"}}
+    amount = {"type": "integer", "format": "int64"}
+    assert arguments["properties"] == {"to": {"type": "string"}, "amount": amount}
     assert "schemas/Balance" in json.dumps(transfer["responses"]["200"])
     assert document["components"]["schemas"]["Balance"]["required"] == ["balance"]
 

@@ -1,8 +1,9 @@
 // A real Larkspur cluster with two gateways. `cargo xtask typescript` sets LARKSPUR and PORT.
+// If NGINX names that program, each gateway is behind a proxy with the settings that we document.
 
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -15,6 +16,7 @@ interface Manifest {
 export class Cluster {
   readonly #dir = mkdtempSync(join(tmpdir(), "epochwright-typescript-"));
   readonly #up: ChildProcess;
+  readonly #proxies: { url: string; nginx: ChildProcess }[] = [];
 
   private constructor(environment: Record<string, string>) {
     const { LARKSPUR, PORT } = process.env;
@@ -36,11 +38,35 @@ export class Cluster {
         if (cluster.#up.exitCode !== null) throw new Error("the cluster did not start");
         await setTimeout(50);
       }
+      if (process.env.NGINX) await cluster.#startProxies(process.env.NGINX);
       await body(cluster);
     } finally {
+      for (const { nginx } of cluster.#proxies) nginx.kill();
       cluster.#up.kill();
       await exited;
       rmSync(cluster.#dir, { recursive: true });
+    }
+  }
+
+  async #startProxies(program: string): Promise<void> {
+    const documented = readFileSync("../../deploy/nginx.conf", "utf8");
+    const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+    for (const [index, gateway] of this.#manifest.gateways.entries()) {
+      const address = `127.0.0.1:${Number(process.env.PORT) + 90 + index}`;
+      const servers = documented
+        .replace("gateway-0:7400", new URL(gateway).host)
+        .replace("server gateway-1:7400;", "")
+        .replace("8080", address);
+      const file = join(this.#dir, `nginx-${index}.conf`);
+      const paths = folders.map((name) => `${name}_temp_path ${name};`).join("");
+      const alone = `daemon off; master_process off; pid ${file}.pid; error_log ${file}.log;`;
+      writeFileSync(file, `${alone} events {} http { access_log off; ${paths}\n${servers} }`);
+      const nginx = spawn(program, ["-p", this.#dir, "-c", file], { stdio: "inherit" });
+      this.#proxies.push({ url: `http://${address}`, nginx });
+      while (!existsSync(`${file}.pid`)) {
+        if (nginx.exitCode !== null) throw new Error("nginx did not start");
+        await setTimeout(20);
+      }
     }
   }
 
@@ -49,7 +75,7 @@ export class Cluster {
   }
 
   get gateways(): string[] {
-    return this.#manifest.gateways;
+    return process.env.NGINX ? this.#proxies.map(({ url }) => url) : this.#manifest.gateways;
   }
 
   signalGateway(index: number, signal: NodeJS.Signals): void {

@@ -14,7 +14,7 @@ pub fn openapi(application: &dyn Application) -> String {
     document["info"]["version"] = application.version().into();
     let description = application.describe();
     for (name, schema) in description.schemas {
-        document["components"]["schemas"][name] = schema;
+        document["components"]["schemas"][name] = for_generators(schema);
     }
     let unknown = Signature {
         doc: String::new(),
@@ -38,6 +38,35 @@ pub fn openapi(application: &dyn Application) -> String {
     format!("{document:#}\n")
 }
 
+/// Says the same in the words that generators of clients know. They make an integer 32 bits wide unless
+/// its format is exactly `int64`, and have no type for a value that is always null.
+fn for_generators(mut schema: Value) -> Value {
+    if schema["type"] == "null" {
+        return json!({"const": null});
+    }
+    widen_integers(&mut schema);
+    schema
+}
+
+fn widen_integers(schema: &mut Value) {
+    let types = &schema["type"];
+    if types == "integer" || types.as_array().is_some_and(|all| all.contains(&"integer".into())) {
+        let format = schema["format"].as_str();
+        let is_narrow = matches!(format, Some("int8" | "uint8" | "int16" | "uint16" | "int32"));
+        schema["format"] = if is_narrow { "int32" } else { "int64" }.into();
+    }
+    for (keyword, value) in schema.as_object_mut().into_iter().flatten() {
+        match (keyword.as_str(), value) {
+            ("default" | "const" | "enum" | "examples", _) => {}
+            ("properties" | "patternProperties", Value::Object(named)) => {
+                named.values_mut().for_each(widen_integers);
+            }
+            (_, Value::Array(schemas)) => schemas.iter_mut().for_each(widen_integers),
+            (_, schema) => widen_integers(schema),
+        }
+    }
+}
+
 fn as_read(mut operation: Value, Function { entity, name, .. }: &Function) -> Value {
     operation["operationId"] = format!("read.{entity}.{name}").into();
     operation["parameters"] = json!([{"$ref": "#/components/parameters/key"}]);
@@ -49,7 +78,8 @@ fn as_read(mut operation: Value, Function { entity, name, .. }: &Function) -> Va
 fn operation(Function { entity, name, .. }: &Function, signature: &Signature) -> Value {
     let Signature { doc, arguments, result, read_only } = signature;
     let (summary, details) = doc.split_once("\n\n").unwrap_or((doc, ""));
-    let committed = json!({"allOf": [
+    let [arguments, result] = [arguments, result].map(|schema| for_generators(schema.clone()));
+    let committed = json!({"title": format!("{entity}.{name}.reply"), "allOf": [
         {"$ref": "#/components/schemas/epochwright.Committed"},
         {"type": "object", "properties": {"result": result}},
     ]});
@@ -77,4 +107,24 @@ fn operation(Function { entity, name, .. }: &Function, signature: &Signature) ->
             "503": {"$ref": "#/components/responses/retry"},
         },
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_integer_gets_a_standard_format_that_holds_it_and_no_data_changes() {
+        let record = |[any, unsigned, small]: [Value; 3]| {
+            let list = json!({"items": {"anyOf": [unsigned, {"type": "null"}]}});
+            let properties = json!({"default": any, "list": list, "type": small});
+            json!({"properties": properties, "default": {"type": "integer"}})
+        };
+        let integer = |format| json!({"type": ["integer", "null"], "format": format});
+        let given = [json!({"type": "integer"}), integer("uint32"), integer("uint8")];
+        let wanted =
+            [json!({"type": "integer", "format": "int64"}), integer("int64"), integer("int32")];
+        assert_eq!(for_generators(record(given)), record(wanted));
+        assert_eq!(for_generators(json!({"type": "null"})), json!({"const": null}));
+    }
 }

@@ -148,6 +148,12 @@ async fn only_a_listed_site_may_call_from_a_browser() {
             (response.status, response.headers.contains_key("access-control-allow-origin"))
         };
         assert_eq!(send("OPTIONS", listed, "").await, (204, true));
+        let wanted = "authorization,baggage,sentry-trace";
+        let headers = [("origin", listed), ("access-control-request-headers", wanted)];
+        let headers = headers.map(|(name, value)| (name, value.as_bytes()));
+        let answer = client.send("OPTIONS", CALL, &headers, "").await.headers;
+        assert_eq!(answer["access-control-allow-headers"], wanted);
+        assert_eq!(answer["access-control-expose-headers"], "retry-after");
         assert_eq!(send("POST", listed, "Bearer secret").await, (200, true));
         assert_eq!(send("POST", listed, "").await.0, if token.is_some() { 401 } else { 200 });
         assert_eq!(

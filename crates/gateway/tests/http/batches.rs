@@ -19,6 +19,34 @@ fn padded(id: usize, bytes: usize) -> String {
 }
 
 #[tokio::test]
+async fn a_body_in_another_encoding_works_or_is_refused_by_its_name() {
+    let (_cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    let joined = format!("\u{feff}{}\u{feff}\r\n\u{feff}{}", line(1, "k"), line(2, "k"));
+    let replies = client.batch(joined).await.lines();
+    assert_eq!(Vec::from_iter(replies.iter().map(summary)), ["committed"; 2]);
+    for (id, body) in [("3", "\u{feff}{}"), ("4", "\u{feff}")] {
+        assert_eq!(client.call(id, "echo/k/say", body).await.summary(), "200 committed");
+    }
+
+    let cases: [(&[u8], &[u8], &str); 4] = [
+        (b"gzip", b"\x1f\x8b\x08\n", "gzip"),
+        (b"identity", b"\x1f\x8b\x08\n", "gzip"),
+        (b"zstd", b"\x28\xb5\x2f\xfd", "zstd"),
+        (b"identity", b"\xff\xfe{\0}\0", "UTF-16"),
+    ];
+    for path in ["/v1/batch", "/v1/call/echo/k/say", "/v1/read/echo/k/say"] {
+        for (encoding, body, name) in cases {
+            let response = client.send("POST", path, &[("content-encoding", encoding)], body).await;
+            assert_eq!(response.summary(), "415 rejected bad_request");
+            assert!(response.text.contains(name), "{}", response.text);
+        }
+    }
+    let mislabelled = [("content-encoding", &b"utf-8"[..])];
+    assert_eq!(client.send("POST", "/v1/call/echo/k/say", &mislabelled, "{}").await.status, 200);
+}
+
+#[tokio::test]
 async fn a_bad_line_harms_no_other() {
     let (_cluster, gateway) = Cluster::start().await;
     let call = r#""entity":"echo","key":"k","function":"say""#;

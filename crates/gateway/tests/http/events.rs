@@ -114,6 +114,7 @@ async fn a_stream_follows_a_new_topic_and_breaks_off_when_it_is_overtaken() {
     let (cluster, gateway) = Cluster::start().await;
     let client = Client::new(gateway);
     let response = client.begin("GET", "/v1/events/tickets?heartbeat=true", &[], "").await;
+    assert_eq!(response.headers()["x-accel-buffering"], "no");
     let mut body = response.into_body();
     let mut next = async || {
         let frame = timeout(Duration::from_secs(20), body.frame()).await.unwrap().unwrap();

@@ -70,7 +70,8 @@ fn the_openapi_document_has_each_public_function_with_its_types() {
     let transfer = &document["paths"]["/v1/call/wallet/{key}/transfer"]["post"];
     assert!(transfer["summary"].as_str().unwrap().starts_with("Moves money"));
     let arguments = &transfer["requestBody"]["content"]["application/json"]["schema"];
-    let properties = json!({"to": {"type": "string"}, "amount": {"type": "integer"}});
+    let properties =
+        json!({"to": {"type": "string"}, "amount": {"type": "integer", "format": "int64"}});
     assert_eq!(arguments["properties"], properties);
     assert_eq!(arguments["required"], json!(["to", "amount"]));
     assert!(transfer["responses"]["200"].to_string().contains("#/components/schemas/Balance"));
