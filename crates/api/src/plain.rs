@@ -8,7 +8,7 @@
 const MAX_DEPTH: usize = 8;
 
 /// How many bytes at the start a JSON string holds as they are.
-#[inline]
+#[inline(always)]
 pub fn unescaped_length(bytes: &[u8]) -> usize {
     const ONES: u64 = u64::MAX / 255;
     // Sets the top bit of the first byte that is less than `limit`, and perhaps of later ones.
@@ -71,6 +71,26 @@ impl<'a> Scanner<'a> {
         })
     }
 
+    /// Reads an object whose names are known. `member` must read a [name](Self::name) and its value.
+    #[inline(always)]
+    pub fn record(&mut self, mut member: impl FnMut(&mut Self) -> Option<()>) -> Option<()> {
+        self.list(*b"{}", |scanner| scanner.peek().and_then(|_| member(scanner)))
+    }
+
+    /// Reads this name and its colon, if they come next. Inlined, it compares a few words, where
+    /// finding a name's end would take a loop.
+    #[inline(always)]
+    pub fn name(&mut self, name: &'static str) -> bool {
+        let is_next = matches!(
+            self.text.as_bytes()[self.at..].get(..name.len() + 3),
+            Some([b'"', found @ .., b'"', b':']) if found == name.as_bytes()
+        );
+        if is_next {
+            self.at += name.len() + 3;
+        }
+        is_next
+    }
+
     /// Reads an array. `item` must read one value.
     #[inline]
     pub fn array(&mut self, item: impl FnMut(&mut Self) -> Option<()>) -> Option<()> {
@@ -78,7 +98,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// Reads a string, and returns it without its quotes.
-    #[inline]
+    #[inline(always)]
     pub fn string(&mut self) -> Option<&'a str> {
         self.mark(b'"')?;
         let start = self.at;
@@ -118,7 +138,7 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn list(
         &mut self,
         [open, close]: [u8; 2],
@@ -143,7 +163,7 @@ impl<'a> Scanner<'a> {
         (count > 0).then_some(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn mark(&mut self, byte: u8) -> Option<()> {
         (self.skip(byte) || self.peek().is_some() && self.skip(byte)).then_some(())
     }

@@ -57,15 +57,15 @@ impl<'a> Line<'a> {
         let [mut id, mut entity, mut key, mut function, mut args, mut read, mut traceparent] =
             [None; 7];
         Scanner::read(line, |json| {
-            json.object(|name, json| match name {
-                "id" => once(&mut id, json.string()?),
-                "entity" => once(&mut entity, json.string()?),
-                "key" => once(&mut key, json.string()?),
-                "function" => once(&mut function, json.string()?),
-                "args" => once(&mut args, json.value()?),
-                "read" => once(&mut read, json.value()?),
-                "traceparent" => once(&mut traceparent, json.string()?),
-                _ => None,
+            json.record(|json| match () {
+                () if json.name("id") => once(&mut id, json.string()?),
+                () if json.name("entity") => once(&mut entity, json.string()?),
+                () if json.name("key") => once(&mut key, json.string()?),
+                () if json.name("function") => once(&mut function, json.string()?),
+                () if json.name("args") => once(&mut args, json.value()?),
+                () if json.name("read") => once(&mut read, json.value()?),
+                () if json.name("traceparent") => once(&mut traceparent, json.string()?),
+                () => None,
             })
         })?;
         let text = |text: &'a str| Text(text.into());
@@ -132,7 +132,7 @@ mod tests {
             r#""id":null"#,
             r#""\u0069d":"b""#,
             r#""key":"again""#,
-            r#" "args" : {"a": [1, -0.5, "}"]} "#,
+            r#" "args": {"a": [1, -0.5, "}"]} "#,
             r#""args":null"#,
             r#""args":{"a":01}"#,
             r#""read":true"#,

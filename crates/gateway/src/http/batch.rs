@@ -116,6 +116,10 @@ impl Frontend {
         {
             read += line.len();
             let mut refuse = |refusal: Refusal, id: Option<&str>| {
+                if refusal.code == Refusal::OVERLOADED.code && !client.has_lines() {
+                    // These come in crowds.
+                    client.expect(lines.len().min(most));
+                }
                 client.write(0, &self.metrics, |out| refusal.write(id, out));
             };
             match Line::parse(line) {

@@ -47,13 +47,13 @@ impl<'a> Envelope<'a> {
     fn scan(text: &'a str) -> Option<Self> {
         let (mut id, mut outcome, mut result, mut error, mut position) = Default::default();
         Scanner::read(text, |json| {
-            json.object(|name, json| match name {
-                "id" => once(&mut id, json.string()?),
-                "outcome" => once(&mut outcome, json.string()?),
-                "result" => once(&mut result, Returned::scan(json)?),
-                "error" => once(&mut error, Refusal::scan(json)?),
-                "position" => once(&mut position, scan_position(json)?),
-                _ => None,
+            json.record(|json| match () {
+                () if json.name("id") => once(&mut id, json.string()?),
+                () if json.name("outcome") => once(&mut outcome, json.string()?),
+                () if json.name("result") => once(&mut result, Returned::scan(json)?),
+                () if json.name("error") => once(&mut error, Refusal::scan(json)?),
+                () if json.name("position") => once(&mut position, scan_position(json)?),
+                () => None,
             })
         })?;
         Some(Self { id: id?, outcome: outcome?, result, error, position })
@@ -63,10 +63,10 @@ impl<'a> Envelope<'a> {
 impl<'a> Refusal<'a> {
     fn scan(json: &mut Scanner<'a>) -> Option<Self> {
         let (mut code, mut message) = (None, None);
-        json.object(|name, json| match name {
-            "code" => once(&mut code, json.value()?),
-            "message" => once(&mut message, json.value()?),
-            _ => None,
+        json.record(|json| match () {
+            () if json.name("code") => once(&mut code, json.value()?),
+            () if json.name("message") => once(&mut message, json.value()?),
+            () => None,
         })?;
         Some(Self { code: code?, message: message? })
     }
