@@ -33,9 +33,9 @@ def usage(processes: list[Process]) -> Counter[str]:
 
 def measure(args: argparse.Namespace, load: str, addresses: str, gateways: list[Process]) -> str:
     workload, rate, *options = load.replace(":", " ", 1).split()
-    command = [args.program, "bench", workload, "--gateways", addresses, "--rate", rate, "--fans", "300k"]
+    command = [args.program, "bench", workload, "--gateways", addresses, "--rate", rate]
     command += ["--duration", f"{args.seconds}s", "--timeline", "1s", "--defer-refused", "--start-on-input"]
-    command += ["--closing-reads", "10k", *options]
+    command += ["--closing-reads", "10k", *options, *([] if "--fans" in options else ["--fans", "300k"])]
     pipe = subprocess.PIPE
     bench = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
     assert bench.stdin and bench.stderr
