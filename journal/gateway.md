@@ -24,7 +24,7 @@ from the worker's frame straight into response text.
 In the runs with single calls the gateway got less than two cores, so those rates are the busy
 machine's and not its ceiling. Their profile is flat: hyper, the kernel, the allocator.
 
-We expected to need a hand-written parser for batch lines. `serde_json` with borrowed strings is
+We expected to need a hand-written parser for batch lines, and [later wrote one](gateway-cost.md). `serde_json` with borrowed strings is
 about a quarter of the profile and the total is within budget, so it stayed. Only the canonical form
 of arguments is ours, because no library keeps numbers exact and reorders members without a tree.
 
