@@ -54,6 +54,7 @@ No record of the first two hangs was left, so we cannot prove that they had this
 
 Of the faults that had been found with Kafka, two had only a milder port. Damage to each file was tried only after a power cut, which makes every replica doubt its disk; it is now tried after a crash too.
 And a record went bad on the running leader only once it had left the journal; now also before. Both passed at once.
+Four cases that concern only the store or a recovery passed unchanged on the new default. The fifth, a Ceph full of garbage, was not run.
 
 ## Not covered
 
