@@ -1,4 +1,4 @@
-//! The program itself. `examples/shop` and Larkspur's tests run it against real clusters.
+//! The program itself. The examples' tests run it against real clusters.
 
 use std::process::Command;
 
