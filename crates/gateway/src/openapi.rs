@@ -94,7 +94,8 @@ fn operation(Function { entity, name, .. }: &Function, signature: &Signature) ->
             {"$ref": "#/components/parameters/requestId"},
         ],
         "requestBody": {
-            "required": arguments["required"].as_array().is_some_and(|names| !names.is_empty()),
+            // A generated client sends `null` for an optional body that it was not given.
+            "required": true,
             "content": {"application/json": {"schema": arguments}},
         },
         "responses": {

@@ -67,6 +67,9 @@ fn the_openapi_document_has_each_public_function_with_its_types() {
     assert!(document["paths"].get("/v1/read/wallet/{key}/get").is_some());
     assert!(document["paths"].get("/v1/read/wallet/{key}/transfer").is_none());
 
+    let get = &document["paths"]["/v1/call/wallet/{key}/get"]["post"];
+    assert_eq!(get["requestBody"]["required"], true);
+
     let transfer = &document["paths"]["/v1/call/wallet/{key}/transfer"]["post"];
     assert!(transfer["summary"].as_str().unwrap().starts_with("Moves money"));
     let arguments = &transfer["requestBody"]["content"]["application/json"]["schema"];
