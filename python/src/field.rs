@@ -17,6 +17,7 @@ use crate::application::{bad_json, exit_if_out_of_memory};
 use crate::callers::Caller;
 use crate::frame::Frame;
 use crate::proof::Proof;
+use crate::reachability::is_unreachable;
 use crate::recursion::check_limit;
 
 /// The descriptor that stands in for one field in its class.
@@ -405,6 +406,9 @@ impl Fields {
                 return Err(Stop::abort("stale_field", message));
             }
         }
+        // A loop may gather one in each turn, so those that can no longer change are not checked again.
+        self.outdated
+            .retain(|it| !(is_chosen(it.field.get().id) && is_unreachable(it.value.bind(py))));
         self.save_where(py, scope, |field| is_chosen(field.id))
     }
 

@@ -36,6 +36,7 @@ mod interpreter;
 mod kit;
 mod output;
 mod proof;
+mod reachability;
 mod recursion;
 mod sorted_map;
 

@@ -141,3 +141,31 @@ def test_calls_that_come_back_see_and_leave_what_plain_methods_would() -> None:
 def test_a_callee_does_not_miss_a_change_to_a_list_that_was_replaced() -> None:
     with pytest.raises(Aborted, match="stale_field"):
         Kit(Nest).entity(Nest, "a").change_an_old_list_for_a_while()
+
+
+class Relay(Entity):
+    laps: list[list[int]] = [[0]]
+
+    def note(self, lap: int) -> None:
+        self.laps = [[lap]]
+
+    def run(self, turns: int) -> int:
+        for _ in range(turns):
+            Relay(self.key).note(self.laps[0][0] + 1)
+        return self.laps[0][0]
+
+    def change_a_part_of_an_old_list(self) -> None:
+        Relay(self.key).note(1)
+        part = self.laps[0]
+        self.run(3)
+        part.append(7)
+
+
+def test_a_loop_keeps_no_list_that_a_callee_has_replaced() -> None:
+    # Checking each of them in each turn would take minutes.
+    assert Kit(Relay, workers=1, compare_processes=False).entity(Relay, "a").run(20_000) == 20_000
+
+
+def test_a_replaced_list_is_watched_while_a_part_of_it_is_held() -> None:
+    with pytest.raises(Aborted, match="stale_field"):
+        Kit(Relay).entity(Relay, "a").change_a_part_of_an_old_list()

@@ -190,8 +190,13 @@ impl Attempt<'_> {
         self.await_part(self.gateways.http.request(method, url).body(body).send()).await
     }
 
-    pub(crate) async fn get(&self, path: &str) -> Result<(StatusCode, Vec<u8>), AttemptError> {
-        let response = self.send(Method::GET, path, Vec::new()).await?;
+    /// Sends a request without a body, and reads the whole response.
+    pub(crate) async fn ask(
+        &self,
+        method: Method,
+        path: &str,
+    ) -> Result<(StatusCode, Vec<u8>), AttemptError> {
+        let response = self.send(method, path, Vec::new()).await?;
         Ok((response.status(), self.await_part(response.bytes()).await?.into()))
     }
 

@@ -207,13 +207,35 @@ impl Client {
         Ok(overview["functions"].as_array().cloned().unwrap_or_default())
     }
 
+    /// The calls that are slow, or that hang or crash workers, as in `/v1/suspects`.
+    pub async fn suspects(&self) -> Result<Vec<Value>, Error> {
+        let listing: Value = self.get("/v1/suspects").await?;
+        Ok(listing["suspects"].as_array().cloned().unwrap_or_default())
+    }
+
+    /// Aborts a call with `set_aside` before its next run, unless it has finished. `id` is its request
+    /// ID, or an `id` from [`suspects`](Self::suspects).
+    pub async fn cancel(&self, id: &str) -> Result<(), Error> {
+        let id = utf8_percent_encode(id, NON_ALPHANUMERIC);
+        let path = format!("/v1/suspects/{id}/cancel");
+        self.ask::<Value>(reqwest::Method::POST, &path).await.map(drop)
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.ask(reqwest::Method::GET, path).await
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        method: reqwest::Method,
+        path: &str,
+    ) -> Result<T, Error> {
         self.gateways.check_process()?;
         let asking = async {
             let mut attempts = Attempts::new(&self.gateways);
             loop {
                 let attempt = attempts.next().await;
-                let (status, body) = match attempt.get(path).await {
+                let (status, body) = match attempt.ask(method.clone(), path).await {
                     Ok(response) => response,
                     Err(failure) => {
                         attempt.failed(&failure.cause);

@@ -42,6 +42,7 @@ pub use health::heartbeat::{
 pub use health::liveness::{Liveness, ProgressCounter, Tick};
 pub use health::quarantine::{CrashKind, CrashReport, Quarantine, QuarantineDecisions};
 pub use health::strikes::ScreenedBatch;
+pub use health::suspects::{Cancellation, ListedSuspect, SlowCall, SuspectState};
 pub use health::wait::{CheckpointPart, EngineState, Position, StoreTest, Wait};
 pub use messages::feed::{FedOutput, FedParts, Feed, IndexedOutput, Subscription};
 pub use messages::handshake::Handshake;

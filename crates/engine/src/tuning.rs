@@ -86,6 +86,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         per_function: Duration::from_millis(24),
         max_backlog: Duration::from_millis(250),
         max_bytes: crate::limits::TRANSACTION_BYTES,
+        listed_time_used: 250,
     },
     run: Run {
         max_accesses: 16,
@@ -336,6 +337,8 @@ pub(crate) struct Budget {
     pub(crate) per_function: Duration,
     /// Calls are shed once this much work waits for one account, which bounds their latency.
     pub(crate) max_backlog: Duration,
+    /// A request is listed for operators once it has used this many thousandths of one run's limit.
+    pub(crate) listed_time_used: u16,
     /// An account is exhausted after this much output, however few calls produced it.
     pub(crate) max_bytes: usize,
 }

@@ -63,6 +63,10 @@ impl Catalog {
             .unwrap_or_else(|_| Some(Err("decoding them panicked".into())))
     }
 
+    pub(crate) fn function(&self, id: FunctionId) -> Option<&epochwright_engine::Function> {
+        self.application.functions().get(usize::from(id.0))
+    }
+
     pub(crate) fn has_actions(&self) -> bool {
         !self.application.actions().is_empty()
     }

@@ -1,4 +1,4 @@
-//! The subcommands that query a running cluster: `call`, `request`, `events` and `status`.
+//! The subcommands that query a running cluster: `call`, `request`, `events`, `status` and `suspects`.
 
 use std::io::Write;
 use std::time::Duration;
@@ -60,6 +60,26 @@ pub(crate) enum ClientCommand {
         #[arg(long)]
         json: bool,
     },
+    /// List or cancel the calls that are slow, or that hang or crash workers
+    #[command(subcommand)]
+    Suspects(Suspects),
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Suspects {
+    /// Print them, one JSON object a line, with those that may harm a worker again first
+    List {
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Abort calls with `set_aside` before their next run. One that has finished keeps its reply
+    Cancel {
+        /// A request ID, or an `id` from `suspects list`
+        #[arg(value_name = "ID", required = true)]
+        ids: Vec<String>,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
 }
 
 #[derive(clap::Args)]
@@ -108,6 +128,20 @@ impl ClientCommand {
                         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => break,
                         Err(error) => bail!("cannot write the events: {error}"),
                     }
+                }
+                Ok(())
+            }
+            Self::Suspects(Suspects::List { cluster }) => {
+                let suspects = cluster.client()?.suspects().await?;
+                let _ = suspects.iter().try_for_each(|it| writeln!(std::io::stdout(), "{it}"));
+                eprintln!("{} listed", suspects.len());
+                Ok(())
+            }
+            Self::Suspects(Suspects::Cancel { ids, cluster }) => {
+                let client = cluster.client()?;
+                for id in ids {
+                    client.cancel(&id).await?;
+                    println!("{id} is set aside, unless it has finished");
                 }
                 Ok(())
             }

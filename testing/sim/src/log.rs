@@ -215,6 +215,8 @@ impl World {
             | ControlRecord::Drain(_)
             | ControlRecord::Upgrade(_)
             | ControlRecord::TopicChange(_)
+            | ControlRecord::SlowCall(_)
+            | ControlRecord::Cancellation(_)
             | ControlRecord::UpgradeRefusal(_) => {}
             ControlRecord::TimeConfirmation(confirmation) => {
                 self.trace(format_args!("{from:?}: {confirmation:?}"));

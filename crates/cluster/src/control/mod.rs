@@ -50,7 +50,11 @@ use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::time::{TimeConfirmation, TimeRecord};
-use crate::{Intent, QuarantineDecisions, ScreenedBatch, UpgradeRefusal, View, ViewNumber};
+use crate::tuning::TUNING;
+use crate::{
+    Intent, ListedSuspect, QuarantineDecisions, ScreenedBatch, SlowCall, SuspectState,
+    UpgradeRefusal, View, ViewNumber,
+};
 
 /// What the control log has decided, as far as it has been read.
 #[derive(Clone, Debug, Default)]
@@ -61,6 +65,8 @@ pub struct ControlLog {
     metadata: CheckpointMetadata,
     decisions: QuarantineDecisions,
     screened_batches: ScreenedBatches,
+    /// The latest, oldest first.
+    slow_calls: Vec<SlowCall>,
     intent: Option<Intent>,
     refusal: Option<(u64, UpgradeRefusal)>,
     /// The changes that were asked for, and can still be made.
@@ -134,10 +140,12 @@ impl ControlLog {
                 if is_accepted {
                     if let Some(ended) = &self.view {
                         let open = std::mem::take(&mut self.screened_batches);
-                        self.metadata.quarantine.end_view(ended, view, open);
+                        let is_planned =
+                            self.intent.as_ref().is_some_and(|it| it.view.members == view.members);
+                        self.metadata.quarantine.end_view(ended, view, is_planned, open);
                         if self.last_cut().is_some_and(|it| it.quiesced && it.view == ended.number)
                         {
-                            self.metadata.quarantine.strikes.forget_short_views();
+                            self.metadata.quarantine.strikes.forget_failures();
                         }
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
@@ -166,6 +174,19 @@ impl ControlLog {
             ControlRecord::Drain(_) | ControlRecord::Upgrade(_) | ControlRecord::Lease(_) => true,
             ControlRecord::TimeConfirmation(confirmation) => {
                 self.time_confirmation = Some(*confirmation);
+                true
+            }
+            ControlRecord::SlowCall(call) => {
+                self.slow_calls.retain(|it| it.request != call.request);
+                if self.slow_calls.len() == TUNING.quarantine.max_listed {
+                    self.slow_calls.remove(0);
+                }
+                self.slow_calls.push(call.clone());
+                true
+            }
+            ControlRecord::Cancellation(cancellation) => {
+                self.metadata.quarantine.cancel(cancellation.request);
+                self.decisions.cancel(cancellation.request);
                 true
             }
             ControlRecord::ScreenedBatch(screened) => {
@@ -340,6 +361,23 @@ impl ControlLog {
     /// that view's own record, as its members have.
     pub fn decisions(&self) -> &QuarantineDecisions {
         &self.decisions
+    }
+
+    /// The requests that are slow or have harmed workers, with those that may do so again first.
+    pub fn suspects(&self) -> Vec<ListedSuspect> {
+        let slow = self.slow_calls.iter().rev();
+        let slow = slow.map(|it| (it.request, SuspectState::Slow, Some(it.function)));
+        let quarantine = self.metadata.quarantine.open_at(self.last_epoch());
+        let mut seen = std::collections::BTreeSet::new();
+        let all = quarantine.list().chain(slow).filter(|(request, ..)| seen.insert(*request));
+        let mut all = Vec::from_iter(all.map(|(request, state, function)| {
+            let call = self.slow_calls.iter().find(|it| it.request == request);
+            let function = call.map(|it| it.function).or(function);
+            ListedSuspect { request, state, function, key: call.map(|it| it.key.clone()) }
+        }));
+        all.sort_by_key(|it| it.state);
+        all.truncate(TUNING.quarantine.max_listed);
+        all
     }
 
     pub(crate) fn strikes(&self) -> &Strikes {

@@ -13,8 +13,8 @@ use super::output::Output;
 use super::topics::{TopicChange, TopicLedger};
 use crate::time::{TimeConfirmation, TimeRecord};
 use crate::{
-    CrashReport, Drain, Intent, Lease, Quarantine, ScreenedBatch, Upgrade, UpgradeRefusal, View,
-    ViewNumber,
+    Cancellation, CrashReport, Drain, Intent, Lease, Quarantine, ScreenedBatch, SlowCall, Upgrade,
+    UpgradeRefusal, View, ViewNumber,
 };
 
 /// The definition of one epoch, written once it has run.
@@ -158,4 +158,6 @@ pub enum ControlRecord {
     UpgradeRefusal(UpgradeRefusal),
     TopicChange(TopicChange),
     TimeConfirmation(TimeConfirmation),
+    SlowCall(SlowCall),
+    Cancellation(Cancellation),
 }

@@ -158,6 +158,8 @@ impl Coordinator {
             | ControlRecord::UpgradeRefusal(_)
             | ControlRecord::Drain(_)
             | ControlRecord::TimeConfirmation(_)
+            | ControlRecord::SlowCall(_)
+            | ControlRecord::Cancellation(_)
             | ControlRecord::Lease(_) => {
                 return;
             }

@@ -7,5 +7,6 @@ pub(crate) mod liveness;
 pub(crate) mod quarantine;
 pub(crate) mod store_tests;
 pub(crate) mod strikes;
+pub(crate) mod suspects;
 pub(crate) mod wait;
 pub(crate) mod watchlist;

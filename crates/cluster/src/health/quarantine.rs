@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::tuning::TUNING;
-use crate::{View, ViewNumber};
+use crate::{SuspectState, View, ViewNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CrashKind {
@@ -187,17 +187,50 @@ impl Quarantine {
     }
 
     /// Gives a strike to the requests of the screened batches that are still open, unless a call is
-    /// known to have ended the view, or the next view only adds members.
-    pub(crate) fn end_view(&mut self, ended: &View, next: &View, open: ScreenedBatches) {
+    /// known to have ended the view, or the next view was planned or only adds members.
+    pub(crate) fn end_view(
+        &mut self,
+        ended: &View,
+        next: &View,
+        is_planned: bool,
+        open: ScreenedBatches,
+    ) {
         let is_of_view = |suspect: &Suspect| suspect.view == ended.number;
-        let is_explained =
-            self.suspects.values().any(|suspect| is_of_view(suspect) && suspect.needs_decision())
-                || next.members.len() > ended.members.len()
-                    && ended.members.iter().all(|member| next.members.contains(member));
+        let is_explained = is_planned
+            || self
+                .suspects
+                .values()
+                .any(|suspect| is_of_view(suspect) && suspect.needs_decision())
+            || next.members.len() > ended.members.len()
+                && ended.members.iter().all(|member| next.members.contains(member));
         let requests =
             open.values().flat_map(|it| it.requests.iter().map(|id| (*id, it.requests.len())));
         let suspects = requests.filter(|(id, _)| !self.suspects.get(id).is_some_and(is_of_view));
         self.strikes.end_view(ended.number, (!is_explained).then(|| suspects.collect()));
+    }
+
+    /// Sets a request aside at an operator's wish.
+    pub(crate) fn cancel(&mut self, request: RequestHash) {
+        self.suspects.remove(&request);
+        self.set_aside.retain(|it| *it != request);
+        self.set_aside.push(request);
+    }
+
+    /// A request may come twice, and then its first state holds.
+    pub(crate) fn list(
+        &self,
+    ) -> impl Iterator<Item = (RequestHash, SuspectState, Option<FunctionId>)> {
+        let closed = self.set_aside.iter().rev().map(|id| (*id, SuspectState::SetAside, None));
+        let open = self.suspects.iter().filter(|(_, it)| it.needs_decision()).map(|(id, it)| {
+            let state = match it.is_confirmed {
+                true => SuspectState::SetAside,
+                false if it.hold().is_zero() => SuspectState::Isolated,
+                false => SuspectState::Quarantined,
+            };
+            (*id, state, it.function)
+        });
+        let struck = self.strikes.quarantined().map(|id| (id, SuspectState::Quarantined, None));
+        closed.chain(open).chain(struck)
     }
 
     /// The quarantine without the suspects that have expired by `epoch`.
@@ -269,6 +302,16 @@ impl Quarantine {
 }
 
 impl QuarantineDecisions {
+    /// This one decision takes effect within the view, since only the worker that has the request acts on
+    /// it. An isolated retry stays listed before it, since members must agree on who runs the serial lane.
+    pub(crate) fn cancel(&mut self, request: RequestHash) {
+        self.holds.retain(|(held, _)| *held != request);
+        let decision = (request, QuarantineDecision::SetAside, Epoch::MAX);
+        if !self.all.contains(&decision) {
+            self.all.push(decision);
+        }
+    }
+
     pub fn in_force(&self, epoch: Epoch) -> Vec<(RequestHash, QuarantineDecision)> {
         let current = self.all.iter().filter(|(.., expires)| epoch <= *expires);
         current.map(|&(request, decision, _)| (request, decision)).collect()

@@ -1,8 +1,9 @@
 //! Input that kills workers outside application code, where no worker can name the call.
 //!
 //! Such input stays in the log, so it kills each new view soon after the recovery. The control log
-//! shows this, whatever the cause and even if every disk is lost: one view after another ends
-//! early. The next view then *screens* its input. Each reader of the input log lists the requests
+//! shows this, whatever the cause and even if every disk is lost: one failure follows another
+//! with no *calm* between them. Until the next calm, all input is then *screened*. Views that begin
+//! for other reasons, as when a worker rejoins, neither start nor end that search. Each reader of the input log lists the requests
 //! that it is about to run in a [`ScreenedBatch`], reads that record back, and closes it once they
 //! have run.
 //!
@@ -45,9 +46,10 @@ pub(crate) type ScreenedBatches = BTreeMap<WorkerIndex, ScreenedBatch>;
 #[serde(default)]
 pub(crate) struct Strikes {
     struck: BTreeMap<RequestHash, Struck>,
-    /// How many views in a row were short, and ended for no known reason.
-    short_views: u8,
-    /// This view's cuts: how many, and the times of the first and the last.
+    /// How many unexplained failures in a row came before the cluster was calm again.
+    #[serde(rename = "short_views")]
+    recurrences: u8,
+    /// The cuts since the last of those failures: how many, and the times of the first and the last.
     cuts: u32,
     first_cut: u64,
     last_cut: u64,
@@ -168,13 +170,10 @@ impl Strikes {
         view: ViewNumber,
         suspects: Option<BTreeMap<RequestHash, usize>>,
     ) {
-        let span = Duration::from_micros(self.last_cut.saturating_sub(self.first_cut));
-        let cuts = std::mem::take(&mut self.cuts);
-        let is_short = cuts == 0
-            || (span < TUNING.quarantine.short_view && cuts < TUNING.quarantine.short_view_cuts);
-        let more = u8::from(suspects.is_some());
-        self.short_views = if is_short { self.short_views.saturating_add(more) } else { 0 };
-        for (request, size) in suspects.into_iter().flatten() {
+        let Some(suspects) = suspects else { return };
+        self.recurrences = if self.is_calm() { 0 } else { self.recurrences.saturating_add(1) };
+        self.cuts = 0;
+        for (request, size) in suspects {
             self.struck.entry(request).or_default().strike(view, size);
         }
         if self.struck.len() > TUNING.quarantine.max_struck {
@@ -189,14 +188,14 @@ impl Strikes {
     pub(crate) fn explain(&mut self, crash_report: &CrashReport) {
         self.struck.remove(&crash_report.request);
         if crash_report.crash_kind != CrashKind::Killed || crash_report.is_isolated_retry {
-            self.short_views = 0;
+            self.recurrences = 0;
             self.struck.retain(|_, it| it.view != crash_report.view || it.take_back());
         }
     }
 
     /// A view that has drained, for a stop or an upgrade, has not failed, however short it was.
-    pub(crate) fn forget_short_views(&mut self) {
-        self.short_views = 0;
+    pub(crate) fn forget_failures(&mut self) {
+        self.recurrences = 0;
     }
 
     pub(crate) fn expire(&mut self) {
@@ -230,12 +229,21 @@ impl Strikes {
         self.struck.len()
     }
 
+    pub(crate) fn quarantined(&self) -> impl Iterator<Item = RequestHash> {
+        self.struck.iter().filter(|(_, it)| it.is_quarantined()).map(|(request, _)| *request)
+    }
+
+    fn is_calm(&self) -> bool {
+        let span = Duration::from_micros(self.last_cut.saturating_sub(self.first_cut));
+        self.cuts > 0 && span >= TUNING.quarantine.calm || self.cuts >= TUNING.quarantine.calm_cuts
+    }
+
     pub(crate) fn screens(&self) -> bool {
-        self.short_views >= TUNING.quarantine.short_views_to_screen
+        self.recurrences >= TUNING.quarantine.recurrences_to_screen && !self.is_calm()
     }
 
     pub(crate) fn sheds(&self) -> bool {
-        self.short_views >= TUNING.quarantine.short_views_to_shed
+        self.recurrences >= TUNING.quarantine.recurrences_to_shed && !self.is_calm()
     }
 }
 

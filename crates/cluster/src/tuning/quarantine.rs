@@ -31,17 +31,20 @@ pub(crate) struct Quarantine {
     pub(crate) max_suspects: usize,
     /// How many requests are remembered as set aside. They too must fit in a cut.
     pub(crate) max_set_aside: usize,
-    /// A view is short, and so hints at bad input, if its cuts span less time than this.
-    pub(crate) short_view: Duration,
-    /// A short view also has fewer cuts than this, since the cluster's time can stand still.
-    pub(crate) short_view_cuts: u32,
-    /// Input is screened after this many short views in a row. One machine's failure can take two
-    /// evictions, and so cause one short view.
-    pub(crate) short_views_to_screen: u8,
+    /// The most requests that an operator is shown.
+    pub(crate) max_listed: usize,
+    /// The cluster is calm once its cuts have spanned this long without an unexplained failure, in
+    /// however many views. Bad input may take seconds to come up again from behind a backlog.
+    pub(crate) calm: Duration,
+    /// It is calm after this many cuts too, since the cluster's time can stand still.
+    pub(crate) calm_cuts: u32,
+    /// Input is screened once a failure has recurred this often without a calm. One machine's failure
+    /// can take two evictions, and so recur once.
+    pub(crate) recurrences_to_screen: u8,
     /// The breaker opens after this many. Strikes have not helped by then, so new bad input keeps
     /// arriving, or it was admitted earlier.
-    pub(crate) short_views_to_shed: u8,
-    /// How long a struck request is refused. It outlasts a short view, so that screening ends.
+    pub(crate) recurrences_to_shed: u8,
+    /// How long a struck request is refused, so that others commit.
     pub(crate) strike_delay: Duration,
     /// How long a request is refused after its first strike alone. This doubles with each further
     /// one, so a harmless request waits for over 30 s only after three such coincidences.
@@ -94,10 +97,11 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     kills_to_hold: 3,
     max_suspects: 16_384,
     max_set_aside: 1024,
-    short_view: Duration::from_secs(2),
-    short_view_cuts: 4096,
-    short_views_to_screen: 2,
-    short_views_to_shed: 4,
+    max_listed: 256,
+    calm: Duration::from_secs(10),
+    calm_cuts: 4096,
+    recurrences_to_screen: 2,
+    recurrences_to_shed: 4,
     strike_delay: Duration::from_millis(2500),
     min_quarantine: Duration::from_secs(10),
     max_quarantine: Duration::from_secs(160),

@@ -53,6 +53,8 @@ pub(crate) struct Attempt {
     pub(super) must_finish: bool,
     /// It may have hung or killed a worker, so it must not run on guessed state.
     pub(super) is_suspect: bool,
+    /// One of its runs was an [overdraft](super::budget), so it makes no run that it can do without.
+    is_slow: bool,
     /// One of its runs lacked an entity, so it is eligible for a second dry run.
     lacks: bool,
     second_dry_run: Option<SecondDryRun>,
@@ -141,6 +143,7 @@ impl Attempt {
             footprint: Footprint::default(),
             must_finish,
             is_suspect,
+            is_slow: false,
             lacks: false,
             second_dry_run: None,
         }
@@ -165,7 +168,7 @@ impl Attempt {
     /// Decides whether the transaction gets a second dry run in this epoch.
     pub(super) fn plan_second_dry_run(&mut self, cx: &Context) -> Option<SecondDryRun> {
         let Status::Deferred(lane) = self.status else { return None };
-        self.second_dry_run = match self.lacks && !self.is_suspect {
+        self.second_dry_run = match self.lacks && !self.is_suspect && !self.is_slow {
             true if cx.policy.peeks(&self.transaction, lane) => Some(SecondDryRun::WithCopies),
             true if cx.lent.has_root_of(&self.transaction) => Some(SecondDryRun::AtRoot),
             _ => None,
@@ -192,7 +195,11 @@ impl Attempt {
     pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
         self.status = match self.must_finish {
             true => Status::Ready,
-            false => cx.policy.decide(&mut self.transaction, reason, cx.lent),
+            false if self.transaction.is_out_of_time() => Status::SetAside,
+            false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
+                Status::Deferred(_) if self.is_slow => Status::Deferred(Lane::Serial),
+                status => status,
+            },
         };
     }
 
@@ -203,7 +210,7 @@ impl Attempt {
 
     /// Runs it once.
     pub(super) fn run(
-        &self,
+        &mut self,
         mode: RunMode,
         view: &mut impl View,
         budget: &mut Budget,
@@ -228,6 +235,8 @@ impl Attempt {
         }
         if budget.charge(self.budget_key(), now, run.output) {
             policy.note_slow(self.transaction.request);
+            self.transaction.use_time(took, &*runner.monitor);
+            self.is_slow |= policy.note_time(self.budget_key(), took);
         }
         state.charge(self.transaction.root.hash(), Work::Run);
         stats.runs += 1;
@@ -288,7 +297,7 @@ impl Attempt {
         let is_behind =
             may_dry_run && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
         self.learn(run, (!is_behind).then_some(&mut *scratch), &mut missing, cx);
-        if is_behind && !dry_runs_first {
+        if is_behind && !dry_runs_first && !self.is_slow {
             self.dry_run(mode, view, scratch, &mut missing, budget, cx);
         }
         Err(missing)
@@ -366,7 +375,8 @@ pub(super) fn dry_run_again<'a>(
     view: &mut impl View,
     cx: &mut Context,
 ) {
-    let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true, cx.policy.epoch_wait);
+    let budget = Budget::new(cx.runner.monitor.elapsed(), true, cx.policy.epoch_wait);
+    let budget = &mut budget.after(&cx.policy.overdrafts);
     let scratch = &mut Scratch::default();
     for attempt in attempts {
         if attempt.second_dry_run.is_some() && budget.has_room(attempt.budget_key()) {

@@ -9,15 +9,40 @@
 //! The oldest transaction always finds its accounts unused. If its own visits then exhaust one,
 //! waiting cannot help, so it moves to the serial lane, where it needs only one run.
 //!
-//! A function is never interrupted, so each account can be overdrawn by one call.
+//! A function is never interrupted, so one call can overdraw an account by far. Budgets are renewed
+//! at each step, but not after such an *overdraft*: for the rest of the epoch, that worker starts no
+//! younger call of that function in that lane. The slow call itself moves to the serial lane.
+//!
+//! A call may need many runs. Once those have taken [`RUNS_OF_TIME`] times the limit on one run, it is
+//! set aside, so every call ends within a bounded time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::FunctionId;
-use crate::model::transaction::{Lane, Order};
+use crate::model::transaction::{Lane, Order, Transaction};
 use crate::step::failure::Cause;
 use crate::tuning::TUNING;
+use crate::{FunctionId, Monitor};
+
+/// All the runs of one call together may take this many times the limit on one run.
+const RUNS_OF_TIME: u16 = 8;
+
+impl Transaction {
+    /// Counts a slow run against the limit on all of its runs.
+    pub(crate) fn use_time(&mut self, took: Duration, monitor: &dyn Monitor) {
+        let before = self.history.time_used;
+        self.history.time_used = before.saturating_add(monitor.take_time_used(took));
+        if (before.saturating_add(1)..=self.history.time_used)
+            .contains(&TUNING.budget.listed_time_used)
+        {
+            monitor.found_slow(self.request, self.function, self.root.name());
+        }
+    }
+
+    pub(crate) fn is_out_of_time(&self) -> bool {
+        self.history.time_used > RUNS_OF_TIME * 1000
+    }
+}
 
 /// Identifies the accounts that a run or a check is charged to.
 #[derive(Clone, Copy)]
@@ -82,6 +107,8 @@ impl Account {
 pub(crate) struct Budget {
     /// Few accounts are ever charged, so a map is cheap.
     accounts: BTreeMap<Name, Account>,
+    /// Those of the epoch's earlier steps.
+    overdrafts: Vec<BudgetKey>,
     /// When the last run or check ended. Timing from there halves the reads of the clock.
     pub(crate) since: Duration,
     /// False in a replay, which has no choice of what to run.
@@ -96,7 +123,18 @@ impl Budget {
         let per_entity =
             (epoch_wait / 2).clamp(TUNING.budget.per_entity, TUNING.budget.per_function);
         let limits = Limits { per_entity, for_timers: Duration::ZERO };
-        Self { accounts: BTreeMap::new(), since: now, is_enforced, limits }
+        Self { accounts: BTreeMap::new(), overdrafts: Vec::new(), since: now, is_enforced, limits }
+    }
+
+    /// Carries over the overdrafts of the epoch's earlier steps.
+    pub(crate) fn after(self, overdrafts: &[BudgetKey]) -> Self {
+        Self { overdrafts: overdrafts.to_vec(), ..self }
+    }
+
+    /// The oldest transaction whose overdraft holds this one up, which may be itself.
+    fn overdrawn_by(&self, BudgetKey { function, order, .. }: BudgetKey) -> Option<Order> {
+        let same = self.overdrafts.iter().filter(|it| it.function == function);
+        same.map(|it| it.order).filter(|it| it.lane() == order.lane() && *it <= order).min()
     }
 
     /// Lets timers use the time that they were given because they are late.
@@ -140,6 +178,10 @@ impl Budget {
 
     /// Whether the budget allows optional work.
     pub(crate) fn has_room(&self, budget_key: BudgetKey) -> bool {
+        self.overdrawn_by(budget_key).is_none() && self.is_unspent(budget_key)
+    }
+
+    fn is_unspent(&self, budget_key: BudgetKey) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
         self.accounts.is_empty() || !budget_key.accounts(self.limits).into_iter().any(is_spent)
@@ -147,8 +189,15 @@ impl Budget {
 
     /// Refuses a transaction if one of its accounts is exhausted.
     pub(crate) fn admit(&mut self, budget_key: BudgetKey) -> Result<(), Cause> {
-        if !self.is_enforced || self.has_room(budget_key) {
+        if !self.is_enforced {
             return Ok(());
+        }
+        match self.overdrawn_by(budget_key) {
+            Some(first) if first != budget_key.order => return Err(Cause::Busy),
+            Some(itself) if itself.lane() != Lane::Serial => return Err(Cause::TooLong),
+            // The serial lane gives further rounds only to a transaction that gets nowhere without them.
+            _ if self.is_unspent(budget_key) => return Ok(()),
+            _ => {}
         }
         let mut cause = Cause::Busy;
         for (name, budget) in budget_key.accounts(self.limits) {

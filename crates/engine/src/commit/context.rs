@@ -28,5 +28,6 @@ impl Context<'_> {
         let is_enforced = !self.directives.is_replay();
         Budget::new(self.runner.monitor.elapsed(), is_enforced, self.policy.epoch_wait)
             .with_time_for_timers(self.policy.late_timer_budget)
+            .after(&self.policy.overdrafts)
     }
 }

@@ -260,7 +260,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         if let Err(cause) = self.budget.admit(budget_key) {
             return VisitResult::Fails(cause);
         }
-        let Context { runner, state, diagnostics, stats, .. } = &mut *self.cx;
+        let Context { runner, state, diagnostics, stats, policy, .. } = &mut *self.cx;
         let trace = &arena.traces[visit.trace.clone()];
         let Checked { verdict, copy, size, output, mut recording, tick, .. } =
             runner.check(key, header.request, header.is_traced, trace, row);
@@ -272,6 +272,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
         diagnostics.note_check(name, key.hash(), is_shared.then_some(header.chain), &mut recording);
         self.budget.charge(budget_key, now, output);
+        policy.note_time(budget_key, took);
         state.charge(key.hash(), Work::Check);
         (stats.checks, visit.was_run) = (stats.checks + 1, true);
         stats.call_time += took * u32::from(!header.order.is_timer());

@@ -135,7 +135,8 @@ impl Serial {
             let has_earned =
                 !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
                     && (blocks || !missing.values.first().is_some_and(is_in_store))
-                    && self.rounds < rounds;
+                    && self.rounds < rounds
+                    && !attempt.transaction.is_out_of_time();
             if attempt.must_finish || has_earned {
                 self.copies.drop_values(&attempt.footprint);
                 for (key, extent) in missing.values.iter().filter(|_| attempt.must_finish) {

@@ -89,7 +89,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         if attempt.status == Status::Shed {
             cx.policy.seen.remove(request);
         }
-        let disposition = match (answer(epoch, attempt), &attempt.status) {
+        let disposition = match (answer(epoch, attempt, cx), &attempt.status) {
             (Some(answer), _) => {
                 encoded.clear();
                 append(&mut encoded, &answer);
@@ -151,7 +151,7 @@ fn report_if_failed(
     cx: &mut Context,
 ) {
     let report = |answer| failed_timers::report(&timer.transaction, answer, cx);
-    let Some(report) = answer(epoch, timer).and_then(report) else { return };
+    let Some(report) = answer(epoch, timer, cx).and_then(report) else { return };
     if cx.directives.is_replay()
         || cx.policy.topics.admits(&report, Emitter::Runtime, cx.runner.stamp.time)
     {
@@ -256,14 +256,16 @@ pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
 }
 
 /// The final answer, if it has one.
-fn answer(epoch: Epoch, attempt: &Attempt) -> Option<Answer<'_>> {
+fn answer<'a>(epoch: Epoch, attempt: &'a Attempt, cx: &Context) -> Option<Answer<'a>> {
     let position = Position { epoch, rank: attempt.transaction.order.0 };
     match &attempt.status {
         Status::Finished(Ok(result)) => Some(Answer::committed(position, result)),
         Status::Finished(Err(abort)) => {
             Some(Answer::Aborted { position, code: &abort.code, message: &abort.message })
         }
-        Status::SetAside => Some(Answer::set_aside(position)),
+        Status::SetAside => {
+            Some(Answer::set_aside(position, cx.directives.is_from_earlier_release))
+        }
         Status::OutOfStack => {
             let (code, message) = OUT_OF_STACK;
             Some(Answer::Aborted { position, code, message })

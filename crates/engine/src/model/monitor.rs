@@ -34,6 +34,16 @@ pub trait Monitor: Send {
         Duration::MAX
     }
 
+    /// How much of the limit on one run's time has been used since this was last asked, in thousandths,
+    /// but no more than `took` can account for. Unlike [`elapsed`](Self::elapsed), it leaves out the time
+    /// in which the worker was starved or frozen. It is asked only after a slow run.
+    fn take_time_used(&self, _took: Duration) -> u16 {
+        0
+    }
+
+    /// A request at the entity `key` has taken so long that an operator should be able to see it.
+    fn found_slow(&self, _request: RequestHash, _function: FunctionId, _key: &str) {}
+
     fn enter(&self, _running: Running) {}
 
     fn leave(&self) {}

@@ -88,9 +88,15 @@ impl<'a> Answer<'a> {
         }
     }
 
-    pub(crate) fn set_aside(position: Position) -> Self {
-        let message =
-            "this call hung or killed a worker, and did so again when run alone on another";
+    /// The replay of an earlier release's epoch must give the reply that its client has had.
+    pub(crate) fn set_aside(position: Position, is_from_earlier_release: bool) -> Self {
+        let message = if is_from_earlier_release {
+            "this call hung or killed a worker, and did so again when run alone on another"
+        } else {
+            "this call took too long, crashed a worker, or was cancelled by an operator, and had no \
+             effect. Split long work into short calls, each of which schedules the next, or fix the \
+             function, and send it with a new ID. The workers' logs have the cause"
+        };
         Self::Aborted { position, code: SET_ASIDE, message }
     }
 }

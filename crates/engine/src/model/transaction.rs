@@ -79,6 +79,8 @@ pub(crate) struct DeferralHistory {
     pub(crate) stalls: u32,
     /// The epochs in which it waited for a time budget, the store or a topic.
     pub(crate) waits: u16,
+    /// The sum of its runs' [shares](crate::Monitor::take_time_used) of the limit on time.
+    pub(crate) time_used: u16,
     /// Its gateway wants a span for each function.
     pub(crate) is_traced: bool,
     /// It came while memory was short. It may finish only in the serial lane, where all its writes are

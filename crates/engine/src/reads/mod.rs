@@ -220,6 +220,9 @@ impl Reads {
         }
         let position = Position::after(present.epoch);
         let mode = match directives.for_read(transaction, cx.state.placement.workers) {
+            _ if transaction.is_out_of_time() => {
+                return self.answer(read.waiter, &Answer::set_aside(position, false));
+            }
             ReadDirective::Run => RunMode::Exact,
             ReadDirective::IsolatedRetry(worker) if worker == cx.state.me => RunMode::NoGuessing,
             ReadDirective::IsolatedRetry(worker) => {
@@ -228,15 +231,22 @@ impl Reads {
             ReadDirective::Wait => return self.postpone(read),
             ReadDirective::Shed => return self.answer(read.waiter, &Answer::Shed),
             ReadDirective::SetAside => {
-                return self.answer(read.waiter, &Answer::set_aside(position));
+                return self.answer(read.waiter, &Answer::set_aside(position, false));
             }
         };
         let (entity, function) = (transaction.root.hash(), transaction.function);
         let budget_key = BudgetKey { entity, function, order: transaction.order };
         match self.budget.admit(budget_key) {
-            Ok(()) => {}
-            Err(Cause::Overloaded) => return self.answer(read.waiter, &Answer::Shed),
-            Err(_) => return self.postpone(read),
+            Ok(()) => read.queued_since = None,
+            Err(cause) => {
+                // A longer queue would fill with reads that their gateways have given up.
+                let now = cx.runner.monitor.elapsed();
+                let waited = now - *read.queued_since.get_or_insert(now);
+                return match cause == Cause::Overloaded || waited > TUNING.budget.max_backlog {
+                    true => self.answer(read.waiter, &Answer::Shed),
+                    false => self.postpone(read),
+                };
+            }
         }
         let snapshot = read.snapshot.unwrap_or(present);
         let time = (snapshot.stamp, snapshot.time_stands_still);
@@ -250,7 +260,9 @@ impl Reads {
         });
         let now = cx.runner.monitor.elapsed();
         let took = now - self.budget.since;
-        self.budget.charge(budget_key, now, run.output);
+        if self.budget.charge(budget_key, now, run.output) {
+            read.transaction.use_time(took, &*cx.runner.monitor);
+        }
         cx.state.charge(entity, Work::Check);
         let (position, writes) = (
             Position::after(snapshot.epoch),

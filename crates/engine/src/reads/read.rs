@@ -1,5 +1,7 @@
 //! One read, and the copies that it has gathered.
 
+use std::time::Duration;
+
 use super::Context;
 use super::messages::{Message, ReadId};
 use crate::model::extent::CopyExtent;
@@ -35,6 +37,8 @@ pub(super) struct Read {
     /// Some owner no longer has its snapshot.
     is_lost: bool,
     waits: u16,
+    /// Since when a time budget has kept it from running.
+    pub(super) queued_since: Option<Duration>,
     fetches: u32,
 }
 
@@ -58,6 +62,7 @@ impl Read {
             awaited: 0,
             is_lost: false,
             waits: 0,
+            queued_since: None,
             fetches: 0,
         }
     }

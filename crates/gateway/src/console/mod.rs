@@ -38,6 +38,7 @@ pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
         "/console/functions.js" => (SCRIPT, include_str!("functions.js")),
         "/console/chart.js" => (SCRIPT, include_str!("chart.js")),
         "/console/entities.js" => (SCRIPT, include_str!("entities.js")),
+        "/console/suspects.js" => (SCRIPT, include_str!("suspects.js")),
         "/console/actions.js" => (SCRIPT, include_str!("actions.js")),
         "/console/forms.js" => (SCRIPT, include_str!("forms.js")),
         _ => return None,

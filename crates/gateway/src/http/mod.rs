@@ -15,6 +15,7 @@ mod response;
 mod routes;
 mod strangers;
 mod streams;
+mod suspects;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};

@@ -64,6 +64,21 @@ impl Rogue {
         Ok(())
     }
 
+    /// Misbehaves, and then follows the keys that entities keep, which cannot be guessed.
+    pub fn wander(&self, from: &str, vice: &str) -> Result<()> {
+        indulge(vice);
+        let mut key = from.to_owned();
+        while !key.is_empty() {
+            key = self.entity::<Rogue>(&key).kept()?;
+        }
+        Ok(())
+    }
+
+    /// Uses the result of an entity that misbehaves.
+    pub fn consult(&self, vice: &str) -> Result<i64> {
+        Ok(self.entity::<Rogue>("adviser").look(vice)? + self.entity::<Rogue>("tally").add()?)
+    }
+
     /// A correct but slow function. It writes its process ID to `file`, so that a test can kill or
     /// freeze it while it runs.
     pub fn toil(&mut self, file: &str) -> i64 {
@@ -95,6 +110,7 @@ static POOL: LazyLock<Helper> = LazyLock::new(Helper::start);
 fn indulge(vice: &str) {
     match vice {
         "none" => {}
+        "doze" => thread::sleep(Duration::from_millis(600)),
         "spin" => loop {
             std::hint::spin_loop();
         },

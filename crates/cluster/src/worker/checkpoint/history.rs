@@ -101,6 +101,8 @@ impl History {
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
             | ControlRecord::TimeConfirmation(_)
+            | ControlRecord::SlowCall(_)
+            | ControlRecord::Cancellation(_)
             | ControlRecord::Upgrade(_)
             | ControlRecord::TopicChange(_)
             | ControlRecord::UpgradeRefusal(_)

@@ -196,6 +196,8 @@ impl World {
             | ControlRecord::UpgradeRefusal(_) => {
                 unreachable!("no worker appends it")
             }
+            ControlRecord::SlowCall(_) => "slow call".into(),
+            ControlRecord::Cancellation(_) => "cancellation".into(),
             ControlRecord::TimeConfirmation(_) => "confirmation of the time".into(),
             ControlRecord::Drain(_) => "drain".into(),
             ControlRecord::View(view) => {

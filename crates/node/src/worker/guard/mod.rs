@@ -38,7 +38,7 @@ use crate::tuning::TUNING;
 
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct Limits {
-    /// The CPU time plus sleep after which a call counts as hung
+    /// The CPU time plus sleep after which a call counts as hung. All its runs together may take 8 times this
     #[arg(long, env = "EPOCHWRIGHT_CALL_TIME", default_value = "2s", value_name = "DURATION")]
     call_time: humantime::Duration,
     /// How much the worker's memory may grow during one call
@@ -112,6 +112,8 @@ pub(super) struct CallGuard {
     slot: CallSlot,
     /// See [`Monitor::reached`].
     reach: AtomicU32,
+    /// The time that the watchdog has charged to runs since the engine last asked, in microseconds.
+    charged: AtomicU64,
     /// The [mark](threads::Mark) of the latest isolated retry.
     retry_mark: AtomicU64,
     crash_marker: CrashMarker,
@@ -132,7 +134,7 @@ impl CallGuard {
                 .await;
             crash_marker.leave();
         }
-        let (slot, reach, crash_marker_epochs) = Default::default();
+        let (slot, reach, charged, crash_marker_epochs) = Default::default();
         let runtime = Handle::current();
         Arc::new(Self {
             worker,
@@ -141,6 +143,7 @@ impl CallGuard {
             runtime,
             slot,
             reach,
+            charged,
             retry_mark: threads::RUNTIME.into(),
             crash_marker,
             crash_marker_epochs,

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
-use epochwright_engine::{Function, Monitor, Running};
+use epochwright_cluster::{ControlRecord, SlowCall};
+use epochwright_engine::{Function, FunctionId, Monitor, RequestHash, Running};
+use epochwright_log::Stream;
 
 use super::{CallGuard, Metrics, crash_handlers, exit_trap, threads};
 use crate::tuning::TUNING;
@@ -58,6 +60,21 @@ impl Monitor for CallMonitor {
 
     fn slow_time(&self) -> Duration {
         self.guard.limits.slow_call.into()
+    }
+
+    fn take_time_used(&self, took: Duration) -> u16 {
+        let charged = Duration::from_micros(self.guard.charged.swap(0, Relaxed)).min(took);
+        (1000.0 * charged.div_duration_f64(*self.guard.limits.call_time)) as u16
+    }
+
+    fn found_slow(&self, request: RequestHash, function: FunctionId, key: &str) {
+        let record = ControlRecord::SlowCall(SlowCall { request, function, key: key.into() });
+        let log = Arc::clone(&self.guard.log);
+        self.guard.runtime.spawn(async move {
+            if let Err(error) = log.append(Stream::Control, record.encode().into()).await {
+                tracing::debug!(%error, "could not list a slow call");
+            }
+        });
     }
 
     fn enter(&self, running: Running) {

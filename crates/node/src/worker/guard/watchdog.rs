@@ -40,6 +40,8 @@ struct Usage {
 struct SlowRun {
     opening: Usage,
     slept: Duration,
+    /// Its CPU time and sleep so far.
+    used: Duration,
     is_reported: bool,
 }
 
@@ -100,14 +102,17 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
         // The reading belongs to this run only if the run is still going afterwards.
         let usage = Usage::read(stat).filter(|_| guard.slot.read() == Some((run, running)));
         let Some(usage) = usage else { continue };
-        let SlowRun { opening, slept, is_reported } = slow_run.get_or_insert(SlowRun {
+        let SlowRun { opening, slept, used, is_reported } = slow_run.get_or_insert(SlowRun {
             opening: usage,
             slept: Duration::ZERO,
+            used: Duration::ZERO,
             is_reported: false,
         });
         *slept += TUNING.guard.watchdog_tick * u32::from(usage.is_asleep);
+        let before = std::mem::replace(used, usage.cpu - opening.cpu + *slept);
+        guard.charged.fetch_add(used.saturating_sub(before).as_micros() as u64, Relaxed);
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
-        let crash_kind = if usage.cpu - opening.cpu + *slept > *guard.limits.call_time {
+        let crash_kind = if *used > *guard.limits.call_time {
             CrashKind::Hung
         } else if grown_mib > guard.limits.call_memory {
             CrashKind::OverMemoryLimit

@@ -10,4 +10,5 @@ mod poison;
 mod reads;
 mod replays;
 mod rig;
+mod slow_calls;
 mod wrong_clock;
