@@ -10,6 +10,7 @@ pub(crate) fn is_unreachable(value: &Bound<'_, PyAny>) -> bool {
     has_only(value, 1).unwrap_or(false)
 }
 
+#[allow(unsafe_code)]
 fn has_only(value: &Bound<'_, PyAny>, references: isize) -> PyResult<bool> {
     static REFERENTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     static ENUM: PyOnceLock<Py<PyType>> = PyOnceLock::new();

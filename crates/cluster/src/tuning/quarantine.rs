@@ -56,6 +56,9 @@ pub(crate) struct Quarantine {
     pub(crate) strike_memory: Duration,
     /// The most requests without a strike in one screened batch. It bounds that record's size.
     pub(crate) max_group: usize,
+    /// One screened batch lists the input of up to this many epochs, which is about as many as it takes
+    /// to list a batch and to close it. Otherwise input would queue faster than it is screened.
+    pub(crate) batch_epochs: usize,
     /// Each strike splits a group into this many, so that harmless requests finish after few
     /// strikes.
     pub(crate) group_split: usize,
@@ -107,6 +110,7 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     max_quarantine: Duration::from_secs(160),
     strike_memory: Duration::from_secs(60),
     max_group: 4096,
+    batch_epochs: 8,
     group_split: 8,
     min_groups: [32, 4],
     max_struck: 32_768,

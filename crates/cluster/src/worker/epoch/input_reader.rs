@@ -124,7 +124,7 @@ impl InputReader {
         self.shards.iter_mut().for_each(|shard| shard.take_nothing(&mut self.usage));
     }
 
-    /// Assigns the newest input to `epoch`, and returns its shards. The input may have waited to be
+    /// Assigns the oldest input that has no epoch to `epoch`, and returns its shards. The input may have waited to be
     /// screened.
     pub(crate) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {
         let numbers = Vec::from_iter(share.iter().map(|(number, _)| *number));

@@ -10,7 +10,7 @@
 //! of its new requests. One that is struck twice without a batch that passed is a *suspect*. Its new
 //! requests are refused for a while, and then run apart from those of other functions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use epochwright_engine::{
@@ -39,6 +39,15 @@ pub(crate) struct ScreenedInput {
 }
 
 impl ScreenedInput {
+    fn take(cx: &mut Context, membership: &mut Membership) -> Self {
+        let (input, refusals) = membership.input_reader.take_share(cx);
+        Self { input, refusals, ..Self::default() }
+    }
+
+    fn calls(&self) -> usize {
+        self.input.iter().flat_map(|(_, batches)| batches).flat_map(Batch::requests).count()
+    }
+
     /// Begins its reads, and leaves the calls.
     pub(crate) fn begin_reads(mut self, cx: &mut Context) -> (Input, Refusals) {
         let (refusals, mut first) = (self.refusals.split_off(&(READS, 0)), 0);
@@ -50,8 +59,8 @@ impl ScreenedInput {
     }
 }
 
-/// A request's shard, and its index among that shard's requests in one epoch.
-type Place = (u16, usize);
+/// Which of the waiting inputs has a request, its shard, and its index among that shard's requests there.
+type Place = (usize, (u16, usize));
 
 /// A request that may run only in a screened batch: the size of its group if it has strikes, its place,
 /// its hash, and that of its function.
@@ -60,7 +69,7 @@ type Candidate = (Option<usize>, Place, RequestHash, Option<RequestHash>);
 enum Stage {
     Closed,
     /// The input waits until its screened batch has been read back.
-    Listed(ScreenedInput, Vec<(Place, RequestHash)>),
+    Listed(Vec<(Place, RequestHash)>),
     /// Running, until the cut of this epoch is accepted.
     Running(Epoch),
     Watched {
@@ -71,6 +80,8 @@ enum Stage {
 
 pub(crate) struct Screening {
     stage: Stage,
+    /// Input that has been classified, for one epoch each. The first has the reads and the timers.
+    waiting: VecDeque<ScreenedInput>,
     /// The epoch in which the last screened batch began to run, and the time.
     began: (Epoch, Duration),
     /// The newest screened batch, and when to append it if the log does not have it by then.
@@ -101,6 +112,7 @@ impl Screening {
         }
         Self {
             stage: Stage::Closed,
+            waiting: VecDeque::new(),
             began: Default::default(),
             screened: ScreenedBatch { view, worker, number: 0, requests: BTreeSet::new() },
             append_at: Duration::ZERO,
@@ -136,10 +148,7 @@ impl Screening {
 
     /// Takes the timers that the last epoch deferred for screening.
     pub(crate) fn note_timers(&mut self, unscreened: &[RequestHash]) {
-        let listed = match &self.stage {
-            Stage::Listed(share, _) => &share.timers[..],
-            _ => &[],
-        };
+        let listed = self.waiting.front().map_or(&[][..], |share| &share.timers);
         let is_new = |timer: &&RequestHash| listed.binary_search(timer).is_err();
         self.timers.extend(unscreened.iter().filter(is_new));
         self.timer_screen.refused.clear();
@@ -166,16 +175,15 @@ impl Screening {
             let mut screen = self.timer_screen.clone();
             if !takes_input {
                 screen.refused.extend(&self.timers);
-                if let Stage::Listed(share, _) = &self.stage {
-                    screen.refused.extend(&share.timers);
-                }
+                screen.refused.extend(self.waiting.iter().flat_map(|share| &share.timers));
             }
             screen
         })
     }
 
-    /// Takes the timers out of an input that is about to run.
-    fn decide_timers(&mut self, mut share: ScreenedInput) -> ScreenedInput {
+    /// The next input that is to run, without its timers.
+    fn next_share(&mut self) -> ScreenedInput {
+        let mut share = self.waiting.pop_front().expect("some input waits");
         let TimerScreen { admitted, refused } = &mut self.timer_screen;
         for (index, timer) in share.timers.drain(..).enumerate() {
             match share.refusals.remove(&(TIMERS, index)) {
@@ -190,6 +198,7 @@ impl Screening {
     pub(crate) fn advance(&mut self, cx: &mut Context, finished: Epoch) -> Wake {
         let accepted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         match self.stage {
+            _ if !self.waiting.is_empty() => {}
             Stage::Running(epoch) if epoch <= accepted => {
                 self.stage = Stage::Watched {
                     ran: epoch,
@@ -236,6 +245,7 @@ impl Screening {
     ) -> bool {
         match self.stage {
             Stage::Listed(..) => self.logged(cx).is_some(),
+            _ if !self.waiting.is_empty() => true,
             Stage::Running(_) | Stage::Watched { .. } if screens_all(cx, running_for) => false,
             _ => {
                 !(membership.input_reader.is_empty() && self.reads.is_empty()) || self.has_timers()
@@ -269,24 +279,40 @@ impl Screening {
             return ScreenedInput::default();
         }
         let epoch = membership.epoch() + 1;
-        if let Stage::Listed(share, listed) = &mut self.stage {
-            let (mut share, listed) = (std::mem::take(share), std::mem::take(listed));
+        if let Stage::Listed(listed) = &mut self.stage {
+            let listed = std::mem::take(listed);
             let granted = &self.logged(cx).expect("it has been read back").requests;
-            let denied = listed.iter().filter(|(_, request)| !granted.contains(request));
-            share.refusals.extend(denied.map(|(place, _)| (*place, Refusal::SendAgain)));
+            for ((at, place), _) in listed.iter().filter(|(_, it)| !granted.contains(it)) {
+                self.waiting[*at].refusals.insert(*place, Refusal::SendAgain);
+            }
+            self.stage = Stage::Running(epoch);
+        } else if self.waiting.is_empty() {
+            let (reads, timers) =
+                (std::mem::take(&mut self.reads), std::mem::take(&mut self.timers));
+            let timers = Vec::from_iter(timers);
+            let mut shares =
+                vec![ScreenedInput { reads, timers, ..ScreenedInput::take(cx, membership) }];
+            while screens_all(cx, running_for)
+                && !membership.input_reader.is_empty()
+                && shares.len() < TUNING.quarantine.batch_epochs
+                && shares.iter().map(ScreenedInput::calls).sum::<usize>() + shares[0].calls()
+                    <= TUNING.quarantine.max_group
+            {
+                shares.push(ScreenedInput::take(cx, membership));
+            }
+            let (listed, functions) = self.classify(cx, epoch, running_for, &mut shares);
+            self.waiting = shares.into();
+            if listed.is_empty() {
+                return self.next_share();
+            }
+            self.list(listed.iter().map(|(_, request)| *request).chain(functions).collect());
+            self.stage = Stage::Listed(listed);
+            return ScreenedInput::default();
+        }
+        if !matches!(self.stage, Stage::Closed) {
             (self.stage, self.began) = (Stage::Running(epoch), (epoch, cx.now.elapsed));
-            return self.decide_timers(share);
         }
-        let (input, refusals) = membership.input_reader.take_share(cx);
-        let (reads, timers) = (std::mem::take(&mut self.reads), std::mem::take(&mut self.timers));
-        let mut share = ScreenedInput { input, refusals, reads, timers: Vec::from_iter(timers) };
-        let (listed, functions) = self.classify(cx, epoch, running_for, &mut share);
-        if listed.is_empty() {
-            return self.decide_timers(share);
-        }
-        self.list(listed.iter().map(|(_, request)| *request).chain(functions).collect());
-        self.stage = Stage::Listed(share, listed);
-        ScreenedInput::default()
+        self.next_share()
     }
 
     /// Records the input's refusals, and returns the requests that may run only in a screened
@@ -296,7 +322,7 @@ impl Screening {
         cx: &Context,
         epoch: Epoch,
         running_for: Duration,
-        share: &mut ScreenedInput,
+        shares: &mut [ScreenedInput],
     ) -> (Vec<(Place, RequestHash)>, BTreeSet<RequestHash>) {
         let (log, mut listed, mut functions) = (cx.history.log(), Vec::new(), BTreeSet::new());
         let (strikes, screens_all) = (log.strikes(), screens_all(cx, running_for));
@@ -306,34 +332,42 @@ impl Screening {
         let cool_down = log.decisions().cool_down(epoch, running_for);
         let samples = strikes.sheds() && cool_down.shed_functions.contains(&None);
         let (mut candidates, mut hashes) = (Vec::new(), BTreeMap::new());
-        let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
-        let requests = shards.chain([(&READS, &share.reads[..])]).flat_map(|(&shard, batches)| {
-            let requests = batches.iter().flat_map(Batch::requests).enumerate();
-            requests.map(move |(index, it)| ((shard, index), hash(cx, shard, &it), Some(it)))
-        });
-        let timers = share.timers.iter().enumerate();
-        for (place, hash, request) in
-            requests.chain(timers.map(|(index, it)| ((TIMERS, index), *it, None)))
-        {
-            let function = request.as_ref().and_then(|it| it.action.call()).map(|call| {
-                let name = (call.entity, call.function);
-                *hashes.entry(name).or_insert_with(|| function_hash(cx, name))
-            });
-            let of_function = function.and_then(|function| strikes.of_suspect(&function));
-            match strikes.of(&hash) {
-                _ if share.refusals.contains_key(&place) => {}
-                Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
-                    self.report(request.as_ref(), hash, struck);
-                    share.refusals.insert(place, Refusal::Quarantined);
+        for (at, share) in shares.iter_mut().enumerate() {
+            let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
+            let requests =
+                shards.chain([(&READS, &share.reads[..])]).flat_map(|(&shard, batches)| {
+                    let requests = batches.iter().flat_map(Batch::requests).enumerate();
+                    requests
+                        .map(move |(index, it)| ((shard, index), hash(cx, shard, &it), Some(it)))
+                });
+            let timers = share.timers.iter().enumerate();
+            for (place, hash, request) in
+                requests.chain(timers.map(|(index, it)| ((TIMERS, index), *it, None)))
+            {
+                let function = request.as_ref().and_then(|it| it.action.call()).map(|call| {
+                    let name = (call.entity, call.function);
+                    *hashes.entry(name).or_insert_with(|| function_hash(cx, name))
+                });
+                let of_function = function.and_then(|function| strikes.of_suspect(&function));
+                match strikes.of(&hash) {
+                    _ if share.refusals.contains_key(&place) => {}
+                    Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
+                        self.report(request.as_ref(), hash, struck);
+                        share.refusals.insert(place, Refusal::Quarantined);
+                    }
+                    _ if samples && cool_down.is_sampled_out(hash) => {
+                        share.refusals.insert(place, Refusal::Quarantined);
+                    }
+                    None if of_function
+                        .is_some_and(|it| strikes.refuses_new(it, waited(cx, it))) =>
+                    {
+                        share.refusals.insert(place, Refusal::Quarantined);
+                    }
+                    None if !screens_all && of_function.is_none() => {}
+                    struck => {
+                        candidates.push((struck.map(|it| it.group), (at, place), hash, function))
+                    }
                 }
-                _ if samples && cool_down.is_sampled_out(hash) => {
-                    share.refusals.insert(place, Refusal::Quarantined);
-                }
-                None if of_function.is_some_and(|it| strikes.refuses_new(it, waited(cx, it))) => {
-                    share.refusals.insert(place, Refusal::Quarantined);
-                }
-                None if !screens_all && of_function.is_none() => {}
-                struck => candidates.push((struck.map(|it| it.group), place, hash, function)),
             }
         }
         // The smallest groups go first. Otherwise repeats of requests that have passed, which come
@@ -343,7 +377,7 @@ impl Screening {
         let mut struck_room = if matches!(self.stage, Stage::Closed) { max_group } else { 0 };
         let (mut new_room, mut listed_reads) = (struck_room, BTreeSet::new());
         let (turn, is_for_suspects) = self.next_turn(strikes, &candidates);
-        for (group, place @ (shard, _), hash, function) in candidates {
+        for (group, (at, place @ (shard, _)), hash, function) in candidates {
             let (room, need) = match group {
                 Some(group) => (&mut struck_room, max_group / group),
                 None => (&mut new_room, 1),
@@ -355,9 +389,9 @@ impl Screening {
                 *room = left;
                 functions.extend(new_of);
                 listed_reads.extend((shard == READS).then_some(hash));
-                listed.push((place, hash));
+                listed.push(((at, place), hash));
             } else {
-                share.refusals.insert(place, Refusal::SendAgain);
+                shares[at].refusals.insert(place, Refusal::SendAgain);
             }
         }
         if !listed.is_empty() {
