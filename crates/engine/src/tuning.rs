@@ -86,7 +86,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         per_function: Duration::from_millis(24),
         max_backlog: Duration::from_millis(250),
         max_bytes: crate::limits::TRANSACTION_BYTES,
-        listed_time_used: 250,
+        slow_time_used: 250,
+        rest_epochs: 6,
     },
     run: Run {
         max_accesses: 16,
@@ -337,8 +338,11 @@ pub(crate) struct Budget {
     pub(crate) per_function: Duration,
     /// Calls are shed once this much work waits for one account, which bounds their latency.
     pub(crate) max_backlog: Duration,
-    /// A request is listed for operators once it has used this many thousandths of one run's limit.
-    pub(crate) listed_time_used: u16,
+    /// Once a request has used this many thousandths of one run's limit, it is listed for operators, and
+    /// the serial lane is not divided while it is there.
+    pub(crate) slow_time_used: u16,
+    /// The serial lane leaves a function out for this many epochs after each of its slow calls.
+    pub(crate) rest_epochs: crate::Epoch,
     /// An account is exhausted after this much output, however few calls produced it.
     pub(crate) max_bytes: usize,
 }

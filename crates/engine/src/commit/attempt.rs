@@ -54,7 +54,7 @@ pub(crate) struct Attempt {
     /// It may have hung or killed a worker, so it must not run on guessed state.
     pub(super) is_suspect: bool,
     /// One of its runs was an [overdraft](super::budget), so it makes no run that it can do without.
-    is_slow: bool,
+    pub(super) is_slow: bool,
     /// One of its runs lacked an entity, so it is eligible for a second dry run.
     lacks: bool,
     second_dry_run: Option<SecondDryRun>,

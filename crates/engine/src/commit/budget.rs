@@ -12,6 +12,7 @@
 //! A function is never interrupted, so one call can overdraw an account by far. Budgets are renewed
 //! at each step, but not after such an *overdraft*: for the rest of the epoch, that worker starts no
 //! younger call of that function in that lane. The slow call itself moves to the serial lane.
+//! Once it has finished there, its function rests for a few epochs, in which others get their replies.
 //!
 //! A call may need many runs. Once those have taken [`RUNS_OF_TIME`] times the limit on one run, it is
 //! set aside, so every call ends within a bounded time.
@@ -33,7 +34,7 @@ impl Transaction {
         let before = self.history.time_used;
         self.history.time_used = before.saturating_add(monitor.take_time_used(took));
         if (before.saturating_add(1)..=self.history.time_used)
-            .contains(&TUNING.budget.listed_time_used)
+            .contains(&TUNING.budget.slow_time_used)
         {
             monitor.found_slow(self.request, self.function, self.root.name());
         }

@@ -148,7 +148,7 @@ impl Serial {
                 self.queue.push(attempt);
                 break;
             }
-            if !attempt.is_suspect
+            if !(attempt.is_suspect || attempt.is_slow)
                 && attempt.transaction.history.stalls >= TUNING.commit.stalls_before_comparing_keys
                 && cx.runner.has_unstable_keys(&attempt.transaction, |key| self.copies.read(key))
             {
@@ -237,6 +237,9 @@ impl Serial {
         cx.diagnostics.note_run(attempt.name(), &mut run.recording, |_| true);
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.stats.serial += 1;
+        if attempt.is_slow {
+            cx.policy.rest(attempt.transaction.function);
+        }
         None
     }
 
