@@ -197,7 +197,11 @@ impl Attempt {
             true => Status::Ready,
             false if self.transaction.is_out_of_time() => Status::SetAside,
             false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
-                Status::Deferred(_) if self.is_slow => Status::Deferred(Lane::Serial),
+                Status::Deferred(_)
+                    if cx.policy.slow_functions.contains(&self.transaction.function) =>
+                {
+                    Status::Deferred(Lane::Serial)
+                }
                 status => status,
             },
         };
@@ -237,6 +241,9 @@ impl Attempt {
             policy.note_slow(self.transaction.request);
             self.transaction.use_time(took, &*runner.monitor);
             self.is_slow |= policy.note_time(self.budget_key(), took);
+            if self.is_slow && self.transaction.history.time_used > 0 {
+                policy.slow_functions.insert(self.transaction.function);
+            }
         }
         state.charge(self.transaction.root.hash(), Work::Run);
         stats.runs += 1;
