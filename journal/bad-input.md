@@ -19,6 +19,8 @@ for the next one.
 
 ## Choice
 
+When screening starts and ends, and how much a batch holds, have [changed since](slow-calls.md#the-search-for-bad-input).
+
 The last, with the lots as a fallback. Its state is part of the docket, so checkpoints carry it along.
 
 After two short views in a row, the next view lists its input in *attempts* for 3 s. A view that ends with

@@ -1,0 +1,66 @@
+# Slow calls, and a search for bad input that keeps up
+
+## The problem
+
+[Time budgets](time-budgets.md) bound a step, and the [quarantine](bad-code.md) ends a call that passes `--call-time`. An independent check found four ways between the two:
+
+| | before | after |
+|---|---|---|
+| H57: a loop over 30,000 entities that passes `--call-time` | rerun once for each entity, for minutes | `set_aside`, with advice |
+| H58: twelve calls of 1.5 s that use one entity's result | another call waited 41 to 51 s | 6 s |
+| H59: twenty clients with a read of 1 s each | 3 answered in 100 s | all 20, in under 27 s |
+| H60: 8,000 Python calls that come back and replace a list | set aside | 0.33 s |
+
+The figures after are one run each, of a debug build on a machine with a load of over 100.
+
+## A limit on all of a call's runs
+
+Each run of H57's call stayed just under the limit, and found one more entity. A better look-ahead would fix that loop, and not a chain whose every run is slow. So all runs together may now take 8 times `--call-time`.
+
+The abort is final, so the wall clock would not do: it blames a call for a starved machine. The watchdog already measures a run's CPU time and sleep, from its second tick on. The engine asks for that only after a run of over 24 ms, so ordinary calls pay nothing.
+The sum travels with the deferred call. A new view forgets it, and so does a call that is shed.
+
+## Slow calls and the replies of others
+
+A reply takes about three epochs, and a gateway waits for 5 s. Its repeat then needs as long again. So once epochs take 2 s, nobody is answered at all.
+
+1. *Carry an overdrawn budget through the epoch,* and make no dry run of a slow call. We expected that to be enough. Epochs still took 3 to 7.5 s, and the other call waited 44 s. Calls that had not run yet stayed in the retry lane, and each lane and each step added one run.
+2. *Send all of that function's deferred calls to the serial lane, undivided,* and *rest the function for six epochs* after each has finished. Epochs then took 1.5 s, with quick ones between, and the wait was 6 s. We measured these two only together.
+
+A rest after every slow *run* would give others more time, but a call that waits loses its copies, and so would never finish. The twelve calls take 35 s for 18 s of work, since most run twice.
+
+Reads have a fresh budget in each epoch, so their backlog was never estimated. A read is now shed once it has waited for 250 ms, which needs no estimate.
+
+## Lists that a callee has replaced
+
+Each replaced list was compared before every later call, in case the function had changed it. Comparing only at the end is linear, but misses a change that a callee should have seen and that is then undone. A test demands that.
+So a list is dropped once reference counts show that the function can reach no part of it. A function that keeps all of them is still quadratic.
+
+## Seeing and cancelling
+
+A worker notes a slow call in the control log, and a cancellation is a record there too. So both work while the call holds the workers up. A cancellation takes effect within the view, since the plan records what came of it.
+
+## The search for bad input
+
+In the simulator's seed 101,202 a bystander waited for about the 30 s that it is allowed, and every change of timing decided the test anew. There were two causes.
+
+- **The evidence was lost.** Screening began after two views in a row that each lasted under 2 s. Behind a backlog the poison took 2 to 3 s to come up, so each view began the count again, and so could a worker that rejoined. Failures are now counted until the cluster has run for 10 s without one, in however many views.
+- **Screening could not keep up.** A batch takes about eight epochs from its listing to its close, and held one epoch's input. That cluster took 13 records a second, under 2 while it screened, and its clients sent over 4. A batch now lists the input of up to eight epochs.
+
+| | seed 101,202 | seeds 101,000 to 101,299 |
+|---|---|---|
+| before | over 30 s | that one fails |
+| counting across views | over 30 s | that one fails |
+| that, and no second screening of a call that has passed | over 30 s | not run |
+| **counting across views, and eight epochs a batch** | 18.7 s | all pass; the next longest waits are 13.1 and 8.3 s |
+
+The third row was also wrong. A poison whose ID needs a lookup passes its first batch without running, and then kills unlisted.
+
+The cost: three failures for any reason, each within 10 s of the last recovery, now start screening, for 10 s. It used to take 2 s between them, and lasted for 3 s.
+
+## What is left
+
+- **A slow call still costs the others.** Nothing commits during its runs, so the p99 beside it is its run's length, and a call that is too long holds others up for about 16 s in all. Only running it off the engine's thread would change that.
+- **Crash reports and strikes are still two tables,** with one list and one way to cancel. The first expires by epochs and the second by the cluster's time, and tests pin both schedules.
+- The simulator has neither cancellations nor the limit on all runs. `testing/apps/rogue` tests those on real processes.
+- The test with 300 endless loops has [another cause](bad-code.md#storms-on-a-starved-machine) on a starved machine. Its calls are named by crash reports, which end the count of failures.
