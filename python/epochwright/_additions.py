@@ -23,7 +23,8 @@ def additions(entity: type, name: str, declared: Declared) -> _native.Additions 
     kind = kind.type if isinstance(kind, kinds.Metadata) else kind
     if not isinstance(kind, kinds.IntType) or kind.multiple_of or declared.check:
         return None
-    if getattr(entity, name) != 0:
+    # A `__setattr__` of the type's own is given the sum.
+    if getattr(entity, name) != 0 or any("__setattr__" in vars(it) for it in entity.__mro__[:-1]):
         return None
     # The engine leaves any sum outside its range to the function, so a narrower range will do.
     is_signed = kind.ge is None and kind.gt is None

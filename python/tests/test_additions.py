@@ -78,6 +78,22 @@ class Caller(Entity):
         getattr(Counter("c"), function)()
 
 
+class Capped(Entity):
+    total: int = 0
+
+    def __setattr__(self, name, value):
+        super().__setattr__(name, min(value, 5))
+
+    def add(self) -> None:
+        self.total += 3
+
+    def add_to(self, other: str) -> None:
+        Capped(other).add()
+
+    def get(self) -> int:
+        return self.total
+
+
 @pytest.fixture
 def kit():
     return Kit(Counter, Caller, compare_processes=False)
@@ -143,3 +159,10 @@ def test_the_left_side_is_read_before_the_right(kit, function, expected):
         counter.add(plain=5 - counter.get("plain"))
         kit.entity(Caller, caller).do(function)
         assert counter.get("plain") == expected
+
+
+def test_a_type_that_watches_its_assignments_sees_each_sum():
+    kit = Kit(Capped, compare_processes=False)
+    for caller in "abcd":
+        kit.entity(Capped, caller).add_to("capped")
+    assert kit.entity(Capped, "capped").get() == 5
