@@ -381,6 +381,7 @@ fn functions_that_are_not_deterministic_keep_every_promise() {
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
     assert!(survey.counts["redos from the log"] >= 8, "{:#?}", survey.counts);
     assert!(survey.counts["reads of attachments"] >= 8, "{:#?}", survey.counts);
+    assert!(survey.counts["reads of pieces"] >= 8, "{:#?}", survey.counts);
     assert!(!survey.counts.contains_key("recoveries with a replay"), "{:#?}", survey.counts);
 }
 

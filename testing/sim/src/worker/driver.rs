@@ -366,6 +366,7 @@ async fn follow_control(host: Host, mut offset: u64, slowly: bool) {
 
 async fn read_pieces(host: Host, view: ViewNumber, shard: u16, mut offsets: Range<u64>) {
     let (world, node) = (&host.world, host.process.node);
+    world.count("reads of pieces");
     while !offsets.is_empty() {
         let Ok(records) = world.read(node, Stream::Shard(shard), offsets.start).await else {
             return host.tell(Event::InputLost {
