@@ -83,9 +83,39 @@ The deferred shares fit each worker's first read of each of 1,000 shows, which a
 All older random applications and the simulator run on predictions too, since there is no switch. The new applications find all 16 bugs that were planted in operations and groups, each within 300 seeds. One, about a group's allowance, was found only once a function could insert 16 entries.
 They missed a seventeenth, an epoch that ends with postponed entries, since it needs an owner with no visit of its own. `testing/apps/queues` has a test of that case.
 
+## An independent check
+
+It found one wrong answer and one halt. Both came from reading the code, and were then reproduced.
+
+- **A Python type's own `__setattr__` was given the placeholder for a blind addition,** and not the sum. One that emitted the new value committed an event with the placeholder's address. Such a type's `+=` now reads.
+- **A correct function could stop the cluster for good.** A typical row has another entity's fields and no entries, so a loop that ends on every real state may not end on it.
+  The quarantine is made for one bad call: it retried that call on real rows, which worked, and the next call hung again. 200 calls had not finished after 100 s and 18 restarts of workers. The test kit simply hung.
+
+| option for the halt | |
+|---|---|
+| Only default rows as typical ones | Not built. A callee that checks a balance and emits would always be deferred again |
+| No range is read on a typical row | Not built. A booking that checks whether its nights are free would be deferred again |
+| **No range is read to the end of a map that was emptied** | Built. Such a read is nearly always mispredicted anyway. It does nothing for a loop that looks for the entity's key in its fields |
+| Each worker remembers the functions of suspects | Not built. A worker that restarts slowly would miss the suspect and hang again, and an unrelated crash would end predictions |
+| **The crash report says whether the run had a prediction, and the quarantine keeps the function** | Built. The 200 calls now cost one restart. A report that does not say so changes nothing |
+
+What held:
+
+- `python/tests/tricky_shop.py` has values that change back, deletions, large values, the same key twice, reads after blind writes, additions of every type and at every bound, call-backs, swallowed aborts and timers.
+  Its replies and events matched plain Python objects in position order: in the kit for 150 seeds, and on three workers for 411,000 calls, 1,400 reads, 361 timers and 7 kills. A copy in Rust did so for 235,000 calls and 3 kills.
+- Credits, refunds and payouts near zero on one promoter matched for 2.7 million calls and 13 kills. **Only 59 epochs of those were seen to use escrow,** 57 of them with refunds. Bursts did not reach it, since one quiet epoch starts the count of 16 again.
+- Python's `+=` kept its meaning with 16 combinations of constraint, type and default.
+- The last release was killed under load, and this one replayed its 19 epochs on another number of workers. All 27,600 replies stayed the same.
+- The oracle's tests pass whole, and so did 6,371 more seeds of `with_purchases`.
+- Reading found nothing in the filter of failures, the reuse of freed blocks, the closing of a page's gaps, or the collecting of feeds.
+- The tests that predictions changed are as strict as before. Since the simulator uses attachments, its runs of code that is not deterministic could have passed without reading a piece from a shard, so they now count those too.
+
+An upgrade under load and the bound on kept copies were only read. The bound leaves out a tree's nodes and an excerpt's intervals, so copies of maps with tiny entries take more.
+
 ## What is left
 
 - **TPC-C gains nothing.** Its stock and customers change, so nearly all of it still runs in the serial lane, which needs real copies. Kept items can help only once a warehouse's entities share a worker.
+- A loop that never ends on a typical row still costs one recovery, and hangs the test kit. One that takes so much memory that the system kills the worker is not reported as predicted.
 - Each worker is deferred once for each entity that it reads. A copy could be sent to all workers when the first asks.
 - One hot entity's owner still inserts each entry, finds it again for the digest and the state, and sorts each event. That is about a quarter of a purchase in Rust, and bounds one show's rate.
 - An entity in escrow still defers a reader, even of another field. One that is read in most epochs never goes in escrow.

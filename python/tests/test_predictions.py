@@ -2,8 +2,26 @@
 
 import pytest
 
-from epochwright import Abort, Aborted, Entity, SortedMap
+from cluster import up
+from epochwright import Abort, Aborted, Client, Entity, SortedMap
 from epochwright.testing import Kit
+
+RING = """
+from itertools import cycle, pairwise
+from epochwright import Entity
+
+class Player(Entity):
+    ring: tuple[str, ...] = ()
+
+    def join(self, next: str) -> None:
+        self.ring = (self.key, next)
+
+    def play(self) -> None:
+        self.emit("turns", next(b for a, b in pairwise(cycle(self.ring)) if a == self.key))
+
+    def nudge(self, other: str) -> None:
+        Player(other).play()
+"""
 
 
 class Show(Entity):
@@ -79,3 +97,44 @@ def test_a_kept_copy_never_gives_an_old_answer(kit):
     for call in buy(kit, range(100, 150)):
         with pytest.raises(Aborted, match="not_on_sale"):
             call.result()
+
+
+class Team(Entity):
+    size: int = 0
+    members: SortedMap[int, str]
+
+    def join(self, name: str) -> None:
+        self.members[self.size] = name
+        self.size += 1
+
+    def deal(self, tickets: int) -> None:
+        members = self.members.all().ascending(100)
+        while self.size and tickets:
+            for _, name in members[:tickets]:
+                self.emit("dealt", name)
+                tickets -= 1
+
+    def ask(self, other: str) -> None:
+        Team(other).deal(1)
+
+
+def test_a_map_that_has_entries_never_seems_empty():
+    """If it did, `deal` would not end."""
+    kit = Kit(Team, compare_processes=False)
+    for team in range(9):
+        kit.entity(Team, str(team)).join("ada")
+    for caller in range(50):
+        kit.entity(Team, f"caller-{caller}").ask(str(caller % 9))
+    assert len(kit.events("dealt")) == 50
+
+
+@pytest.mark.slow
+def test_a_loop_that_never_ends_on_a_predicted_row_costs_one_recovery(tmp_path):
+    (app := tmp_path / "ring.py").write_text(RING)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
+        for player in range(20):
+            client.entity("player", str(player)).join(next="ada")
+        for turn in range(200):
+            client.entity("player", f"judge-{turn}").nudge(other=str(turn % 20))
+        assert len({event.id for event in client.events("turns", follow=False)}) == 200
+        assert cluster.logs().count("reported the call that this worker was running") == 1

@@ -62,6 +62,7 @@ impl Readers {
             worker,
             view,
             reach: self.reach,
+            was_predicted: false,
         };
         self.append(&ControlRecord::CrashReport(crash_report));
     }
@@ -80,6 +81,7 @@ impl Readers {
                 worker,
                 view,
                 reach: 0,
+                was_predicted: false,
             };
             self.append(&ControlRecord::CrashReport(crash_report));
         }
@@ -196,6 +198,37 @@ fn a_suspect_outlives_a_trim_and_then_expires() {
 }
 
 #[test]
+fn a_function_that_hung_on_a_prediction_gets_no_more_unless_it_also_hangs_alone() {
+    let mut log = Readers::default();
+    log.view(&["a"]);
+    let report = |log: &mut Readers, id: u16, was_predicted, is_isolated_retry| {
+        log.append(&ControlRecord::CrashReport(CrashReport {
+            request: RequestHash(id.into()),
+            function: Some(FunctionId(id)),
+            crash_kind: Hung,
+            is_isolated_retry,
+            worker: "a".into(),
+            view: log.whole.view_number(),
+            reach: 0,
+            was_predicted,
+        }));
+        log.view(&["a"]);
+    };
+    let unpredicted = |log: &Readers, epoch, seconds| {
+        let cool_down = log.trimmed.decisions().cool_down(epoch, Duration::from_secs(seconds));
+        Vec::from_iter(cool_down.unpredicted.iter().map(|function| function.0))
+    };
+    [(1, true), (2, true), (3, false)]
+        .into_iter()
+        .for_each(|it| report(&mut log, it.0, it.1, false));
+    assert_eq!(unpredicted(&log, 1, 0), [1, 2]);
+    report(&mut log, 2, false, true);
+    log.trim_at(&ControlRecord::decode(&log.announcement(50_000).encode()).unwrap());
+    log.view(&["a"]);
+    assert_eq!(unpredicted(&log, 50_001, 100), [1], "it outlasts the suspect");
+}
+
+#[test]
 fn a_long_suspect_lasts_for_its_reach_and_guesses_less_after_each_harm() {
     let mut log = Readers { reach: 20_000, ..Readers::default() };
     log.view(&["a"]);
@@ -254,6 +287,7 @@ fn the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over() {
         worker: "a".into(),
         view: log.whole.view_number(),
         reach: 0,
+        was_predicted: false,
     }));
     assert_eq!(log.crash_in_each(&[], Hung).shed_functions, accused, "one that names none");
 }

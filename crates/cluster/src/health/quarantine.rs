@@ -15,6 +15,9 @@
 //! is blamed for that, and however many bad calls there are, other calls commit before the next one
 //! runs.
 //!
+//! If the first crash was on a predicted row, the function's next call would probably crash too. So
+//! that function gets no more predictions in this version, unless the isolated retry fails as well.
+//!
 //! A worker that dies outside application code cannot name a call. [`Strikes`] handle that case,
 //! and also open the breaker if they do not help.
 //!
@@ -59,6 +62,9 @@ pub struct CrashReport {
     pub view: ViewNumber,
     /// See [`Monitor::reached`](epochwright_engine::Monitor::reached).
     pub reach: u32,
+    /// See [`Monitor::predicted`](epochwright_engine::Monitor::predicted).
+    #[serde(default)]
+    pub was_predicted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +78,8 @@ pub struct Quarantine {
     breaker_until: Epoch,
     was_hang: bool,
     pub(crate) strikes: Strikes,
+    /// See [`CoolDown::unpredicted`]. Each function has the first call that put it here.
+    unpredicted: BTreeMap<FunctionId, RequestHash>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +148,7 @@ pub struct QuarantineDecisions {
     all: Vec<(RequestHash, QuarantineDecision, Epoch)>,
     holds: Vec<(RequestHash, Duration)>,
     safe_reach: BTreeMap<RequestHash, u32>,
+    unpredicted: BTreeSet<FunctionId>,
     cool_down: Duration,
     shed_functions: Vec<Option<FunctionId>>,
 }
@@ -147,8 +156,16 @@ pub struct QuarantineDecisions {
 impl Quarantine {
     /// Returns whether the crash report is accepted. `epoch` is that of the last cut.
     pub(crate) fn accept(&mut self, crash_report: &CrashReport, epoch: Epoch) -> bool {
-        let CrashReport { request, function, crash_kind, is_isolated_retry, worker, view, reach } =
-            crash_report;
+        let CrashReport {
+            request,
+            function,
+            crash_kind,
+            is_isolated_retry,
+            worker,
+            view,
+            reach,
+            ..
+        } = crash_report;
         let earlier = self.suspects.get(request).map(|suspect| suspect.view);
         if earlier.map_or(self.suspects.len() >= TUNING.quarantine.max_suspects, |earlier| {
             earlier >= *view
@@ -160,6 +177,11 @@ impl Quarantine {
         if earlier.is_some() {
             suspect.further_kills = suspect.further_kills.saturating_add(is_kill.into());
             suspect.is_confirmed |= *is_isolated_retry && !is_kill;
+        }
+        if suspect.is_confirmed {
+            self.unpredicted.retain(|_, first| first != request);
+        } else if let Some(function) = function.filter(|_| crash_report.was_predicted) {
+            self.unpredicted.entry(function).or_insert(*request);
         }
         // Epochs are at least two milliseconds apart, so it outlasts its hold several times over.
         let lifetime = TUNING.quarantine.suspect_epochs + 2 * suspect.hold().as_millis() as Epoch;
@@ -195,6 +217,9 @@ impl Quarantine {
         is_planned: bool,
         open: ScreenedBatches,
     ) {
+        if next.version() != ended.version() {
+            self.unpredicted.clear();
+        }
         let is_of_view = |suspect: &Suspect| suspect.view == ended.number;
         let is_explained = is_planned
             || self
@@ -283,6 +308,7 @@ impl Quarantine {
             all,
             holds,
             safe_reach,
+            unpredicted: self.unpredicted.keys().copied().collect(),
             cool_down,
             shed_functions,
         }
@@ -323,13 +349,18 @@ impl QuarantineDecisions {
             .any(|(_, decision, _)| matches!(decision, QuarantineDecision::IsolatedRetry(_)))
     }
 
+    /// The part of the cool-down that also holds in a replay.
+    pub(crate) fn for_replay(&self) -> CoolDown {
+        CoolDown { unpredicted: self.unpredicted.clone(), ..CoolDown::default() }
+    }
+
     /// The cool-down for a worker that has been running new epochs in this view for `running_for`.
     pub fn cool_down(&self, epoch: Epoch, running_for: Duration) -> CoolDown {
         let epochs = epoch - self.epoch;
         let held = self.holds.iter().filter(|(_, hold)| running_for < *hold);
         let held = held.map(|(request, _)| *request).collect();
         if running_for >= self.cool_down || epochs >= TUNING.quarantine.cool_down_epochs {
-            return CoolDown { held, safe_reach: self.safe_reach.clone(), ..CoolDown::default() };
+            return CoolDown { held, safe_reach: self.safe_reach.clone(), ..self.for_replay() };
         }
         let by_time = running_for.div_duration_f64(self.cool_down);
         let passed = by_time.max(epochs as f64 / TUNING.quarantine.cool_down_epochs as f64);
@@ -337,6 +368,7 @@ impl QuarantineDecisions {
         CoolDown {
             held,
             safe_reach: BTreeMap::new(),
+            unpredicted: self.unpredicted.clone(),
             postpones_retries: true,
             shed_functions: self.shed_functions.clone(),
             shed_exponent,

@@ -309,6 +309,7 @@ mod tests {
                     worker: "a".into(),
                     view: views,
                     reach: 0,
+                    was_predicted: false,
                 });
             }
             assert_eq!(strikes.of(&CALL).map(|it| it.delay().as_secs()), delay);

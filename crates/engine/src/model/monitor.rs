@@ -51,6 +51,9 @@ pub trait Monitor: Send {
     /// The running transaction has made this many calls and reads of maps. It is told only of many.
     fn reached(&self, _reach: u32) {}
 
+    /// The running transaction has been given a predicted row. See [`CoolDown::unpredicted`](crate::CoolDown).
+    fn predicted(&self) {}
+
     /// Called on the owner of a call's ID when the call has its final answer. Both are encoded. The
     /// simulator uses it to learn of calls whose IDs expire before any client hears the answer.
     fn finished(&self, _id: &[u8], _call: &[u8], _answer: &[u8]) {}

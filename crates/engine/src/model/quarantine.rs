@@ -24,6 +24,9 @@ pub struct CoolDown {
     /// For long suspects, the [reach](crate::Monitor::reached) at which each stopped its worker. Up to
     /// there it may run on guesses, only to find the entities for its isolated retry.
     pub safe_reach: BTreeMap<RequestHash, u32>,
+    /// These functions' transactions get no predicted rows, since one has stopped a worker on such a row.
+    /// A function that ends on every real state may loop on a predicted one, and so would its next call.
+    pub unpredicted: BTreeSet<FunctionId>,
     /// Suspects are deferred, and get no isolated retry yet.
     pub postpones_retries: bool,
     /// The functions whose calls the circuit breaker sheds. `None` stands for every function.

@@ -44,13 +44,16 @@ pub(super) fn run(
 ) -> Run {
     let application = runner.application.clone();
     let touches = std::mem::take(&mut runner.buffers.touches);
+    // Only real rows can show that a transaction frees memory.
+    let may_predict = mode == RunMode::Optimistic
+        && !transaction.history.must_free
+        && !runner.unpredicted.contains(&transaction.function);
     let mut execution = Execution {
         application: &*application,
         runner,
         source,
         mode,
-        // Only real rows can show that a transaction frees memory.
-        may_predict: mode == RunMode::Optimistic && !transaction.history.must_free,
+        may_predict,
         is_new: transaction.order.lane() == Lane::New,
         request: transaction.request,
         run: Run { touches, limit: application.transaction_bytes(), ..Run::default() },
@@ -196,6 +199,7 @@ impl Execution<'_, '_> {
                 if let Some((row, of)) = self.runner.predictions.predict(key, function, wants_kept)
                 {
                     (copy, origin) = (Some(WorkingCopy::of(row.clone())), of);
+                    self.runner.monitor.predicted();
                 }
             }
             bytes = limits::ENTITY_BYTES + copy.as_ref().map_or(0, |copy| copy.row.small.len());

@@ -10,15 +10,17 @@
 //! prediction needs no invalidation, and nothing here can change an outcome. A wrong one costs its
 //! transaction the epoch that fetching a copy would have cost.
 
+use smallvec::SmallVec;
+
 use super::operations::Operations;
 use super::result::TouchedEntity;
-use crate::FunctionId;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::large::Large;
 use crate::model::map::Maps;
 use crate::model::row::Row;
 use crate::tuning::TUNING;
+use crate::{FieldId, FunctionId, Span};
 
 /// Where a run has got its row of an entity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +49,8 @@ struct Record {
     kept_score: Option<i32>,
     typical_score: i32,
     typical: Row,
+    /// The sorted maps that the real row had.
+    emptied: SmallVec<[FieldId; 2]>,
 }
 
 #[derive(Clone)]
@@ -107,6 +111,13 @@ impl Predictions {
         (record.typical_score > 0).then_some((&record.typical, Origin::Typical))
     }
 
+    /// Whether this function's typical row can answer the read. A key or a range between two keys is often
+    /// free. But a map that seems empty to its end contradicts the row's fields, and a loop may never end.
+    pub(super) fn answers(&self, function: FunctionId, span: Span) -> bool {
+        !span.low.is_empty() && span.high.is_some()
+            || !self.functions[usize::from(function.0)].emptied.contains(&span.field)
+    }
+
     /// Takes a copy that has just come from its owner, which shows whether the kept one was still good.
     pub(crate) fn refresh(&mut self, key: &EntityKey, row: &Row) {
         let Some(kept) = self.young.get(key).or_else(|| self.old.get(key)) else { return };
@@ -136,6 +147,7 @@ impl Predictions {
         };
         if is_useful {
             record.typical = typical(found);
+            record.emptied = found.maps().trees().map(|(field, _)| field).collect();
         }
         adjust(&mut record.typical_score, TUNING.run.miss_score * if is_useful { 1 } else { -1 });
     }

@@ -77,7 +77,16 @@ impl Process {
     fn crash_report(&self, running: Running, crash_kind: CrashKind) -> CrashReport {
         let Running { request, function, is_isolated_retry, .. } = running;
         let (worker, view) = (self.member.name.clone(), self.condition.get().view);
-        CrashReport { request, function, crash_kind, is_isolated_retry, worker, view, reach: 0 }
+        CrashReport {
+            request,
+            function,
+            crash_kind,
+            is_isolated_retry,
+            worker,
+            view,
+            reach: 0,
+            was_predicted: false,
+        }
     }
 
     pub(crate) fn preview(&self, preview: Preview, read_at: Duration) {

@@ -232,6 +232,7 @@ impl Recovery {
             skips_repeats,
             is_from_earlier_release: is_source_version(cut.application),
             decisions,
+            cool_down: cx.history.log().decisions().for_replay(),
             ..EpochInput::default()
         };
         self.membership.begin(cx, epoch_input, EpochStatus::default());

@@ -88,7 +88,10 @@ impl Scope for Execution<'_, '_> {
         let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
         self.map_reads += 1;
         // A typical row's maps are empty, so a loop that waits for an entry would never end.
-        if *origin == Origin::Typical && self.map_reads > TUNING.run.long_reach {
+        if *origin == Origin::Typical
+            && (self.map_reads > TUNING.run.long_reach
+                || !self.runner.predictions.answers(function, span))
+        {
             return Err(self.keep(Stop::Pending));
         }
         self.note_reach()?;

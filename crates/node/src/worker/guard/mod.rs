@@ -20,7 +20,7 @@ mod watchdog;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
@@ -100,6 +100,7 @@ impl CallSlot {
             worker: worker.into(),
             view,
             reach: 0,
+            was_predicted: false,
         }
     }
 }
@@ -114,6 +115,8 @@ pub(super) struct CallGuard {
     reach: AtomicU32,
     /// The time that the watchdog has charged to runs since the engine last asked, in microseconds.
     charged: AtomicU64,
+    /// See [`Monitor::predicted`].
+    is_predicted: AtomicBool,
     /// The [mark](threads::Mark) of the latest isolated retry.
     retry_mark: AtomicU64,
     crash_marker: CrashMarker,
@@ -134,7 +137,7 @@ impl CallGuard {
                 .await;
             crash_marker.leave();
         }
-        let (slot, reach, charged, crash_marker_epochs) = Default::default();
+        let (slot, reach, charged, is_predicted, crash_marker_epochs) = Default::default();
         let runtime = Handle::current();
         Arc::new(Self {
             worker,
@@ -144,6 +147,7 @@ impl CallGuard {
             slot,
             reach,
             charged,
+            is_predicted,
             retry_mark: threads::RUNTIME.into(),
             crash_marker,
             crash_marker_epochs,
@@ -186,7 +190,8 @@ async fn report_crash(log: &dyn Log, crash_report: CrashReport) {
     while log.append(Stream::Control, record.clone().into()).await.is_err() {
         tokio::time::sleep(TUNING.guard.report_retry_pause).await;
     }
-    let CrashReport { request, crash_kind, is_isolated_retry, view, .. } = crash_report;
+    let CrashReport { request, crash_kind, is_isolated_retry, was_predicted, view, .. } =
+        crash_report;
     let request = format_args!("{:016x}", request.0 as u64);
-    tracing::warn!(%request, ?crash_kind, is_isolated_retry, view, "reported the call that this worker was running");
+    tracing::warn!(%request, ?crash_kind, is_isolated_retry, was_predicted, view, "reported the call that this worker was running");
 }

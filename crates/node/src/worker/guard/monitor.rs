@@ -94,6 +94,7 @@ impl Monitor for CallMonitor {
             self.has_left_crash_marker.set(true);
         }
         self.guard.reach.store(0, Relaxed);
+        self.guard.is_predicted.store(false, Relaxed);
         self.guard.slot.enter(self.runs.get(), running);
         IN_APPLICATION.set(true);
     }
@@ -112,6 +113,10 @@ impl Monitor for CallMonitor {
 
     fn reached(&self, reach: u32) {
         self.guard.reach.store(reach, Relaxed);
+    }
+
+    fn predicted(&self) {
+        self.guard.is_predicted.store(true, Relaxed);
     }
 
     fn repeat_one_in(&self) -> u32 {

@@ -136,7 +136,8 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
 /// process ID stays the same, so no supervisor is needed.
 fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: CrashKind) {
     let crash_report = guard.slot.crash_report(running, crash_kind, &guard.worker);
-    let crash_report = CrashReport { reach: guard.reach.load(Relaxed), ..crash_report };
+    let (reach, was_predicted) = (guard.reach.load(Relaxed), guard.is_predicted.load(Relaxed));
+    let crash_report = CrashReport { reach, was_predicted, ..crash_report };
     let (done, reported) = mpsc::channel();
     // Report on a new thread, because the call may hold any lock.
     let reporter = Arc::clone(&guard);
