@@ -88,12 +88,13 @@ def test_the_guides_examples_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatc
     monkeypatch.syspath_prepend(tmp_path)
     shop = importlib.import_module("shop")
     shop.test_checking_out_asks_for_one_charge()
-    settled: set[str] = set()
+    charged: dict[str, int] = {}
 
     def settle_orders(client: Client) -> None:
         for event in client.events("charges"):
+            charged[event.id] = event.value["cents"]
             client.entity(shop.Order, event.key, id=event.id).settle("paid")
-            settled.add(event.key)
+            (tmp_path / "cursor").write_text(event.cursor)
 
     async def first_receipt(gateways: list[str]) -> str:
         async with AsyncClient(gateways) as client:
@@ -113,9 +114,10 @@ def test_the_guides_examples_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatc
             assert asyncio.run(first_receipt(cluster.gateways)) == receipts[0].id
             with pytest.raises(Rejected, match="bad_request"):
                 next(client.events("charges", after=receipts[0].cursor))
-            wait_until(lambda: len(settled) == 6)
+            wait_until(lambda: (tmp_path / "cursor").read_text() == client.backlog("charges").end)
         # Closing the client has ended its reader.
         charger.result(timeout=60)
+    assert sorted(charged.values()) == list(range(6))
 
 
 def test_an_event_has_the_id_that_other_clients_give_it() -> None:

@@ -1,6 +1,6 @@
-//! Events on a real cluster: the webhook, retention, and a topic that fails.
+//! Events on a real cluster: a reader that crashes, the webhook, retention, and a topic that fails.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, StatusCode};
 use epochwright::client::{Client, Entities, Error, Event, Options};
 use parking_lot::Mutex;
 use payments::invoice::{Invoice, Status};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
@@ -46,6 +46,49 @@ async fn read(client: &Client, topic: &str, after: Option<String>) -> Result<Vec
 
 fn distinct(events: &[Event]) -> usize {
     BTreeSet::from_iter(events.iter().map(Event::id)).len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_invoice_is_charged_once_whatever_crashes() -> Result<()> {
+    let (dir, mut cluster, client) = start(&["--workers", "3"])?;
+    // By idempotency key, the amount. The provider charges, and then loses every seventh answer.
+    let charges = Arc::new(Mutex::new(BTreeMap::new()));
+    let ledger = charges.clone();
+    let provider = serve(move |headers, charge| {
+        let (key, cents) = (headers["idempotency-key"].clone(), charge["cents"].as_u64().unwrap());
+        let is_new = ledger.lock().insert(key, cents).is_none();
+        let status =
+            if is_new && cents % 7 == 0 { StatusCode::BAD_GATEWAY } else { StatusCode::OK };
+        (status, json!({"Paid": {"reference": cents.to_string()}}).to_string())
+    });
+    let mut charger = Command::new(env!("CARGO_BIN_EXE_charger"));
+    charger.arg(provider.await?).arg(dir.path().join("cursor")).args(&cluster.manifest().gateways);
+    let restart = tokio::spawn(async move {
+        loop {
+            let child = charger.kill_on_drop(true).output();
+            timeout(Duration::from_millis(rand::random_range(20..2000)), child).await.ok();
+        }
+    });
+
+    check_out(&client, 0..20).await;
+    cluster.kill("worker-1")?;
+    check_out(&client, 20..40).await;
+    cluster.kill("gateway-0")?;
+    check_out(&client, 40..60).await;
+    block_in_place(|| {
+        cluster.kill_everything()?;
+        cluster.start_again(&["--workers", "2"])
+    })?;
+    for n in 0..60 {
+        let paid = Some(Status::Paid { reference: n.to_string() });
+        let order = client.entity::<Invoice>(&n.to_string());
+        eventually("the order is paid", async || order.get().await.unwrap() == paid).await;
+    }
+    restart.abort();
+    assert_eq!(BTreeSet::from_iter(charges.lock().values().copied()), (0..60).collect());
+    assert_eq!(charges.lock().len(), 60);
+    assert_eq!(distinct(&read(&client, "receipts", None).await?), 60);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
