@@ -151,14 +151,18 @@ class Action(Generic[P, R]):
             arguments = msgspec.structs.astuple(self._arguments.decode(json.encode()))
             if inspect.iscoroutinefunction(self.function):
                 return self.returned(await self.function(attempt, *arguments))
-            running = asyncio.wrap_future(self._threads.submit(self.function, attempt, *arguments))
+            running = self._threads.submit(self.function, attempt, *arguments)
+            # The loop's own futures cannot hold every exception, such as `StopIteration`.
+            ended, loop = asyncio.Event(), asyncio.get_running_loop()
+            running.add_done_callback(lambda _: loop.call_soon_threadsafe(ended.set))
             # A thread cannot be cancelled, and the attempt has not ended until it has.
-            with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.wait([running])
-            result = await running
+            while not ended.is_set():
+                with contextlib.suppress(asyncio.CancelledError):
+                    await ended.wait()
+            result = running.result()
             return self.returned(await result if inspect.isawaitable(result) else result)
         except BaseException as error:
-            return raised(error)
+            return raised(error, self.__name__)
 
     def _begin(
         self, id: str, number: int, json: str, report: Callable[[Ending], None]
@@ -175,9 +179,12 @@ class Action(Generic[P, R]):
         return lambda: loop.call_soon_threadsafe(lambda: tasks[0].cancel())
 
 
-def raised(error: BaseException) -> Ending:
+def raised(error: BaseException, function: str = "") -> Ending:
     def text(part: object) -> str:
-        return str(part).encode(errors="replace").decode()
+        try:
+            return str(part).encode(errors="replace").decode()
+        except Exception:
+            return "(it cannot be printed)"
 
     match error:
         case Refused():
@@ -186,11 +193,9 @@ def raised(error: BaseException) -> Ending:
             return "try_later", "", text(error)
         case asyncio.CancelledError():
             return TIMED_OUT
-    # The first frame is ours, and the second is the action's.
-    where = [
-        f" (line {it.lineno} of {it.name})" for it in traceback.extract_tb(error.__traceback__)
-    ]
-    return "unknown", "error", text(f"{type(error).__name__}: {error}{''.join(where[1:2])}")
+    frames = traceback.extract_tb(error.__traceback__)
+    where = [f" (line {it.lineno} of {it.name})" for it in frames if it.name == function]
+    return "unknown", "error", f"{type(error).__name__}: {text(error)}{''.join(where[:1])}"
 
 
 _loops: list[asyncio.AbstractEventLoop] = []
@@ -202,8 +207,15 @@ def _loop() -> asyncio.AbstractEventLoop:
     with _loop_lock:
         if not _loops:
             _loops.append(asyncio.new_event_loop())
-            threading.Thread(target=_loops[0].run_forever, name="actions", daemon=True).start()
+            threading.Thread(target=_keep_running, name="actions", daemon=True).start()
         return _loops[0]
+
+
+def _keep_running() -> None:
+    """A loop stops when any task exits, which must end no other action's attempt."""
+    while True:
+        with contextlib.suppress(SystemExit, KeyboardInterrupt):
+            _loops[0].run_forever()
 
 
 def after_a_turn(report: Callable[[Ending], None]) -> None:

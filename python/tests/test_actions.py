@@ -5,6 +5,9 @@ import importlib
 import json
 import os
 import re
+import signal
+import time
+import urllib.request
 from datetime import timedelta
 from pathlib import Path
 
@@ -286,3 +289,100 @@ def test_on_a_cluster_through_upgrades(tmp_path: Path, monkeypatch: pytest.Monke
         cluster.await_death("runner-1")
         assert "blocks its thread" in cluster.logs()
         assert upgrade(WITHOUT_ACTIONS) == ""
+
+
+UNRULY = (
+    WITH_ACTIONS
+    + """
+class Unprintable(Exception):
+    def __str__(self) -> str:
+        raise ValueError
+
+async def leave() -> None:
+    raise SystemExit
+
+@action(attempts=1, timeout=timedelta(seconds=3))
+async def misbehave(attempt: Attempt, how: str) -> str:
+    if how == "exit":
+        await asyncio.gather(leave())
+    if how == "unprintable":
+        raise Unprintable
+    if how == "leak":
+        asyncio.get_running_loop().call_later(0.1, time.sleep, 3600)
+    return how
+
+@action(attempts=1, timeout=timedelta(seconds=1))
+def first(attempt: Attempt, how: str) -> str:
+    if how.startswith("/"):
+        Path(how).touch()
+        while Path(how).exists():
+            time.sleep(0.2)
+        time.sleep(0.2)
+    return next(iter(how[:1]))
+
+@action(timeout=timedelta(seconds=1))
+def refuse(attempt: Attempt, card: str) -> None:
+    raise Refused("no")
+
+class Unruly(Job):
+    def go(self, how: str) -> None:
+        self.start(misbehave(how), then=self.done, failed=self.fail)
+
+    def go_on_a_thread(self, how: str) -> None:
+        self.start(first(how), then=self.done, failed=self.fail)
+
+    def get_stuck(self) -> str:
+        return self.start(refuse("4242"))
+"""
+).replace("attempts=1000)", "attempts=1000, timeout=timedelta(seconds=1))")
+
+
+def test_a_runner_stops_if_and_only_if_its_threads_are_blocked(tmp_path: Path) -> None:
+    app, data, mark = tmp_path / "app" / "jobs.py", tmp_path / "data", tmp_path / "mark"
+    app.parent.mkdir()
+    app.write_text(UNRULY)
+    with up(app, data, "--runners=1") as cluster, Client(cluster.gateways) as client:
+
+        def heard(key: str) -> object:
+            wait_until(client.entity("unruly", key).get)
+            return client.entity("unruly", key).get()
+
+        for how in ("exit", "unprintable"):
+            client.entity("unruly", how).go(how=how)
+        client.entity("unruly", "stop").go_on_a_thread(how="")
+        assert [heard(it) for it in ("exit", "unprintable", "stop")] == [["False error"]] * 3
+
+        # It wakes after the timeout and the grace, and still has the attempt's result.
+        client.entity("unruly", "frozen").go_on_a_thread(how=str(mark))
+        wait_until(mark.exists)
+        cluster.signal("runner-0", signal.SIGSTOP)
+        mark.unlink()
+        time.sleep(5.5)
+        cluster.signal("runner-0", signal.SIGCONT)
+        assert heard("frozen") == ["/"]
+
+        # A reply with an action's arguments must not be kept for ever.
+        stuck = client.entity("unruly", "stuck").get_stuck()
+        wait_until(lambda: f"{stuck} is stuck" in cluster.logs())
+        with urllib.request.urlopen(f"{cluster.gateways[0]}/v1/actions/{stuck}/give-up", b"") as it:
+            assert json.load(it)["id"].startswith("until:")
+
+        client.entity("unruly", "leak").go(how="leak")
+        assert heard("leak") == ["leak"]
+        time.sleep(0.2)
+        client.entity("unruly", "next").go(how="fine")
+        cluster.await_death("runner-0")
+        assert "no attempt can begin" in cluster.logs()
+        assert "no runner has taken it" in run("actions", "list", "--dir", data).stderr
+
+
+def test_a_stop_waits_for_the_attempts(tmp_path: Path) -> None:
+    app, data, mark = tmp_path / "app" / "jobs.py", tmp_path / "data", tmp_path / "mark"
+    app.parent.mkdir()
+    app.write_text(UNRULY.replace("0.2", "1"))
+    with up(app, data, "--runners=1") as cluster, Client(cluster.gateways) as client:
+        client.entity("unruly", "1").go_on_a_thread(how=str(mark))
+        wait_until(mark.exists)
+        mark.unlink()
+    with up(app, data, "--runners=0") as cluster, Client(cluster.gateways) as client:
+        assert client.entity("unruly", "1").get() == ["/"]

@@ -50,6 +50,8 @@ pub(crate) struct SupervisorTuning {
     /// The time between SIGTERM and SIGKILL. It is short because every node is safe to kill, and
     /// Kafka would wait for a quorum that is stopping too.
     pub(crate) stop_grace: Duration,
+    /// How long a stop first waits for the attempts of actions.
+    pub(crate) runner_grace: Duration,
     /// How long a killed process may take to exit. It may be waiting for a disk.
     pub(crate) exit_timeout: Duration,
     /// How often nodes are polled. It bounds the time to notice a death or a signal.
@@ -98,6 +100,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         steady_after: Duration::from_secs(10),
         max_early_deaths: 5,
         stop_grace: Duration::from_secs(2),
+        runner_grace: Duration::from_secs(15),
         exit_timeout: Duration::from_secs(30),
         tick: Duration::from_millis(50),
         abandon_timeout: Duration::from_secs(2),

@@ -228,6 +228,7 @@ fn run_once(
                 restart,
             );
             keep_running(&mut supervisor, worker_manager, manifest, dir, restart, interrupt);
+            supervisor.stop_runners();
         }
         // A recovery is of no use until it has reached a checkpoint, however long that takes.
         while !live_worker(&supervisor).is_some_and(|worker| drain(&worker)) {

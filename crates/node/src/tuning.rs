@@ -34,7 +34,7 @@ pub(crate) struct ActionsTuning {
     pub(crate) claim_limit: u32,
     /// How long an attempt may take to stop after its timeout. It must do so within its lease.
     pub(crate) grace: Duration,
-    /// How long a request keeps its ID. A claim that is given up loses its attempts.
+    /// How long a request keeps its ID, which must not expire meanwhile. A claim that is given up loses its attempts.
     pub(crate) request_timeout: Duration,
     /// The pause after a request has failed.
     pub(crate) error_pause: Duration,

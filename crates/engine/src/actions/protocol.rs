@@ -25,6 +25,9 @@ pub const QUEUES: u32 = 16;
 const LEAST_SLOTS: u32 = 64;
 /// A lease outlasts the attempt's timeout by this much, for the claim's reply and for the report.
 pub const LEASE_MARGIN: Duration = Duration::from_secs(10);
+/// The ID of a runner's or an operator's call expires after this long. Its reply may have an action's
+/// arguments, and an ordinary ID's reply can never be erased.
+pub const REPLY_LIFETIME: Duration = Duration::from_secs(120);
 
 pub fn queue_key(action: &str, number: u32) -> String {
     format!("{action}/{number}")

@@ -86,9 +86,10 @@ impl Exporter {
     }
 
     pub fn new(application: Arc<dyn Application>, entity: &str) -> Result<Self, String> {
-        let Some(declared) = live_types(&*application).find(|declared| declared.name == entity)
-        else {
-            let types = Self::types(&*application).join(", ");
+        let types = Self::types(&*application);
+        let declared = live_types(&*application).find(|declared| declared.name == entity);
+        let Some(declared) = declared.filter(|_| types.contains(&entity)) else {
+            let types = types.join(", ");
             return Err(format!("there is no entity type `{entity}`; the types are {types}"));
         };
         Ok(Self { tag: Catalog::tag(&declared.stored), entity: entity.into(), application })

@@ -1,6 +1,8 @@
 //! The operator's paths for actions. Each is a call of the entity that covers all their queues.
 
-use epochwright_engine::actions::{Listing, OPERATOR, TYPE};
+use std::time::SystemTime;
+
+use epochwright_engine::actions::{Listing, OPERATOR, REPLY_LIFETIME, TYPE};
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 use serde_json::json;
@@ -66,10 +68,15 @@ impl Frontend {
         }
         let (is_read, parent) = (function == "list", &parent(head));
         let id = super::request_id::of_call(head, caller);
-        let id = &id.ok_or_else(|| Refusal::bad_request(super::request_id::UNREADABLE_ID))?;
+        let mut id = id.ok_or_else(|| Refusal::bad_request(super::request_id::UNREADABLE_ID))?;
+        let id_is_new = !head.headers.contains_key(super::request_id::IDEMPOTENCY_KEY);
+        if id_is_new {
+            let until = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + REPLY_LIFETIME;
+            id = format!("until:{}:{id}", until.as_secs()).into();
+        }
+        let id = &id;
         let (entity, key) = (TYPE, OPERATOR);
-        let call =
-            Unchecked { id, id_is_new: true, is_read, entity, key, function, arguments, parent };
+        let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
         let reply = batcher.submit_call(token(&head.headers), |calls| {
             Validator::new(&self.catalog, &self.backpressure.throttle, caller).call(&call, calls)

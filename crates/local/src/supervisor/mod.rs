@@ -3,6 +3,7 @@
 mod node;
 
 use std::path::PathBuf;
+use std::time::Instant;
 
 use nix::sys::signal::Signal;
 use tracing::{info, warn};
@@ -109,6 +110,21 @@ impl Supervisor {
             node.lifecycle = Lifecycle::Leaving;
             node.signal(Signal::SIGTERM);
             node.signal(Signal::SIGCONT);
+        }
+    }
+
+    /// Lets the runners finish their attempts, while the cluster can still take their reports.
+    pub(crate) fn stop_runners(&mut self) {
+        for name in self.serving(Role::Runner) {
+            self.stop_worker(&name);
+        }
+        let deadline = Instant::now() + TUNING.supervisor.runner_grace;
+        while self.processes().iter().any(|process| process.role == Role::Runner) {
+            if Instant::now() > deadline {
+                return warn!("not waiting any longer for attempts, which will count as unknown");
+            }
+            std::thread::sleep(TUNING.supervisor.tick);
+            self.poll(false);
         }
     }
 

@@ -4,10 +4,12 @@ use std::io::Write;
 
 use anyhow::{Context, bail};
 use epochwright_client::{Client, Error};
-use epochwright_engine::actions::{Listed, Listing, OPERATOR, TYPE};
+use epochwright_engine::actions::{Listed, Listing, OPERATOR, REPLY_LIFETIME, TYPE};
 use serde_json::json;
 
 use crate::client_commands::Cluster;
+
+const NEGLECT_MILLIS: u64 = 2000;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -64,7 +66,7 @@ impl Command {
                     .await?;
                 }
                 eprintln!("{total} listed");
-                return Ok(());
+                return warn_of_neglect(&client).await;
             }
             Self::Retry(chosen) => ("retry", chosen),
             Self::GiveUp(chosen) => ("give_up", chosen),
@@ -79,11 +81,28 @@ impl Command {
             eprintln!("{} of `{name}` are stuck", ids.len());
         }
         for id in ids {
-            let before: Listed = client.call(TYPE, OPERATOR, function, json!({"id": id})).await?;
+            let call = client.prepare(TYPE, OPERATOR, function, &json!({"id": id}))?;
+            let before: Listed =
+                client.send(call.with_lifetime(REPLY_LIFETIME)).await?.into_result()?;
             print(&before).context("cannot print the action")?;
         }
         Ok(())
     }
+}
+
+/// A runner would have claimed an action that is due while none of its kind is running.
+async fn warn_of_neglect(client: &Client) -> anyhow::Result<()> {
+    let page = super::list(client, &Listing { limit: Some(0), ..Listing::default() }).await?;
+    for (action, counts) in page.counts {
+        if counts.running == 0 && counts.overdue_millis >= NEGLECT_MILLIS {
+            eprintln!(
+                "warning: `{action}` has been due for {} s, and no runner has taken it. Is a \
+                 `runner` of this version up?",
+                counts.overdue_millis / 1000
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Goes on for as long as `take` returns true.

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use epochwright_client::{Call, Error};
 use epochwright_engine::actions::{
-    ActionType, Attempt, Claim, Ending, LEASE_MARGIN, Lease, Problem, Report, Reported, TYPE,
-    queue_key, queues_in_use,
+    ActionType, Attempt, Claim, Ending, LEASE_MARGIN, Lease, Problem, REPLY_LIFETIME, Report,
+    Reported, TYPE, queue_key, queues_in_use,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -81,7 +81,9 @@ impl Queue {
         let claim =
             Claim { version: application.version().into(), limit: TUNING.actions.claim_limit };
         // Attempts that wait for a busy thread would time out together, and then be tried together.
-        while stopping.run_until_cancelled(self.catch_up()).await.is_some() {
+        while stopping.run_until_cancelled(self.catch_up()).await.is_some()
+            && !stopping.is_cancelled()
+        {
             let claimed = Arc::new(Claimed { sent: Instant::now(), restored: OnceCell::new() });
             let leases: Vec<Lease> = self.call("claim", &claim).await?;
             let is_last = leases.len() < claim.limit as usize;
@@ -95,9 +97,13 @@ impl Queue {
         Ok(true)
     }
 
+    /// What an ended attempt has left running may block the threads, and no attempt's timeout notices that.
     async fn catch_up(&self) {
         let application = self.runner.application.clone();
-        drop(self.runner.action_threads.spawn(async move { application.catch_up().await }).await);
+        let turn = self.runner.action_threads.spawn(async move { application.catch_up().await });
+        if self.runner.unless_blocked(self.runner.longest_timeout(), turn).await.is_none() {
+            tracing::error!("no attempt can begin, since some task blocks the actions' threads");
+        }
     }
 
     async fn carry_out(self: Arc<Self>, lease: Lease, claimed: Arc<Claimed>) {
@@ -118,7 +124,7 @@ impl Queue {
     }
 
     async fn perform(&self, attempt: Attempt) -> Ending {
-        let Runner { application, action_threads, metrics, stopping, .. } = &*self.runner;
+        let Runner { application, action_threads, metrics, .. } = &*self.runner;
         let (ActionType { name, policy, .. }, index) = (&self.action, self.index);
         let (id, number, began) = (attempt.id.clone(), attempt.number, Instant::now());
         let deadline = began + policy.timeout;
@@ -132,17 +138,16 @@ impl Queue {
             }
         });
         metrics.attempt_began(name);
-        let ending = match timeout(policy.timeout + TUNING.actions.grace, running).await {
-            Ok(Ok(ending)) => ending,
-            Ok(Err(panic)) => Ending::Unknown(Problem::new("panic", &panic.to_string())),
-            Err(_) => {
+        let ending = match self.runner.unless_blocked(policy.timeout, running).await {
+            Some(Ok(ending)) => ending,
+            Some(Err(panic)) => Ending::Unknown(Problem::new("panic", &panic.to_string())),
+            None => {
                 tracing::error!(
                     action = name,
                     id,
                     "an attempt goes on after its timeout, since it or another action blocks its \
                      thread. Use async IO, or give each blocking call a shorter timeout"
                 );
-                stopping.cancel();
                 Ending::timed_out()
             }
         };
@@ -176,8 +181,7 @@ impl Queue {
             let id = &report.id;
             match self.call("report", &report).await {
                 Ok(Reported::Stuck) => {
-                    return metrics
-                        .warn(format_args!("{name} {id} is stuck; see `actions list --stuck`"));
+                    return tracing::warn!("{name} {id} is stuck; see `actions list --stuck`");
                 }
                 Ok(_) => return,
                 Err(Error::Aborted(abort)) if report.aborted.is_none() => {
@@ -202,9 +206,8 @@ impl Queue {
         function: &str,
         arguments: &impl Serialize,
     ) -> Result<T, Error> {
-        const LIFETIME: Duration = TUNING.actions.request_timeout.saturating_mul(2);
         let client = &self.runner.client;
         let call: Call = client.prepare(TYPE, &self.key, function, arguments)?;
-        client.send(call.with_lifetime(LIFETIME)).await?.into_result()
+        client.send(call.with_lifetime(REPLY_LIFETIME)).await?.into_result()
     }
 }

@@ -7,17 +7,20 @@
 //! Actions get threads of their own. The main thread claims and reports, also while those are blocked.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use epochwright_client::Client;
-use epochwright_engine::Application;
 use epochwright_engine::actions::{Listing, QUEUES};
+use epochwright_engine::{Application, version_hash};
 use epochwright_gateway::{Access, serve_metrics};
 use epochwright_link::{SecurityArgs, Tokens, when_port_is_free};
 use epochwright_local::GatewayArgs;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::{JoinError, JoinHandle};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -49,6 +52,30 @@ pub(super) struct Runner {
     pub(super) stopping: CancellationToken,
 }
 
+impl Runner {
+    pub(super) fn longest_timeout(&self) -> Duration {
+        self.application.actions().iter().map(|it| it.policy.timeout).max().unwrap_or_default()
+    }
+
+    /// Waits for work of the actions' threads, and stops this runner if it outlasts `limit` and the grace.
+    ///
+    /// The grace begins when this thread sees the limit pass. So if the whole process was frozen, those
+    /// threads still get their time.
+    pub(super) async fn unless_blocked<T>(
+        &self,
+        limit: Duration,
+        mut work: JoinHandle<T>,
+    ) -> Option<Result<T, JoinError>> {
+        for wait in [limit, TUNING.actions.grace] {
+            if let Ok(ended) = timeout(wait, &mut work).await {
+                return Some(ended);
+            }
+        }
+        self.stopping.cancel();
+        None
+    }
+}
+
 /// Returns after a SIGTERM, once its attempts have ended. Killing it is safe too.
 pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Result<()> {
     let actions = Builder::new_multi_thread().thread_name("actions").enable_all().build()?;
@@ -66,13 +93,15 @@ async fn serve(
     let mut terminations = signal(SignalKind::terminate())?;
     let client = args.gateways.client(TUNING.actions.request_timeout)?;
     let metrics = Metrics::default();
+    let is_ready = Arc::new(AtomicBool::new(application.actions().is_empty()));
     if let Some(address) = &args.metrics_listen {
         let listener = when_port_is_free(address, || TcpListener::bind(address)).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         let tokens = Tokens { call: args.gateways.token()?, admin: None };
         let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
-        let metrics = metrics.clone();
-        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), || true));
+        let (metrics, is_ready) = (metrics.clone(), is_ready.clone());
+        let is_ready = move || is_ready.load(Ordering::Relaxed);
+        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), is_ready));
     }
     let names = Vec::from_iter(application.actions().iter().map(|it| &*it.name));
     tracing::info!(version = application.version(), "running the actions [{}]", names.join(", "));
@@ -86,31 +115,46 @@ async fn serve(
     let is_blocked = tokio::select! {
         _ = terminations.recv() => false,
         () = runner.stopping.cancelled() => true,
-        never = watch_counts(&runner) => match never {},
+        never = watch(&runner, &is_ready) => match never {},
     };
     tracing::info!("stopping once the running attempts have ended; SIGINT stops at once");
     runner.stopping.cancel();
     runner.tasks.close();
-    let longest = runner.application.actions().iter().map(|it| it.policy.timeout).max();
-    let _ = timeout(longest.unwrap_or_default() + TUNING.actions.grace, runner.tasks.wait()).await;
+    let _ = timeout(runner.longest_timeout() + TUNING.actions.grace, runner.tasks.wait()).await;
     if is_blocked {
         bail!(
-            "an attempt could not be stopped after its timeout, so this runner must be restarted"
+            "an action has blocked a thread beyond its timeout, so this runner must be restarted"
         );
     }
     Ok(())
 }
 
-async fn watch_counts(runner: &Runner) -> std::convert::Infallible {
-    let listing = Listing { limit: Some(0), ..Listing::default() };
-    loop {
-        if !runner.application.actions().is_empty()
-            && let Ok(page) = super::list(&runner.client, &listing).await
-        {
-            page.counts
-                .iter()
-                .for_each(|(action, counts)| runner.metrics.set_counts(action, counts));
-        }
-        sleep(TUNING.actions.counts_interval).await;
+/// A runner is ready while it could get work. A rollout must not replace the old ones before that.
+async fn watch(runner: &Runner, is_ready: &AtomicBool) -> std::convert::Infallible {
+    if runner.application.actions().is_empty() {
+        return std::future::pending().await;
     }
+    loop {
+        let looked = timeout(TUNING.actions.counts_interval * 2, look(runner)).await;
+        let looked = looked.context("the cluster does not answer").flatten();
+        is_ready.store(looked.is_ok(), Ordering::Relaxed);
+        let pause = match looked {
+            Ok(()) => TUNING.actions.counts_interval,
+            Err(error) => {
+                runner.metrics.warn(format_args!("this runner gets no work: {error:#}"));
+                TUNING.actions.error_pause
+            }
+        };
+        sleep(pause).await;
+    }
+}
+
+/// Checks the cluster's version, and counts its actions.
+async fn look(Runner { application, client, metrics, .. }: &Runner) -> anyhow::Result<()> {
+    let ours = format!("{:016x}", version_hash(application.version()));
+    let theirs = client.status().await?["version"].take();
+    ensure!(theirs == ours, "it has the build \"{ours}\", and the cluster has {theirs}");
+    let page = super::list(client, &Listing { limit: Some(0), ..Listing::default() }).await?;
+    page.counts.iter().for_each(|(action, counts)| metrics.set_counts(action, counts));
+    Ok(())
 }
