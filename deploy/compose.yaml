@@ -92,6 +92,14 @@ services:
       - *scratch
       - *log
 
+  # It runs the application's actions, and is idle if there are none. Their secrets go in its environment.
+  runner:
+    <<: *node
+    depends_on: [gateway]
+    # A runner that is told to stop first finishes its attempts.
+    stop_grace_period: 1m
+    command: [runner, "--gateways=http://gateway:7400", *metrics]
+
   store:
     image: versity/versitygw:v1.8.0
     restart: unless-stopped

@@ -23,15 +23,20 @@ ENTRYPOINT = json.loads((DEPLOY / "Dockerfile").read_text().split("\nENTRYPOINT"
 PROGRAMS = Path(os.environ["PROGRAMS"])
 
 
-def start_service(network: Network, name: str) -> Container:
+def start_service(network: Network, name: str, edition: str = "") -> Container:
+    """A version of `editions` takes Larkspur's place, with a log and a store of its own."""
     service = COMPOSE[name]
-    mounts = {"/tmp": network.new_folder(f"{name}-tmp")}
+    mounts = {"/tmp": network.new_folder(f"{edition}{name}-tmp")}
     for volume in service.get("volumes", []):
         source, target = volume.split(":")
-        mounts[target] = network.new_folder(source.replace("/", "-"))
+        mounts[target] = network.new_folder(edition + source.replace("/", "-"))
     if service["image"].startswith("versity/versitygw:"):
         command = service["entrypoint"]
         mounts["/image/versitygw"] = Path(shutil.which("versitygw") or "")
+    elif edition:
+        words = [it.replace("development?", f"development/{edition}?") for it in service["command"]]
+        command = [*ENTRYPOINT[:-1], f"/app/{edition}", *words]
+        mounts[f"/app/{edition}"] = PROGRAMS / "editions"
     else:
         command = [*ENTRYPOINT, *service["command"]]
         mounts[ENTRYPOINT[-1]] = PROGRAMS / "larkspur"

@@ -44,6 +44,13 @@ class Network:
                 hosts.write(f"{self._addresses[name]} {name}\n")
         return self._addresses[name]
 
+    def alias(self, name: str, address: str) -> None:
+        """Points a further name at an address, in place of its last one."""
+        kept = [it for it in self._hosts.read_text().splitlines() if it.split()[1] != name]
+        with self._hosts.open("r+") as hosts:
+            hosts.write("\n".join([*kept, f"{address} {name}\n"]))
+            hosts.truncate()
+
     def start(
         self,
         name: str,

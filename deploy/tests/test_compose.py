@@ -26,7 +26,17 @@ def test_the_services_commit_and_keep_their_data_when_they_are_replaced(network:
             ),
         )
         assert "ada" in str(http("http://gateway:7400/v1/entities/wallet"))
+        assert http("http://runner:7600/readyz"), "it idles, since Larkspur has no actions"
         for node in nodes:
             node.terminate()
         for node in nodes:
             node.process.wait(timeout=30)
+
+
+def test_an_image_with_actions_has_them_run(network: Network) -> None:
+    nodes = [start_service(network, it, "first-post") for it in COMPOSE if "command" in COMPOSE[it]]
+    wait_for("the runner", lambda: http("http://runner:7600/readyz"))
+    assert http("http://gateway:7400/v1/call/letter/a/post", {})["outcome"] == "committed"
+    wait_for("the action", lambda: http("http://gateway:7400/v1/read/letter/a/stamp", {})["result"])
+    for node in nodes:
+        node.kill()

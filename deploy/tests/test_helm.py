@@ -16,10 +16,10 @@ from containers import Network
 from pods import Pod, find, render
 
 VALUES: dict[str, Any] = {
-    "image": "first",
+    "image": "first-post",
     "store": "s3://development/chart?endpoint=http://store:7070",
     "partitions": 64,
-    "secrets": {"credentials": "keys", "environment": "aws"},
+    "secrets": {"credentials": "keys", "environment": "aws", "actions": "post"},
     "workers": {"replicas": 3},
     "monitoring": {"prometheus": True, "grafana": True},
 }
@@ -29,7 +29,7 @@ VALUES: dict[str, Any] = {
     "changes",
     [
         {},
-        {"log": "kafka://a:9092/sales", "ipv6": True},
+        {"log": "kafka://a:9092/sales", "ipv6": True, "runners": {"replicas": 0}},
         {"insecure": True, "secrets": {}, "environment": {"EPOCHWRIGHT_CALL_MEMORY": 512}},
         {
             "workers": {"autoscaling": {"enabled": True}},
@@ -89,9 +89,10 @@ class Release:
 
     def __init__(self, network: Network) -> None:
         self.network = network
-        self.secrets = {name: network.new_folder(name) for name in ("keys", "aws")}
+        self.secrets = {name: network.new_folder(name) for name in ("keys", "aws", "post")}
         make = [PROGRAMS / "larkspur", "credentials", "--dir", self.secrets["keys"]]
-        subprocess.run(make, check=True)
+        subprocess.run([*make, "--hosts=sales-gateway"], check=True)
+        (self.secrets["post"] / "STAMP").write_text("blue")
         for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
             (self.secrets["aws"] / name).write_text("development")
         self.token = (self.secrets["keys"] / "admin.token").read_text().strip()
@@ -100,6 +101,20 @@ class Release:
         self.coordinators = self.start("StatefulSet", "coordinator", "")
         self.workers = self.start("Deployment", "worker", "first-")
         self.gateways = self.start("Deployment", "gateway", "first-")
+        self.route()
+        self.runners = self.start("Deployment", "runner", "first-")
+
+    def route(self) -> None:
+        """Stands in for the gateways' Service."""
+        name = find(self.manifests, "Service", "gateway")["metadata"]["name"]
+        self.network.alias(name, self.gateways[0].container.address)
+
+    def post(self, key: str) -> Any:
+        """Starts an action, and returns its result."""
+        call = {"id": f"post-{key}", "entity": "letter", "key": key, "function": "post"}
+        wait_for("a reply", lambda: (self.ask("/v1/batch", call) or {}).get("position"))
+        path = f"/v1/read/letter/{key}/stamp"
+        return wait_for("the action", lambda: (self.ask(path, {}) or {}).get("result"))
 
     def start(self, kind: str, role: str, prefix: str, count: int | None = None) -> list[Pod]:
         owner = find(self.manifests, kind, role)
@@ -124,7 +139,7 @@ class Release:
 def release(network: Network) -> Iterator[Release]:
     """Every call must take effect exactly once, whatever the tests do to the pods meanwhile."""
     release = Release(network)
-    pods = release.workers + release.gateways
+    pods = release.workers + release.gateways + release.runners
     wait_for("the pods", lambda: all(pod.is_ready() for pod in pods))
     counts: list[int] = []
     stop = threading.Event()
@@ -152,6 +167,13 @@ def test_workers_join_when_they_are_ready_and_leave_gracefully(release: Release)
     wait_for("the rest", lambda: release.members() == {pod.name for pod in release.workers})
 
 
+def test_actions_run_with_a_secret_that_only_the_runners_have(release: Release) -> None:
+    assert release.post("first") == "blue"
+    assert not any("STAMP" in pod.environment for pod in release.workers + release.gateways)
+    assert release.runners.pop().delete() == 0
+    assert release.post("second") == "blue"
+
+
 def test_the_logs_replicas_are_replaced_in_the_order_of_a_rolling_update(release: Release) -> None:
     owner = find(release.manifests, "StatefulSet", "log")
     for index in (2, 1, 0):
@@ -170,7 +192,8 @@ def test_prometheus_scrapes_the_pods_and_every_panel_has_data(release: Release) 
     def file(reference: dict[str, str]) -> str:
         return str(release.secrets[reference["name"]] / reference["key"])
 
-    targets = [pod.url(endpoint["port"]) for pod in release.workers + release.gateways]
+    pods = release.workers + release.gateways + release.runners
+    targets = [pod.url(endpoint["port"]) for pod in pods]
     scrape = {
         "job_name": "sales",
         "scrape_interval": "500ms",
@@ -211,19 +234,25 @@ def test_a_new_image_takes_over_in_the_order_of_a_rolling_update(release: Releas
     [job] = release.start("Job", "upgrade", "")
     assert job.container.process.wait(timeout=60) == 0, "the first install has nothing to do"
 
-    release.manifests = render("sales", VALUES | {"image": "second"})
+    release.manifests = render("sales", VALUES | {"image": "second-post"})
     workers = release.start("Deployment", "worker", "second-")
     [gateway] = release.start("Deployment", "gateway", "second-", 1)
-    wait_for(
-        "the new pods", lambda: all(pod.passes("livenessProbe") for pod in [*workers, gateway])
-    )
-    assert not any(pod.is_ready() for pod in [*workers, gateway]), "only the Job upgrades"
+    runners = release.start("Deployment", "runner", "second-", 1)
+    new = [*workers, gateway, *runners]
+    wait_for("the new pods", lambda: all(pod.passes("livenessProbe") for pod in new))
+    assert release.post("during") == "blue"
+    assert not any(pod.is_ready() for pod in new), "only the Job upgrades"
 
     [job] = release.start("Job", "upgrade", "")
     wait_for("the takeover", lambda: all(pod.is_ready() for pod in [*workers, gateway]))
     assert job.container.process.wait(timeout=60) == 0
     old, release.workers, release.gateways = release.workers + release.gateways, workers, [gateway]
+    release.route()
     for pod in old:
         pod.delete()
+    wait_for("the new runner", runners[0].is_ready)
+    assert [pod.delete() for pod in release.runners] == [0] * len(release.runners)
+    release.runners = runners
+    assert release.post("after") == "blue"
     assert release.members() == {pod.name for pod in workers}
     assert release.ask("/v1/call/counter/other/add", {})["result"] == [1, 2]

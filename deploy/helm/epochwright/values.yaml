@@ -19,6 +19,8 @@ secrets:
   environment: ""
   # A Secret that is mounted at /run/secrets/files, for the files that `log` and `store` name.
   files: ""
+  # A Secret whose keys become environment variables of the runners alone, such as a card provider's key.
+  actions: ""
 
 # Run without TLS and tokens. Anyone who can reach a pod can then read and change everything.
 insecure: false
@@ -59,6 +61,19 @@ gateways:
   serviceType: ClusterIP
   # Let the console browse entities. The gateways then get the store's address and credentials.
   browse: true
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+
+# They run the application's actions, and are idle if it has none. With 0, no action ever runs.
+# The certificate must have the name RELEASE-gateway, by which they reach the gateways.
+runners:
+  replicas: 2
+  resources:
+    requests: { cpu: 100m, memory: 256Mi }
+    limits: { memory: 1Gi }
+  # A runner that is told to stop finishes its attempts. Allow the longest `timeout`, and 10 s more.
+  terminationGracePeriodSeconds: 60
   nodeSelector: {}
   tolerations: []
   affinity: {}

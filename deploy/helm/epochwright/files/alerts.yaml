@@ -129,6 +129,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A timer has aborted, and will not be tried again. The topic `failed_timers` says which."
+      - alert: EpochwrightActionsStuck
+        expr: >-
+          max by (cluster, action) (epochwright_runner_actions{cluster!="",state="stuck"}) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "An action waits for an operator, and may have had its effect. See `actions list --stuck`."
+      - alert: EpochwrightActionsLate
+        expr: >-
+          max by (cluster, action) (epochwright_runner_overdue_seconds{cluster!=""}) > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Actions wait for their turn, usually because their provider is slow or down."
       - alert: EpochwrightStoreDamaged
         expr: >-
           sum by (cluster) (rate(epochwright_worker_store_damage_total{cluster!=""}[2m])) > 0

@@ -40,6 +40,14 @@ spec:
           labels: { severity: critical }
           annotations:
             summary: No coordinator is running, so the next failure of a worker would stop all commits.
+        {{- if .Values.runners.replicas }}
+        - alert: EpochwrightNoRunner
+          expr: kube_deployment_status_replicas_available{namespace="{{ .Release.Namespace }}",deployment="{{ .Release.Name }}-runner"} == 0
+          for: 2m
+          labels: { severity: critical }
+          annotations:
+            summary: No runner is ready, so no action runs. A runner's log says why it is not.
+        {{- end }}
 {{- end }}
 {{- if .Values.monitoring.grafana }}
 ---

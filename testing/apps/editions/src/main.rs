@@ -129,11 +129,46 @@ mod reverted {
     }
 }
 
+/// An action, for versions that need runners.
+mod post {
+    use epochwright::{Attempt, action, entity, functions};
+
+    #[action]
+    pub async fn frank(_attempt: Attempt) -> action::Result<String> {
+        Ok(std::env::var("STAMP").unwrap_or_else(|_| "none".into()))
+    }
+
+    #[entity]
+    pub struct Letter {
+        stamp: Option<String>,
+    }
+
+    #[functions]
+    impl Letter {
+        pub fn post(&mut self) {
+            self.start(frank().then(Self::franked));
+        }
+
+        #[internal]
+        pub fn franked(&mut self, stamp: String) {
+            self.stamp = Some(stamp);
+        }
+
+        pub fn stamp(&self) -> Option<String> {
+            self.stamp.clone()
+        }
+    }
+}
+
 fn main() -> std::process::ExitCode {
     let program = std::env::current_exe().unwrap_or_default();
     epochwright::main!(
         application = match program.file_name().and_then(|name| name.to_str()) {
             Some("second") => application!(second::Counter),
+            Some("first-post") =>
+                application!(first::Counter, post::Letter; actions = [post::frank]),
+            Some("second-post") =>
+                application!(second::Counter, post::Letter; actions = [post::frank]),
             Some("flawed") => application!(flawed::Counter),
             Some("forgetful") => application!(forgetful::Counter),
             Some("reverted") => application!(reverted::Counter),
