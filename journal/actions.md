@@ -84,9 +84,40 @@ Its first run never ended. One refund of some thousands had failed nine times in
 
 A test found that an upgrade was refused for an action that had just finished. The new workers check the newest checkpoint, which can be 30 s old. So where there are actions, `upgrade` now asks for a checkpoint first.
 
+## An independent check
+
+It used the guide, and then tried to break real clusters. It found no charge without a continuation or a listing, no second continuation, and no wrong "refused". It found these:
+
+| what happened | cause, and the change |
+|---|---|
+| A runner claimed nothing, for ever, and looked healthy | An ended attempt had left a callback that blocked the event loop. Only attempts had a time limit, and the wait before a claim had none. Now both have one. |
+| A runner that was frozen for 12 s woke, dropped its attempt's result and exited | Its timeout and its grace had passed together, so it took its threads for blocked. The grace now begins when it sees the timeout. |
+| One Python action ended its runner, and left all others there in doubt | A `StopIteration` from a plain `def` cannot be put into the loop's future, a `sys.exit` in a subtask stops the loop, and an exception's `__str__` may raise. Each now fails only that attempt. |
+| A clean stop of `up` turned the attempts in flight into `lost` | It drained the workers while the runners still ran. Runners now stop first. |
+| `purge` could not erase the arguments of an action that an operator had changed | The reply prints the action, and had an ordinary ID. It now expires, as a runner's does. We saw this in the reply. A search of the store's files proved nothing, since it also missed a reply that is kept on purpose. |
+| The log seldom said that an action was stuck | That line shared a rate limit with the failure just before it. |
+| Nothing said that no runner was up, and every runner was ready | A rollout whose upgrade was refused would have replaced the working runners with ones that get no work. Readiness now needs the cluster's version, and `actions list` warns. |
+| "Tried at least once" was too strong | With one attempt, a runner can die between its claim and the attempt. The guarantee now says so. |
+
+These held:
+
+- A `then` that aborts, raises, spins or exits its worker leads to `undo`, and so does a deleted entity. A result of 10 MB, a lone surrogate and an object that is no value each give an unknown failure.
+- A runner was frozen past its lease, and the next attempt was refused. The failure was unknown, and nothing followed it.
+- 100 actions each got two retries and two give-ups at once, at two gateways. 37 succeeded and 63 were given up before any attempt, each with one continuation.
+- 60 actions with a concurrency of 5 had at most 5 in flight on two runners. An aborted start never ran. One request ID gave different action IDs in two clusters.
+- With TLS, the token for calls reached neither `$actions`, however it was spelled, nor a continuation. An export lists no entity that only awaits one.
+- Idle runners poll with reads, which leave no reply. They raised an idle cluster from 2.5 to 12.5 epochs a second, and from 8% to 18% of a core, in a debug build on a busy machine.
+- An action was started at six moments during an upgrade that drops it. Twice the upgrade was refused and the action ran, and four times the call failed.
+- After these changes, the shop's fault test found an order or a refund for each of 5,492 charges.
+- `up` starts the same processes for Larkspur as before.
+
+**The fault tests.** Two had become weaker when the guide's loop of events was removed. `each_order_is_charged_once_whatever_crashes` no longer killed a reader of events at random, or counted the receipts.
+It is back unchanged, as `each_invoice_is_charged_once_whatever_crashes`, beside the one for actions. The Python test of the events guide again checks that each charge has one ID and that the reader reaches the end.
+The shorter backoff of the shop's refunds stays. With 1 s, ten faults in a row outlast the test's 600 s, which a correct system meets once in 10,000 refunds. The faults, the limit and the check of the money are the same, and more retries now fall among the crashes.
+
 ## What is not solved
 
-- The Helm chart and the Compose file start no runners.
+- With no runner up, only `actions list`, the chart's alert and the absence of the runners' metrics say so. `status` does not.
 - An action that crashes its runner, or blocks Python's event loop, costs all that run beside it an attempt, and leaves them in doubt.
 - The simulator does not restore a backup or change the version while actions are pending. Tests on real clusters do each once.
 - Nothing was measured on more than one machine.
