@@ -65,6 +65,26 @@ The shop in Python on real clusters, in single runs of 6 to 12 s from a cold sta
 The deferred shares fit each worker's first read of each of 1,000 shows, which a longer run would spread out. We did not confirm that with one.
 **These runs do not show that more workers help.** The machine had four times the work that it could do, and the times must be taken again on a quiet one.
 
+### On a quiet machine
+
+[The shop's figures](../examples/shop/README.md#measured) come from three rounds. These are the p99s of each second, in ms, and the engine threads' CPU time for a call.
+
+| workers | offered a second | second 1 to 5 | deferred | µs |
+|--:|--:|---|--:|--:|
+| 20 | 10,000 | 75, 32, 20, 32, 27 | 10,753 | 914 |
+| 12 | 20,000 | 91, 23, 23, 23, 23 | 9,776 | 375 |
+| 20 | 20,000 | 142, 32, 32, 26, 25 | 14,450 | 562 |
+| 20 | 35,000, under a profiler | 721, 42, 42, 43, 323 | 17,322 | 369 |
+| 22 | 50,000, best | 1,399, 451, 68, 51, 47 | 20,293 | 326 |
+| 22 | 50,000, worst | 5,091, 4,370, 3,385, 1,457, 953 | 20,325 | 362 |
+
+- **The deferrals are the first reads.** They level off just under workers times shows, whatever the rate. At most 0.1% of calls took the serial lane.
+- **The first second is the miss.** Those first reads fall mostly in it, but so does the first use of every section, and we have not told the two apart. Nor do we know why the worst run stayed behind.
+- **A call costs about 330 µs**, so 50,000 a second keep 22 workers three quarters busy, and a backlog drains slowly. Twelve workers did better than twenty at 20,000, because each worker has a fixed cost for each epoch.
+- The workers' profile is flat: 50% the runtime, 27% Python, 12% the kernel, 7% the C library. Copying is 4.6% and unpacking maps 2%. We had suspected the events, but the log's topic thread takes under 30 µs a call, and `events::send` 0.5%.
+
+PostgreSQL was slower with 128 connections than with 64: it finished about 18,000 of 20,000 a second.
+
 ## What went wrong
 
 - **A fresh copy can be worse than none.** A deferred purchase fetches an excerpt of a section, with its own seats. New calls on that worker would use it, come to a gap, be deferred, and fetch the next excerpt, for ever.
@@ -114,8 +134,8 @@ An upgrade under load and the bound on kept copies were only read. The bound lea
 
 ## What is left
 
-- **TPC-C gains nothing.** Its stock and customers change, so nearly all of it still runs in the serial lane, which needs real copies. Kept items can help only once a warehouse's entities share a worker.
 - A loop that never ends on a typical row still costs one recovery, and hangs the test kit. One that takes so much memory that the system kills the worker is not reported as predicted.
+- **TPC-C gains nothing from predictions alone.** Its stock and customers change, so it needs real copies, until [a warehouse's entities share a worker](placement.md).
 - Each worker is deferred once for each entity that it reads. A copy could be sent to all workers when the first asks.
 - One hot entity's owner still inserts each entry, finds it again for the digest and the state, and sorts each event. That is about a quarter of a purchase in Rust, and bounds one show's rate.
 - An entity in escrow still defers a reader, even of another field. One that is read in most epochs never goes in escrow.
