@@ -61,7 +61,7 @@ and with plain loops 3.87 and 2.29. Python's runs use the same code, but we have
 
 ## On a real cluster, both targets are missed
 
-[The figures](../examples/tpcc/README.md#measured) are at most 16,800 a second with 100 warehouses and 6,100 with one. With NewOrder and Payment alone they are
+The figures were at most 16,800 a second with 100 warehouses and 6,100 with one. With NewOrder and Payment alone they were
 39,000 and 9,800. An earlier TPC-C on cb628a7 did about 20,000 and 9,000 of those two, but it was another program, so we cannot claim a gain with one warehouse.
 
 The counts above improved, and the engine's times promised several times more. What we know of the gap:
