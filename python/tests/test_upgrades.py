@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import pytest
 
-from cluster import run, up
+from cluster import free_port, run, up
 from epochwright import Client, Entity, field
 from epochwright._schema import refuse_lost_parts
 from epochwright._watch import watch
@@ -118,19 +118,22 @@ def test_data_is_renamed_converted_and_dropped_only_as_declared(tmp_path: Path) 
         assert purse.get(name="funds") == 0
 
 
-def test_a_type_with_data_keeps_its_placement_also_at_a_restart(tmp_path: Path) -> None:
+def test_a_type_with_data_keeps_its_placement_also_at_a_restart_or_restore(tmp_path: Path) -> None:
     versions, was = Versions(tmp_path), 'it was stored with `place_by_prefix = "-"`'
     placed = versions.make("funds: int = 0", "Purse(Entity, place_by_prefix='-')")
     spread, keys = versions.make("funds: int = 0"), ["7", "7-1", "7-2", "8-1"]
+    backups, restored = tmp_path / "backups", tmp_path / "restored"
     with up(placed, versions.data) as cluster, Client(cluster.gateways) as client:
         client.entity("purse", "7").do(code=f"for key in {keys}: Purse(key).do('self.funds = 5')")
         versions.refuse(spread, was)
         exported = run("export", placed, "--entity=purse", "--prefix", "7-", "--dir", versions.data)
-        lines = exported.stdout.splitlines()
-        assert sorted(msgspec.json.decode(it)["key"] for it in lines) == ["7-1", "7-2"]
-    restarted = run("up", spread, "--dir", versions.data)
-    assert restarted.returncode != 0
-    assert was in restarted.stderr
+        lines = [msgspec.json.decode(it) for it in exported.stdout.splitlines()]
+        assert sorted(it["key"] for it in lines if "key" in it) == ["7-1", "7-2"]
+        run("backup", placed, "--dir", versions.data, "--to", backups).check_returncode()
+    run("restore", spread, "--from", backups, "--dir", restored).check_returncode()
+    for folder in (versions.data, restored):
+        refused = run("up", spread, "--dir", folder, "--workers", 3, "--port", free_port())
+        assert refused.returncode != 0 and was in refused.stderr
     with up(placed, versions.data) as cluster, Client(cluster.gateways) as client:
         assert [client.entity("purse", key).get(name="funds") for key in keys] == [5] * 4
 
