@@ -1,6 +1,6 @@
 """`self.field += n` is left to the engine where it can be, and must keep its meaning."""
 
-from typing import Annotated, Any
+from typing import Annotated
 
 import pytest
 from msgspec import Meta
@@ -95,12 +95,12 @@ class Capped(Entity):
 
 
 @pytest.fixture
-def kit() -> Kit:
+def kit():
     return Kit(Counter, Caller, compare_processes=False)
 
 
-def test_only_reads_that_begin_an_addition_are_found() -> None:
-    def function(self: Any, other: Any) -> None:
+def test_only_reads_that_begin_an_addition_are_found():
+    def function(self, other):
         self.a += 1
         self.a -= len(other) * other.a
         self.a *= 2
@@ -109,11 +109,11 @@ def test_only_reads_that_begin_an_addition_are_found() -> None:
         self.b += self.a
 
     code = function.__code__
-    lines: list[Any] = [[*code.co_positions()][offset // 2][0] for _, offset in _places(code, "a")]
+    lines = [[*code.co_positions()][offset // 2][0] for _, offset in _places(code, "a")]
     assert [line - code.co_firstlineno for line in lines] == [1, 2]
 
 
-def test_many_additions_at_once_keep_the_bounds(kit: Kit) -> None:
+def test_many_additions_at_once_keep_the_bounds(kit):
     calls = [kit.queue(Caller, str(n)).add(plain=-n, cents=3, percent=7) for n in range(30)]
     kept = []
     for n, call in enumerate(calls):
@@ -128,7 +128,7 @@ def test_many_additions_at_once_keep_the_bounds(kit: Kit) -> None:
 
 
 @pytest.mark.parametrize("caller", "abcd")
-def test_a_sum_must_fit_its_type(kit: Kit, caller: str) -> None:
+def test_a_sum_must_fit_its_type(kit, caller):
     adder = kit.entity(Caller, caller)
     adder.add(plain=2**63 - 1, cents=5)
     adder.add(plain=2**62, cents=-5)
@@ -153,7 +153,7 @@ def test_a_sum_must_fit_its_type(kit: Kit, caller: str) -> None:
         ("add_after_failing", 7),
     ],
 )
-def test_the_left_side_is_read_before_the_right(kit: Kit, function: str, expected: int) -> None:
+def test_the_left_side_is_read_before_the_right(kit, function, expected):
     counter = kit.entity(Counter, "c")
     for caller in "abcd":
         counter.add(plain=5 - counter.get("plain"))

@@ -1,7 +1,5 @@
 """An ordinary purchase finishes in its first epoch, and still sees every change."""
 
-from typing import Any
-
 import pytest
 
 from cluster import up
@@ -69,19 +67,19 @@ class Fan(Entity):
         return price
 
 
-def buy(kit: Kit, seats: range) -> list[Any]:
+def buy(kit, seats):
     return [kit.queue(Fan, f"fan-{seat}").buy(str(seat)) for seat in seats]
 
 
 @pytest.fixture
-def kit() -> Kit:
+def kit():
     kit = Kit(Show, Seat, Fan, workers=4, compare_processes=False)
     kit.entity(Show, "hamlet").set_price(10)
     assert {call.result() for call in buy(kit, range(50))} == {10}
     return kit
 
 
-def test_purchases_are_not_deferred_even_after_a_pause(kit: Kit) -> None:
+def test_purchases_are_not_deferred_even_after_a_pause(kit):
     for _ in range(20):
         kit.entity(Show, "other").set_price(1)
     calls = buy(kit, range(40, 150))
@@ -91,7 +89,7 @@ def test_purchases_are_not_deferred_even_after_a_pause(kit: Kit) -> None:
     assert sorted(int(event.value) for event in kit.events("sales")) == [*range(150)]
 
 
-def test_a_kept_copy_never_gives_an_old_answer(kit: Kit) -> None:
+def test_a_kept_copy_never_gives_an_old_answer(kit):
     kit.entity(Show, "hamlet").set_price(20)
     assert {call.result() for call in buy(kit, range(50, 100))} == {20}
     assert kit.entity(Show, "hamlet").sales() == (1500, 100)
