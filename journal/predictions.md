@@ -130,6 +130,8 @@ What held:
 - Reading found nothing in the filter of failures, the reuse of freed blocks, the closing of a page's gaps, or the collecting of feeds.
 - The tests that predictions changed are as strict as before. Since the simulator uses attachments, its runs of code that is not deterministic could have passed without reading a piece from a shard, so they now count those too.
 
+**The test for the seventeenth planted bug passed with that bug.** One of its 300 visits was not run blind, and asked for the second pass by itself. Now all are, and the bug loses all 150 entries. The other planted bugs were not run again.
+
 An upgrade under load and the bound on kept copies were only read. The bound leaves out a tree's nodes and an excerpt's intervals, so copies of maps with tiny entries take more.
 
 ## What is left

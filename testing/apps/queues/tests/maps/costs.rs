@@ -201,12 +201,14 @@ fn many_callers_insert_without_a_run_at_the_owner() {
     // After an epoch with a failure, the first pass leaves a hot entity's entries to the second.
     for (round, follows_a_failure) in [(1, false), (2, true)] {
         if follows_a_failure {
-            rig.run(&[tell(&rig.others[0], Get(vec![5_000]))]);
+            // The call after a read is not run blind. As an ordinary visit it would ask for the second pass.
+            let operations = [Get(vec![5_000]), Put(0, 0), Put(0, 0), Put(0, 0)];
+            rig.run(&operations.map(|operation| tell(&rig.others[0], operation)));
         }
         let roots = rig.others.iter().cycle().take(300);
         let puts = (0..).zip(roots).map(|(n, root)| tell(root, Put(round * 10_000 + n / 2, n)));
         let cost = rig.run(&Vec::from_iter(puts));
-        assert!(cost.epochs == 1 && cost.checks <= 1 && cost.checkpoint_entries == 150, "{cost:?}");
+        assert!(cost.epochs == 1 && cost.checks == 0 && cost.checkpoint_entries == 150, "{cost:?}");
         rig.run(&[ask(MAP, From(round * 10_000, 150))]);
     }
 }
