@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use epochwright_cluster::CrashKind::{Crashed, Hung, Killed};
 use epochwright_cluster::{
-    Checkpoint, ControlLog, ControlRecord, CrashKind, CrashReport, Cut, Member, ScreenedBatch,
-    next_view,
+    Cancellation, Checkpoint, ControlLog, ControlRecord, CrashKind, CrashReport, Cut, Member,
+    ScreenedBatch, next_view,
 };
 use epochwright_engine::QuarantineDecision::{IsolatedRetry, SetAside};
 use epochwright_engine::{CoolDown, Epoch, FunctionId, QuarantineDecision, RequestHash, Secret};
@@ -264,6 +264,18 @@ fn all_readers_lose_a_crash_report_that_overtakes_an_announcement() {
 }
 
 #[test]
+fn a_cancellation_that_overtakes_an_announcement_holds_in_later_views() {
+    let mut log = Readers::default();
+    log.view(&["a"]);
+    let announcement = log.announcement(2);
+    log.append(&ControlRecord::Cancellation(Cancellation { request: CALL }));
+    log.append(&announcement);
+    assert_eq!(log.view(&["a"]), Some(SetAside));
+    log.trim_at(&log.announcement(3));
+    assert_eq!(log.view(&["a"]), Some(SetAside));
+}
+
+#[test]
 fn the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over() {
     let mut log = Readers::default();
     log.view(&["a"]);
@@ -343,6 +355,28 @@ fn short_views_shed_every_function_until_a_crash_is_reported() {
     (0..4).for_each(|_| assert_eq!(log.crash_in_each(&[], Hung).shed_functions, []));
     assert_eq!(log.crash_in_each(&[], Hung).shed_functions, [None]);
     assert_eq!(log.crash_in_each(&[4], Hung).shed_functions, []);
+}
+
+/// How many failures in a row make the cluster shed calls, if each takes this many of a machine's two workers.
+fn failures_to_shed(lost_each_time: usize) -> usize {
+    let mut log = Readers::default();
+    let member = |n: usize| Member {
+        name: n.to_string(),
+        machine: Some((n / 2).to_string()),
+        ..Member::default()
+    };
+    let sheds = |failures: &usize| {
+        let left = (0..40).filter(|n| n / 2 >= *failures || n % 2 >= lost_each_time);
+        let view = next_view(log.whole.view(), left.map(member).collect(), 64, SECRET);
+        log.append(&ControlRecord::View(view));
+        !log.whole.decisions().cool_down(1, Duration::ZERO).shed_functions.is_empty()
+    };
+    (0..20).find(sheds).unwrap()
+}
+
+#[test]
+fn lost_machines_are_not_blamed_on_input_until_there_are_many() {
+    assert_eq!([failures_to_shed(1), failures_to_shed(2)], [4, 8]);
 }
 
 #[test]

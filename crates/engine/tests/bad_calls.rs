@@ -117,6 +117,23 @@ fn the_breaker_keeps_every_call_from_a_bad_callee_and_refuses_no_other_function(
 }
 
 #[test]
+fn a_function_does_not_rest_because_its_worker_was_frozen() {
+    // The clock leaps in each run of `gather`, but the monitor charges it nothing.
+    let mut cluster = cluster();
+    let mut epochs_for = |id: &str| {
+        let mut call = Some(("gather", id.to_owned()));
+        // This sends it to the serial lane.
+        let request = cluster.engines[0].request_hash(id);
+        let decisions = vec![(request, QuarantineDecision::IsolatedRetry(1))];
+        let mut next =
+            || cluster.run(&Input { decisions: decisions.clone(), ..input(call.take()) });
+        (1..50).find(|_| committed(&next()) == 1).unwrap()
+    };
+    let first = epochs_for("first");
+    assert_eq!([epochs_for("second"), epochs_for("third")], [first; 2]);
+}
+
+#[test]
 fn other_calls_commit_between_the_runs_of_a_long_isolated_retry() {
     for (function, max_epochs) in [("loop", 110), ("gather", 4)] {
         let mut cluster = cluster();

@@ -1,10 +1,13 @@
 //! What happens to calls that emit to a topic while it takes no events.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Function, FunctionId, GatewayId, Input,
-    Invocation, Json, Lockstep, Placement, Reply, Request, Scope, Stop, Unmonitored,
+    Invocation, Json, Lockstep, Monitor, Placement, Reply, Request, RequestHash, Scope, Stop,
+    Unmonitored,
 };
 
 /// `announce` reads entities on every worker, so it is deferred once. `shout` reads none.
@@ -38,12 +41,34 @@ impl Application for Announcer {
     }
 }
 
+/// Every run takes 100 ms, and a twentieth of its limit.
+#[derive(Default)]
+struct Slow(Cell<Duration>);
+
+impl Monitor for Slow {
+    fn elapsed(&self) -> Duration {
+        self.0.get()
+    }
+
+    fn leave(&self) {
+        self.0.update(|now| now + Duration::from_millis(100));
+    }
+
+    fn take_time_used(&self, _: RequestHash, _: Duration) -> u16 {
+        50
+    }
+}
+
 fn cluster() -> Lockstep {
+    cluster_with(|| Box::new(Unmonitored))
+}
+
+fn cluster_with(monitor: fn() -> Box<dyn Monitor>) -> Lockstep {
     let function =
         |name: &str| Function { entity: "it".into(), name: name.into(), internal: false };
     let application: Arc<dyn Application> =
         Arc::new(Announcer(["get", "announce", "shout"].map(function)));
-    Lockstep::new(&application, &Placement::even(8, 2), || Box::new(Unmonitored))
+    Lockstep::new(&application, &Placement::even(8, 2), monitor)
 }
 
 /// Runs an epoch with a call of each function, and returns the first word of each answer.
@@ -80,6 +105,16 @@ fn a_long_block_refuses_deferred_calls_too() {
     // It waits as long as it would for the store.
     assert!((0..512).all(|_| run(cluster, &["news"], &[]).is_empty()));
     assert_eq!(run(cluster, &["news"], &[]), ["TopicBlocked"]);
+}
+
+#[test]
+fn a_slow_call_is_not_set_aside_for_the_runs_that_a_block_has_wasted() {
+    let cluster = &mut cluster_with(|| Box::<Slow>::default());
+    assert!(run(cluster, &[], &["announce"]).is_empty());
+    for _ in 0..300 {
+        assert_eq!(run(cluster, &["news"], &[]), [""; 0]);
+    }
+    assert_eq!(Vec::from_iter((0..9).flat_map(|_| run(cluster, &[], &[]))), ["Committed"]);
 }
 
 #[test]

@@ -48,6 +48,7 @@ use epochwright_engine::{Epoch, SchemaHistory, Topic, WorkerIndex};
 use self::events::{TopicEnds, WENT_BACK, raise};
 use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
+use crate::Cancellation;
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::time::{TimeConfirmation, TimeRecord};
 use crate::tuning::TUNING;
@@ -67,6 +68,8 @@ pub struct ControlLog {
     screened_batches: ScreenedBatches,
     /// The latest, oldest first.
     slow_calls: Vec<SlowCall>,
+    /// The cancellations that no checkpoint cut has had yet. One may overtake a cut on its way to the log.
+    cancellations: Vec<Cancellation>,
     intent: Option<Intent>,
     refusal: Option<(u64, UpgradeRefusal)>,
     /// The changes that were asked for, and can still be made.
@@ -187,6 +190,10 @@ impl ControlLog {
             ControlRecord::Cancellation(cancellation) => {
                 self.metadata.quarantine.cancel(cancellation.request);
                 self.decisions.cancel(cancellation.request);
+                if self.cancellations.len() == TUNING.quarantine.max_set_aside {
+                    self.cancellations.remove(0);
+                }
+                self.cancellations.push(*cancellation);
                 true
             }
             ControlRecord::ScreenedBatch(screened) => {
@@ -226,6 +233,7 @@ impl ControlLog {
         if cut.checkpoint.is_some() {
             (self.checkpoint, self.metadata) = (cut.checkpoint.clone(), cut.metadata.clone());
             self.checkpoint_cut = offset;
+            self.cancellations.retain(|it| self.metadata.quarantine.keep_aside(it.request));
         }
         // A cut of the earlier format has no such record, and only its checkpoint counts the machines.
         if !cut.is_legacy {

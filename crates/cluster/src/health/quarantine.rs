@@ -231,7 +231,8 @@ impl Quarantine {
         let requests =
             open.values().flat_map(|it| it.requests.iter().map(|id| (*id, it.requests.len())));
         let suspects = requests.filter(|(id, _)| !self.suspects.get(id).is_some_and(is_of_view));
-        self.strikes.end_view(ended.number, (!is_explained).then(|| suspects.collect()));
+        let suspects = (!is_explained).then(|| suspects.collect());
+        self.strikes.end_view(ended.number, suspects, lost_only_machines(ended, next));
     }
 
     /// Sets a request aside at an operator's wish.
@@ -239,6 +240,14 @@ impl Quarantine {
         self.suspects.remove(&request);
         self.set_aside.retain(|it| *it != request);
         self.set_aside.push(request);
+    }
+
+    /// Restores a cancellation that a checkpoint cut lacks, and returns whether it did. A suspect stays
+    /// one too, since a reader that starts at that cut must agree on the isolated retries.
+    pub(crate) fn keep_aside(&mut self, request: RequestHash) -> bool {
+        let is_missing = !self.set_aside.contains(&request);
+        self.set_aside.extend(is_missing.then_some(request));
+        is_missing
     }
 
     /// A request may come twice, and then its first state holds.
@@ -325,6 +334,16 @@ impl Quarantine {
         let named = self.suspects.values().map(|suspect| suspect.function).filter(Option::is_some);
         Vec::from_iter(BTreeSet::from_iter(named))
     }
+}
+
+/// Whether the workers that are gone made up whole machines of several workers, while others went on.
+/// Bad input usually kills a process, and leaves that process's neighbours or its successor.
+fn lost_only_machines(ended: &View, next: &View) -> bool {
+    let on =
+        |view: &View, machine| view.members.iter().filter(|it| it.machine() == machine).count();
+    let gone = Vec::from_iter(ended.members.iter().filter(|it| !next.members.contains(it)));
+    (1..ended.members.len()).contains(&gone.len())
+        && gone.iter().all(|it| on(ended, it.machine()) > 1 && on(next, it.machine()) == 0)
 }
 
 impl QuarantineDecisions {

@@ -49,10 +49,17 @@ pub(crate) struct Strikes {
     /// How many unexplained failures in a row came before the cluster was calm again.
     #[serde(rename = "short_views")]
     recurrences: u8,
+    /// How many more of them were not counted, because whole machines were lost.
+    #[serde(skip_serializing_if = "is_zero")]
+    excused: u8,
     /// The cuts since the last of those failures: how many, and the times of the first and the last.
     cuts: u32,
     first_cut: u64,
     last_cut: u64,
+}
+
+fn is_zero(count: &u8) -> bool {
+    *count == 0
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,9 +176,16 @@ impl Strikes {
         &mut self,
         view: ViewNumber,
         suspects: Option<BTreeMap<RequestHash, usize>>,
+        lost_machines: bool,
     ) {
         let Some(suspects) = suspects else { return };
-        self.recurrences = if self.is_calm() { 0 } else { self.recurrences.saturating_add(1) };
+        if self.is_calm() {
+            self.forget_failures();
+        } else if lost_machines && self.excused < TUNING.quarantine.max_excused {
+            self.excused += 1;
+        } else {
+            self.recurrences = self.recurrences.saturating_add(1);
+        }
         self.cuts = 0;
         for (request, size) in suspects {
             self.struck.entry(request).or_default().strike(view, size);
@@ -188,14 +202,14 @@ impl Strikes {
     pub(crate) fn explain(&mut self, crash_report: &CrashReport) {
         self.struck.remove(&crash_report.request);
         if crash_report.crash_kind != CrashKind::Killed || crash_report.is_isolated_retry {
-            self.recurrences = 0;
+            self.forget_failures();
             self.struck.retain(|_, it| it.view != crash_report.view || it.take_back());
         }
     }
 
     /// A view that has drained, for a stop or an upgrade, has not failed, however short it was.
     pub(crate) fn forget_failures(&mut self) {
-        self.recurrences = 0;
+        (self.recurrences, self.excused) = (0, 0);
     }
 
     pub(crate) fn expire(&mut self) {
@@ -255,7 +269,7 @@ mod tests {
     fn strikes_outlast_a_jump_of_the_clock_and_then_expire() {
         const SECOND: u64 = 1_000_000;
         let mut strikes = Strikes::default();
-        strikes.end_view(1, Some([(RequestHash(7), 1)].into()));
+        strikes.end_view(1, Some([(RequestHash(7), 1)].into()), false);
         for (seconds, remembered) in [(1, 1), (1_000_000, 1), (1_000_030, 0)] {
             strikes.cut(seconds * SECOND);
             strikes.expire();

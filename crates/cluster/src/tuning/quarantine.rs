@@ -41,7 +41,10 @@ pub(crate) struct Quarantine {
     /// Input is screened once a failure has recurred this often without a calm. One machine's failure
     /// can take two evictions, and so recur once.
     pub(crate) recurrences_to_screen: u8,
-    /// The breaker opens after this many. Strikes have not helped by then, so new bad input keeps
+    /// This many losses of whole machines do not count as recurrences. Further ones do, since bad
+    /// input could take a machine down too, for example by using up its memory.
+    pub(crate) max_excused: u8,
+    /// The breaker opens after this many recurrences. Strikes have not helped by then, so new bad input keeps
     /// arriving, or it was admitted earlier.
     pub(crate) recurrences_to_shed: u8,
     /// How long a struck request is refused, so that others commit.
@@ -104,6 +107,7 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     calm: Duration::from_secs(10),
     calm_cuts: 4096,
     recurrences_to_screen: 2,
+    max_excused: 4,
     recurrences_to_shed: 4,
     strike_delay: Duration::from_millis(2500),
     min_quarantine: Duration::from_secs(10),

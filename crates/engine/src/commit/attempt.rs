@@ -55,6 +55,8 @@ pub(crate) struct Attempt {
     pub(super) is_suspect: bool,
     /// One of its runs was an [overdraft](super::budget), so it makes no run that it can do without.
     pub(super) is_slow: bool,
+    /// What its runs had used of their limit before this epoch.
+    time_used_before: u16,
     /// One of its runs lacked an entity, so it is eligible for a second dry run.
     lacks: bool,
     second_dry_run: Option<SecondDryRun>,
@@ -135,6 +137,7 @@ impl Attempt {
         let must_finish = cx.directives.is_replay() && status == Status::Ready;
         let is_suspect = cx.directives.suspects(transaction.request);
         Self {
+            time_used_before: transaction.history.time_used,
             transaction,
             status,
             events: Emissions::default(),
@@ -193,6 +196,9 @@ impl Attempt {
     }
 
     pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
+        if reason.is_wait() {
+            self.transaction.refund_time(self.time_used_before);
+        }
         self.status = match self.must_finish {
             true => Status::Ready,
             false if self.transaction.is_out_of_time() => Status::SetAside,
@@ -205,6 +211,11 @@ impl Attempt {
                 status => status,
             },
         };
+    }
+
+    /// Whether it is slow, and did not only seem so on a worker that was frozen or starved.
+    pub(super) fn is_slow_itself(&self) -> bool {
+        self.is_slow && self.transaction.history.time_used > 0
     }
 
     /// Sheds it with this answer.
@@ -241,7 +252,7 @@ impl Attempt {
             policy.note_slow(self.transaction.request);
             self.transaction.use_time(took, &*runner.monitor);
             self.is_slow |= policy.note_time(self.budget_key(), took);
-            if self.is_slow && self.transaction.history.time_used > 0 {
+            if self.is_slow_itself() {
                 policy.slow_functions.insert(self.transaction.function);
             }
         }

@@ -15,7 +15,8 @@
 //! Once it has finished there, its function rests for a few epochs, in which others get their replies.
 //!
 //! A call may need many runs. Once those have taken [`RUNS_OF_TIME`] times the limit on one run, it is
-//! set aside, so every call ends within a bounded time.
+//! set aside, so every call ends within a bounded time. Runs that end in a wait are not counted, since the
+//! wait is not the call's fault, and has a limit of its own after which the call is only shed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,12 +33,18 @@ impl Transaction {
     /// Counts a slow run against the limit on all of its runs.
     pub(crate) fn use_time(&mut self, took: Duration, monitor: &dyn Monitor) {
         let before = self.history.time_used;
-        self.history.time_used = before.saturating_add(monitor.take_time_used(took));
+        self.history.time_used = before.saturating_add(monitor.take_time_used(self.request, took));
         if (before.saturating_add(1)..=self.history.time_used)
             .contains(&TUNING.budget.slow_time_used)
         {
             monitor.found_slow(self.request, self.function, self.root.name());
         }
+    }
+
+    /// Takes back the time since `before`. The request stays known as slow.
+    pub(crate) fn refund_time(&mut self, before: u16) {
+        let used = &mut self.history.time_used;
+        *used = before.max(TUNING.budget.slow_time_used).min(*used);
     }
 
     pub(crate) fn is_out_of_time(&self) -> bool {

@@ -237,7 +237,7 @@ impl Serial {
         cx.diagnostics.note_run(attempt.name(), &mut run.recording, |_| true);
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.stats.serial += 1;
-        if attempt.is_slow {
+        if attempt.is_slow_itself() {
             cx.policy.rest(attempt.transaction.function);
         }
         None

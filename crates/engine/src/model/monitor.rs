@@ -34,10 +34,10 @@ pub trait Monitor: Send {
         Duration::MAX
     }
 
-    /// How much of the limit on one run's time has been used since this was last asked, in thousandths,
+    /// How much of the limit on one run's time `request` has used since this was last asked, in thousandths,
     /// but no more than `took` can account for. Unlike [`elapsed`](Self::elapsed), it leaves out the time
     /// in which the worker was starved or frozen. It is asked only after a slow run.
-    fn take_time_used(&self, _took: Duration) -> u16 {
+    fn take_time_used(&self, _request: RequestHash, _took: Duration) -> u16 {
         0
     }
 

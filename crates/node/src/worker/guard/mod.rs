@@ -10,6 +10,7 @@
 //!
 //! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
 
+mod charges;
 mod crash_handlers;
 mod crash_marker;
 mod exit_trap;
@@ -113,10 +114,9 @@ pub(super) struct CallGuard {
     slot: CallSlot,
     /// See [`Monitor::reached`].
     reach: AtomicU32,
-    /// The time that the watchdog has charged to runs since the engine last asked, in microseconds.
-    charged: AtomicU64,
     /// See [`Monitor::predicted`].
     is_predicted: AtomicBool,
+    charged: charges::Charges,
     /// The [mark](threads::Mark) of the latest isolated retry.
     retry_mark: AtomicU64,
     crash_marker: CrashMarker,

@@ -62,8 +62,8 @@ impl Monitor for CallMonitor {
         self.guard.limits.slow_call.into()
     }
 
-    fn take_time_used(&self, took: Duration) -> u16 {
-        let charged = Duration::from_micros(self.guard.charged.swap(0, Relaxed)).min(took);
+    fn take_time_used(&self, request: RequestHash, took: Duration) -> u16 {
+        let charged = self.guard.charged.take(request).min(took);
         (1000.0 * charged.div_duration_f64(*self.guard.limits.call_time)) as u16
     }
 

@@ -110,7 +110,7 @@ fn watch(guard: &CallGuard, stat: &File, health: &HealthReporter) -> (Running, C
         });
         *slept += TUNING.guard.watchdog_tick * u32::from(usage.is_asleep);
         let before = std::mem::replace(used, usage.cpu - opening.cpu + *slept);
-        guard.charged.fetch_add(used.saturating_sub(before).as_micros() as u64, Relaxed);
+        guard.charged.add(running.request, used.saturating_sub(before));
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
         let crash_kind = if *used > *guard.limits.call_time {
             CrashKind::Hung
