@@ -58,6 +58,28 @@ The third row was also wrong. A poison whose ID needs a lookup passes its first 
 
 The cost: three failures for any reason, each within 10 s of the last recovery, now start screening, for 10 s. It used to take 2 s between them, and lasted for 3 s.
 
+## An independent check
+
+It found five faults. Each has a test. We saw the tests of the first three fail without their fixes; the last two were found by reading.
+
+| fault | fix |
+|---|---|
+| A call that waits for a topic runs again in each epoch. With runs of 100 ms, a blocked topic got it **set aside for good**. So could a slow store, or other calls' overdrafts. | Runs that end in a wait are refunded. Waits have their own limit, which ends in `retry`. Shedding every call that had ever waited would have let a call that is too long go on for ever. |
+| A cancellation that overtook a checkpoint's cut was confirmed, and then lost at the next view. | Readers put it back until a cut has it. A reader that starts at that cut lacks it until the next one, which is harmless, since the plan records what came of it. |
+| A worker that was frozen for 250 ms in the serial lane made the running function rest, even a purchase. Its next call took 8 epochs, not 3. | A rest needs time that the watchdog has charged. |
+| The engine never collected the time of slow *checks*. It added up, and fell to the next call that seemed slow, up to that call's wall time. A freeze of 16 s could so set an innocent call aside. | Time is charged to a request. |
+| Three lost machines, each within 10 s of the last recovery, started screening. | Up to four such losses in a row are not counted. |
+
+**Lost machines cannot be told from bad input for certain.** Input may use up a machine's memory. So the excuse is bounded, and only delays the search. It applies if all the workers that are gone made up whole machines of several workers, and others went on. Killed processes, machines with one worker, and the first half of a loss that takes two evictions still count.
+
+We killed three workers 3.5 s apart, under 5,000 calls and 1,800 reads a second from four waiting clients. Screening began. The median went from 14–19 ms to 25–40 ms for about 10 s, and no call or read got `retry` in the whole run. That is one run of a debug build on a busy machine. We did not measure it at 250,000 calls a second, where the limit of 4,096 requests a batch will matter.
+
+What held:
+
+- **Races.** 880 calls over three entities each raced their own cancellation, through two kills and a freeze. 312 committed and 568 were set aside. After all workers were killed, every repeat got the same reply, and the shared counter stood at 312. That includes IDs that were cancelled before they were sent.
+- **The console** lists a slow call in Chromium, escapes its key, and its button ends the call.
+- **By reading only.** Both paths need an administrator. A timer's hash covers its entity, so no other timer is cancelled with it. A cancelled continuation leads to `undo` or a stuck action. A resting function's calls keep their order, and at worst get `retry`. A read is shed only if its budget refuses it twice, so a pause alone sheds none. A replaced list is compared once more before it is dropped, and only a weak reference could still reach a part of it.
+
 ## What is left
 
 - **A slow call still costs the others.** Nothing commits during its runs, so the p99 beside it is its run's length, and a call that is too long holds others up for about 16 s in all. Only running it off the engine's thread would change that.
