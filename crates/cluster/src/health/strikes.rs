@@ -281,7 +281,7 @@ mod tests {
 
     /// Ends `view` while the call is in a screened batch of `size`.
     fn strike(strikes: &mut Strikes, view: ViewNumber, size: usize) -> Struck {
-        strikes.end_view(view, Some([(CALL, size)].into()));
+        strikes.end_view(view, Some([(CALL, size)].into()), false);
         strikes.struck[&CALL]
     }
 
@@ -333,7 +333,7 @@ mod tests {
     #[test]
     fn repeated_kills_refuse_a_function_only_briefly() {
         let mut strikes = Strikes::default();
-        (1..=8).for_each(|view| strikes.end_view(view, Some([(CALL, 2)].into())));
+        (1..=8).for_each(|view| strikes.end_view(view, Some([(CALL, 2)].into()), false));
         let suspect = strikes.of_suspect(&CALL).unwrap();
         assert!(strikes.refuses_new(suspect, Duration::from_secs(2)));
         assert!(!strikes.refuses_new(suspect, Duration::from_secs(3)));
