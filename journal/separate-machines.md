@@ -25,7 +25,7 @@ We expected `cut_append` to fall to about 25 ms for two appends. It was 38 to 70
 
 ## Where the time goes
 
-The gateway's stages do not tell work from waiting. So the branch `experiment/critical-path` writes a line for each frame, append and sync, and its `xtask/critical_path.py` follows the last frame of each hop backwards through 15 s of epochs.
+The gateway's stages do not tell work from waiting. So an experimental branch, which has since been lost, writes a line for each frame, append and sync, and its `xtask/critical_path.py` follows the last frame of each hop backwards through 15 s of epochs.
 Tracing was on in the second and third runs on the replicated log, in the run on Kafka, and in the minute with a power cut. We did not measure its cost; that minute's p50 was 101 ms, and the next one's, without tracing, 97.
 
 | mean ms | 250,000 a second, two runs | 200 a second |
