@@ -235,8 +235,9 @@ fn certificates(file: &Path) -> Result<Vec<Certificate>, Error> {
     let unusable =
         |reason: String| Error::Usage(format!("cannot trust {}: {reason}", file.display()));
     let pem = std::fs::read(file).map_err(|error| unusable(error.to_string()))?;
-    let all = Certificate::from_pem_bundle(&pem).ok().filter(|all| !all.is_empty());
-    all.ok_or_else(|| unusable("it holds no PEM certificates".into()))
+    let pem = String::from_utf8_lossy(&pem).replace('\u{feff}', "");
+    let all = Certificate::from_pem_bundle(pem.as_bytes()).ok().filter(|all| !all.is_empty());
+    all.ok_or_else(|| unusable("it holds no PEM certificates in ASCII or UTF-8".into()))
 }
 
 fn root_cause(error: &reqwest::Error) -> String {

@@ -1,15 +1,19 @@
-//! Changes to files and folders that survive a power cut.
+//! Changes to files and folders that survive a power cut, and [reading text](read_text).
 //!
 //! Syncing a file saves its contents, but not its name. A name that was added, replaced or removed is
-//! safe only once its folder has been synced too. Each function here returns after both, and blocks.
+//! safe only once its folder has been synced too. Each change here returns after both, and blocks.
 //!
 //! They sync even if they find nothing to change, since a process that made the same change may have
 //! died before its own sync.
+
+mod text;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
+
+pub use text::{read_text, read_unmarked};
 
 /// The mode of a file that only its owner may read.
 pub const PRIVATE: u32 = 0o600;

@@ -151,4 +151,18 @@ mod tests {
         }
         assert_eq!(scanned, 18);
     }
+
+    #[test]
+    fn no_small_change_makes_the_two_parsers_differ() {
+        let line = r#"{"id":"é","entity":"e","key":"k","function":"f","args":{"a":[-0,1.0,{"b":null}]},"read":false}"#;
+        let pieces = r#"| |0|-|.|e2|,|:|"|\|\"|\ud800|{|}|[|]|true|"id":"b","#.as_bytes();
+        let pieces =
+            pieces.split(|&byte| byte == b'|').chain([&b"\t"[..], b"\0", b"\x7f", b"\xff"]);
+        for (piece, line) in pieces.map(|piece| (piece, line.as_bytes())) {
+            for (start, end) in (0..line.len()).flat_map(|at| [(at, at), (at, at + 1)]) {
+                let text = [&line[..start], piece, &line[end..]].concat();
+                assert_eq!(Line::parse(&text), Line::parse_any(&text), "{}", text.escape_ascii());
+            }
+        }
+    }
 }

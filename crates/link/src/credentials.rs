@@ -1,6 +1,5 @@
 //! The folder with a cluster's certificates and tokens.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -95,7 +94,7 @@ fn certificates(file: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
 }
 
 fn read(file: &Path) -> anyhow::Result<Vec<u8>> {
-    fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+    epochwright_disk::read_unmarked(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
 /// Replaces `file` atomically and durably. If it is new, only its owner can read it.

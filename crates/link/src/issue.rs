@@ -69,7 +69,8 @@ impl IssueArgs {
         let folder = Credentials::in_folder(&self.dir);
         let read = |name: &str| {
             let file = folder.file(name);
-            fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))
+            epochwright_disk::read_text(&file)
+                .with_context(|| format!("cannot read {}", file.display()))
         };
         let mut authority = match self.renew {
             // The parser's error is dropped, since it may quote the key.

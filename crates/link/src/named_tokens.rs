@@ -3,7 +3,7 @@
 //! They are kept in one file in the credentials folder, which has only their hashes. Nodes reload it.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -106,7 +106,7 @@ impl Credentials {
 
     fn entries(&self) -> anyhow::Result<BTreeMap<String, Entry>> {
         let file = self.file(FILE);
-        let read = || match fs::read(&file) {
+        let read = || match epochwright_disk::read_unmarked(&file) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
             bytes => anyhow::Ok(serde_json::from_slice(&bytes?)?),
         };

@@ -57,7 +57,7 @@ pub fn client_token(file: Option<&Path>) -> anyhow::Result<Option<String>> {
 fn read(file: Option<&Path>, variable: &str) -> anyhow::Result<Option<String>> {
     let (text, source) = match (file, env::var(variable)) {
         (Some(file), _) => {
-            let text = std::fs::read_to_string(file)
+            let text = epochwright_disk::read_text(file)
                 .with_context(|| format!("cannot read a token from {}", file.display()))?;
             (text, file.display().to_string())
         }

@@ -162,6 +162,19 @@ fn secrets_are_private_and_never_replaced_or_quoted() {
     assert!(error.contains("node.key holds no") && !error.contains("hush"), "{error}");
 }
 
+#[tokio::test]
+async fn every_file_may_begin_with_a_byte_order_mark() {
+    let (folder, credentials) = issue();
+    for entry in std::fs::read_dir(&folder).unwrap() {
+        let file = entry.unwrap().path();
+        let text = std::fs::read_to_string(&file).unwrap().replace('\n', "\r\n");
+        std::fs::write(file, format!("\u{feff}{text}")).unwrap();
+    }
+    let links = mutual(&credentials);
+    let (dialled, accepted) = meet(&links, &links).await;
+    assert!(dialled.is_ok() && accepted.is_ok());
+}
+
 #[test]
 fn only_loopback_needs_no_permission() {
     let permit = |insecure, address| Insecure { insecure }.permit(address, "").is_ok();

@@ -68,7 +68,7 @@ impl Calls {
         seed: u64,
         run: &str,
     ) -> anyhow::Result<Self> {
-        let parse = || Self::parse(&std::fs::read_to_string(file)?, is_template, seed, run);
+        let parse = || Self::parse(&epochwright_disk::read_text(file)?, is_template, seed, run);
         parse().with_context(|| format!("cannot use {}", file.display()))
     }
 

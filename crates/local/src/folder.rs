@@ -1,6 +1,6 @@
 //! A cluster's folder: its lock, its log files and the settings that persist between runs.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
@@ -141,7 +141,7 @@ pub fn tail(file: &Path) -> String {
 
 /// The value in `file`, or `None` if there is no such file.
 pub fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<Option<T>> {
-    let bytes = match fs::read(file) {
+    let bytes = match epochwright_disk::read_unmarked(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         read => read.with_context(|| format!("cannot read {}", file.display()))?,
     };
@@ -169,7 +169,7 @@ mod tests {
         let ports = folder.read_layout(None, true).unwrap().unwrap().replicated.unwrap();
         assert_eq!(ports.log, LogPorts::Kafka([1, 2, 3]));
         folder.set_log(LogPorts::LeavingKafka([1, 2, 3])).unwrap();
-        let written: String = fs::read_to_string(&file).unwrap().split_whitespace().collect();
+        let written: String = std::fs::read_to_string(&file).unwrap().split_whitespace().collect();
         assert_eq!(written, layout("leaving_kafka"));
     }
 }

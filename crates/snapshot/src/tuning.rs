@@ -142,6 +142,10 @@ pub(crate) struct BackendTuning {
     pub(crate) slowness_decay: f64,
     /// How long a gateway that failed is tried last. A frozen one then delays few requests.
     pub(crate) avoid_for: Duration,
+    /// The gap between requests after a first `SlowDown`.
+    pub(crate) least_gap: Duration,
+    /// The gap after many. Full speed is back twice this long after they end.
+    pub(crate) longest_gap: Duration,
     /// More reads would only queue in the store, and look late there.
     pub(crate) parallel_reads: usize,
     /// How long a signed URL is valid. S3 allows clocks to differ by as much in other requests.
@@ -156,6 +160,8 @@ pub(crate) const BACKEND: BackendTuning = BackendTuning {
     doubt_factor: 8,
     slowness_decay: 0.9,
     avoid_for: Duration::from_secs(10),
+    least_gap: Duration::from_millis(25),
+    longest_gap: Duration::from_secs(2),
     parallel_reads: 48,
     signed_for: Duration::from_secs(900),
 };

@@ -1,7 +1,7 @@
 //! The embedded log: one server process with one folder, or three of them as replicas.
 //!
 //! The server, the client and the files are the same for both. They differ only in when a record
-//! counts: a [`lone`] server commits it with its own sync, and a [`replica`] when two have synced it.
+//! counts: a `lone` server commits it with its own sync, and a `replica` when two have synced it.
 //!
 //! Each stream is a folder of segment files with one writer thread. The thread takes all waiting
 //! appends, writes them together and syncs once. Only then does it *confirm* them: it writes the

@@ -26,7 +26,7 @@ impl Brokers {
         let mut config = ClientConfig::new();
         config.set("bootstrap.servers", addresses.join(","));
         if let Some(file) = security {
-            let text = std::fs::read_to_string(file).map_err(|error| error.to_string());
+            let text = epochwright_disk::read_text(file).map_err(|error| error.to_string());
             text.and_then(|text| secure(&mut config, &text))
                 .map_err(|reason| format!("cannot use {}: {reason}", file.display()))?;
         }

@@ -1,6 +1,6 @@
 //! The file in which a webhook or a forwarder keeps its place.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -26,7 +26,7 @@ impl CursorFile {
     }
 
     pub(super) fn load(&self) -> anyhow::Result<Option<String>> {
-        match fs::read_to_string(&self.path) {
+        match epochwright_disk::read_text(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             text => {
                 let text = text.with_context(|| format!("cannot read {}", self.path.display()))?;

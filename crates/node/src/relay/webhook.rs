@@ -91,7 +91,7 @@ struct Receiver {
 impl Receiver {
     fn new(args: &Args, metrics: Metrics) -> anyhow::Result<Self> {
         let secret = match &args.secret_file {
-            Some(file) => std::fs::read_to_string(file)
+            Some(file) => epochwright_disk::read_text(file)
                 .with_context(|| format!("cannot read the secret from {}", file.display()))?,
             None => std::env::var(SECRET_VARIABLE).ok().with_context(|| {
                 format!(

@@ -12,6 +12,10 @@ mod s3;
 #[cfg(feature = "s3")]
 mod s3_answers;
 #[cfg(feature = "s3")]
+mod s3_keys;
+#[cfg(feature = "s3")]
+mod s3_pace;
+#[cfg(feature = "s3")]
 mod s3_versions;
 
 use std::sync::Arc;

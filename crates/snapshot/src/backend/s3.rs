@@ -1,6 +1,5 @@
 //! A store in an S3 bucket. It uses only plain PUT, ranged GET, HEAD, LIST and DELETE.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -14,6 +13,7 @@ use super::adapter::Adapter;
 use super::address::Bucket;
 use super::failover::{Endpoint, Failover, ListPages};
 use super::s3_answers::CheckingConnector;
+use super::s3_keys;
 use super::s3_versions::Versions;
 use crate::{Error, Listed, ObjectStore};
 
@@ -43,7 +43,8 @@ pub(super) async fn remove_old_versions(bucket: &Bucket) -> Result<usize, Error>
 /// One for each gateway.
 fn builders(bucket: &Bucket) -> Result<Vec<AmazonS3Builder>, String> {
     let builder = match &bucket.credentials {
-        Some(file) => with_keys(file).map_err(|reason| format!("{}: {reason}", file.display()))?,
+        Some(file) => s3_keys::read(file, &AmazonS3Builder::from_env())
+            .map_err(|reason| format!("{}: {reason}", file.display()))?,
         None => AmazonS3Builder::from_env(),
     };
     // `Failover` handles retries and timeouts. The signature covers a PUT's body, so the service refuses
@@ -87,24 +88,4 @@ impl ListPages for Listing {
         });
         Ok((listed.collect(), page.page_token))
     }
-}
-
-/// Reads the profile `default`, or the lines before any profile.
-fn with_keys(file: &Path) -> Result<AmazonS3Builder, String> {
-    let text = std::fs::read_to_string(file).map_err(|error| error.to_string())?;
-    let (mut builder, mut is_default) = (AmazonS3Builder::new(), true);
-    for line in text.lines().map(str::trim) {
-        if line.starts_with('[') {
-            is_default = line == "[default]";
-        } else if let Some((name, value)) = line.split_once('=').filter(|_| is_default)
-            && let Ok(name) = name.trim_end().parse()
-        {
-            builder = builder.with_config(name, value.trim_start());
-        }
-    }
-    let keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
-    if keys.iter().any(|key| builder.get_config_value(key).is_none()) {
-        return Err("it must set aws_access_key_id and aws_secret_access_key".into());
-    }
-    Ok(builder)
 }

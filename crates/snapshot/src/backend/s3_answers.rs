@@ -4,6 +4,8 @@
 //! service behind it restarts, and S3 may begin a listing with status 200 and then report an error in
 //! its body. The `object_store` crate would take the first for a missing object, and the second for an
 //! empty bucket. Here both become failures of the gateway, so that another one is asked.
+//!
+//! Every request also keeps to its gateway's [`Pace`].
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
@@ -13,17 +15,19 @@ use object_store::client::{
 };
 use serde::Deserialize;
 
+use super::s3_pace::Pace;
+
 #[derive(Debug)]
 pub(super) struct CheckingConnector;
 
 impl HttpConnector for CheckingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checking(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Checking(ReqwestConnector::default().connect(options)?, Pace::new())))
     }
 }
 
 #[derive(Debug)]
-struct Checking(HttpClient);
+struct Checking(HttpClient, Pace);
 
 #[async_trait]
 impl HttpService for Checking {
@@ -31,10 +35,15 @@ impl HttpService for Checking {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         // Requests for credentials come through here too, and are not signed.
         let is_for_s3 = request.headers().contains_key("x-amz-date");
+        let gap = self.1.turn().await;
         let response = self.0.execute(request).await?;
         let check = match response.status().as_u16() {
             200..300 if is_listing => whole_page,
             404 if is_for_s3 => no_such_key,
+            429 | 503 => {
+                self.1.refused(gap);
+                return Ok(response);
+            }
             _ => return Ok(response),
         };
         let (head, body) = response.into_parts();
