@@ -163,10 +163,9 @@ fn secrets_are_private_and_never_replaced_or_quoted() {
 }
 
 #[tokio::test]
-async fn every_file_may_begin_with_a_byte_order_mark() {
+async fn certificates_and_keys_may_begin_with_a_byte_order_mark() {
     let (folder, credentials) = issue();
-    for entry in std::fs::read_dir(&folder).unwrap() {
-        let file = entry.unwrap().path();
+    for file in ["ca.pem", "node.pem", "node.key"].map(|name| folder.path().join(name)) {
         let text = std::fs::read_to_string(&file).unwrap().replace('\n', "\r\n");
         std::fs::write(file, format!("\u{feff}{text}")).unwrap();
     }

@@ -165,7 +165,7 @@ mod tests {
         let layout = |log| {
             format!(r#"{{"partitions":8,"replicated":{{"{log}":[1,2,3],"monitors":[4,5,6]}}}}"#)
         };
-        fs::write(&file, layout("kafka")).unwrap();
+        std::fs::write(&file, layout("kafka")).unwrap();
         let ports = folder.read_layout(None, true).unwrap().unwrap().replicated.unwrap();
         assert_eq!(ports.log, LogPorts::Kafka([1, 2, 3]));
         folder.set_log(LogPorts::LeavingKafka([1, 2, 3])).unwrap();

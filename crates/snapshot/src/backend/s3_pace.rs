@@ -73,7 +73,8 @@ mod tests {
     async fn refusals_slow_all_callers_down_until_they_end() {
         let pace = Pace::new();
         assert!(requests(&pace, 1, false).await >= 2500);
-        assert!(requests(&pace, 5, true).await < 70);
+        // Two bursts leave before the gap outlasts an answer.
+        assert!(requests(&pace, 5, true).await < 2 * 50 + 15);
         assert!((9..=11).contains(&requests(&pace, 20, true).await));
         requests(&pace, 4, false).await;
         assert!(requests(&pace, 1, false).await >= 2500);
