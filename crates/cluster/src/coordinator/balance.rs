@@ -10,7 +10,9 @@ use std::time::Duration;
 use epochwright_engine::Placement;
 
 use super::heartbeats::ClusterHealth;
-use crate::control::placement::{Claims, Takers, even_out, next_view_by_count, next_view_by_load};
+use crate::control::placement::{
+    Claims, Takers, even_out, keeping_standbys, next_view_by_count, next_view_by_load,
+};
 use crate::tuning::TUNING;
 use crate::{Member, View, next_view};
 
@@ -62,12 +64,13 @@ impl Balance {
         };
         let mut claims = Claims::from_iter((0..view.standbys.len() as u32).filter_map(claim));
         if claims.is_empty() {
-            return self.deal(view, members, &claims, health);
+            return keeping_standbys(view, self.deal(view, members, &claims, health));
         }
         if has_equal_counts(&view.placement) || !self.is_busy() {
             even_out(view, &members, &mut claims, |member| health.has_standbys(member));
         }
-        next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody)
+        let next = next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody);
+        keeping_standbys(view, next)
     }
 
     pub(super) fn examine(&mut self, now: Duration, view: &View, health: &ClusterHealth<'_>) {

@@ -70,6 +70,8 @@ struct Watch {
     refused: bool,
     is_silent: bool,
     sits_out: bool,
+    /// It is from an earlier view, and ends with the next answer.
+    is_left_over: bool,
     round_trips: RoundTrips,
 }
 
@@ -121,13 +123,19 @@ impl Liveness {
         Self { me, ..Self::default() }
     }
 
-    /// A spare goes on watching a member that it cannot reach, since that may be why it is a spare.
+    /// It goes on watching a member that it cannot reach. A spare may be one for that reason. And a view
+    /// may evict only part of a lost zone, whose other workers have never answered their new probers.
     pub fn set_view(&mut self, now: Duration, view: &View) {
         let now = self.clock.read(now);
         let (peers, is_spare) = (to_watch(view, &self.me), view.index_of(&self.me).is_none());
         self.watches.retain(|_, watch| {
-            let is_lost = is_spare && watch.silence(now) >= TUNING.detection.broken_link / 2;
-            (is_lost && view.members.contains(&watch.member)) || peers.contains(&&watch.member)
+            let is_lost = match is_spare {
+                true => watch.silence(now) >= TUNING.detection.broken_link / 2,
+                false => watch.unanswered_since.is_some(),
+            };
+            let is_peer = peers.contains(&&watch.member);
+            watch.is_left_over = !(is_peer || is_spare);
+            is_peer || (is_lost && view.members.contains(&watch.member))
         });
         for member in peers.into_iter().cloned() {
             self.watches.entry(member.incarnation).or_insert(Watch { member, ..Watch::default() });
@@ -268,6 +276,9 @@ impl Liveness {
         if let Some(watch) = self.watches.get_mut(&incarnation) {
             (watch.unanswered_since, watch.refused) = (None, false);
             watch.round_trips.push(round_trip);
+            if watch.is_left_over {
+                self.watches.remove(&incarnation);
+            }
         }
     }
 

@@ -10,20 +10,28 @@ pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
     let members = &view.members;
     let Some(index) = view.index_of(me) else { return sample(members, me).collect() };
     let neighbours = Routes::of(view, index).neighbours().into_iter().map(usize::from);
+    let has_zones = members.iter().any(|it| it.zone != me.zone);
     let distant = (0..members.len()).filter(|&other| {
         members[other].machine() != me.machine()
-            && remote_probers(members, other).any(|it| it == me)
+            && remote_probers(members, other, has_zones).any(|it| it == me)
     });
     neighbours.chain(distant).map(|other| &members[other]).collect()
 }
 
-/// The probers of a member on other machines, evenly spaced around the view.
-fn remote_probers(members: &[Member], place: usize) -> impl Iterator<Item = &Member> {
+/// The probers of a member, evenly spaced around the view. They are in other zones, or else on other machines.
+fn remote_probers(
+    members: &[Member],
+    place: usize,
+    has_zones: bool,
+) -> impl Iterator<Item = &Member> {
+    let member = &members[place];
     (1..=TUNING.detection.remote_probers).filter_map(move |nth| {
         let first = place + members.len() * nth / (TUNING.detection.remote_probers + 1);
-        let mut onwards =
-            (first..first + members.len()).map(|other| &members[other % members.len()]);
-        onwards.find(|other| other.machine() != members[place].machine())
+        let onwards = (first..first + members.len()).map(|other| &members[other % members.len()]);
+        let is_remote = |other: &&Member| other.machine() != member.machine();
+        let is_far =
+            |other: &&Member| (!has_zones || other.zone != member.zone) && is_remote(other);
+        onwards.clone().find(is_far).or_else(|| onwards.clone().find(is_remote))
     })
 }
 
@@ -85,6 +93,23 @@ mod tests {
                 .contains(&watched.len())
         );
         assert!(watched.contains(&&worker(17, 1)));
+    }
+
+    #[test]
+    fn a_member_watches_a_former_peer_until_that_answers() {
+        let before =
+            next_view(None, (0..100).map(|n| worker(n, 1)).collect(), 1024, Secret::PUBLIC);
+        let after = next_view(Some(&before), before.members[..60].to_vec(), 1024, Secret::PUBLIC);
+        let me = worker(0, 1);
+        let mut liveness = Liveness::new(me.clone());
+        liveness.set_view(Duration::ZERO, &before);
+        liveness.tick(Duration::ZERO, Default::default());
+        liveness.set_view(Duration::ZERO, &after);
+        let has_only_peers =
+            |it: &Liveness| it.watched().all(|peer| to_watch(&after, &me).contains(&peer));
+        assert!(!has_only_peers(&liveness));
+        (0..60).for_each(|peer| liveness.peer_answered(peer, Duration::ZERO));
+        assert!(has_only_peers(&liveness));
     }
 
     #[test]

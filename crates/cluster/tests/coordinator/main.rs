@@ -11,6 +11,7 @@ mod stalls;
 mod standbys;
 mod starvation;
 mod versions;
+mod zones;
 
 use std::time::Duration;
 

@@ -43,6 +43,7 @@ pub(crate) struct Worker {
     pub(crate) leaving: bool,
     pub(crate) preloads: bool,
     pub(crate) keeps_standbys: bool,
+    pub(crate) is_loading_standbys: bool,
     /// It is ready only for an intent in which it gains nothing.
     pub(crate) reads_hang: bool,
     /// What its engine's thread is doing. Unless it is responsive, there are no cuts.
@@ -89,6 +90,8 @@ pub(crate) struct Rig {
     pub(crate) upgrade: Option<Upgrade>,
     incarnations: u64,
     workers_a_machine: usize,
+    /// Machines are dealt over this many zones.
+    zones: Option<usize>,
     /// The work of each partition. If it is set every engine is busy, and otherwise none is.
     pub(crate) work: Option<Vec<f32>>,
     /// The size of the state, of which each member holds an equal share.
@@ -126,6 +129,7 @@ impl Rig {
             upgrade: None,
             incarnations: 0,
             workers_a_machine: usize::MAX,
+            zones: None,
             work: None,
             held_bytes: 0,
         }
@@ -136,7 +140,15 @@ impl Rig {
     }
 
     pub(crate) fn running_on_machines(workers: usize, workers_a_machine: usize) -> Self {
-        let mut rig = Self { workers_a_machine, ..Self::empty(workers) };
+        Self::running_in_zones(workers, workers_a_machine, None)
+    }
+
+    pub(crate) fn running_in_zones(
+        workers: usize,
+        workers_a_machine: usize,
+        zones: Option<usize>,
+    ) -> Self {
+        let mut rig = Self { workers_a_machine, zones, ..Self::empty(workers) };
         (0..workers).for_each(|worker| rig.start(worker));
         rig.run(2000);
         assert_eq!((rig.view().number, rig.members().len()), (1, workers));
@@ -154,7 +166,7 @@ impl Rig {
         let (name, address) =
             (index.to_string(), format!("host-{}:{index}", index / self.workers_a_machine));
         let member = Member {
-            zone: None,
+            zone: self.zones.map(|zones| (index / self.workers_a_machine % zones).to_string()),
             name,
             incarnation: self.incarnations,
             address,
@@ -179,6 +191,7 @@ impl Rig {
             leaving: false,
             preloads: true,
             keeps_standbys: false,
+            is_loading_standbys: false,
             reads_hang: false,
             lacks_memory: false,
             misses_checkpoint: false,
@@ -305,7 +318,7 @@ impl Rig {
         let condition = Condition { wait: worker.wait, memory_bytes: 2 * state_bytes, ..condition };
         let condition = Condition {
             keeps_standbys: worker.keeps_standbys,
-            has_standbys: worker.keeps_standbys,
+            has_standbys: worker.keeps_standbys && !worker.is_loading_standbys,
             ..condition
         };
         worker.liveness.set_has_gateway(!worker.drops_connections);

@@ -20,6 +20,7 @@ use std::collections::BTreeMap;
 use epochwright_engine::{PartitionId, Placement, Secret, WorkerIndex};
 
 pub(crate) use self::by_load::Takers;
+use self::standbys::Keep;
 pub(crate) use self::swaps::even_out;
 use crate::{Member, View};
 
@@ -42,7 +43,7 @@ pub fn next_view(
         None => {
             arrange(&mut members, &[]);
             let placement = Placement::even(partitions, members.len() as u16);
-            let standbys = standbys::choose(None, &members, &placement);
+            let standbys = standbys::choose(None, &members, &placement, Keep::FairShares);
             View { number: 1, members, placement, secret, standbys }
         }
     }
@@ -77,6 +78,12 @@ pub(crate) fn next_view_by_load(
     })
 }
 
+/// `next`, but with every standby of `previous` that can stay one.
+pub(crate) fn keeping_standbys(previous: &View, next: View) -> View {
+    let standbys = standbys::choose(Some(previous), &next.members, &next.placement, Keep::All);
+    View { standbys, ..next }
+}
+
 /// `place` is given the member that holds each partition, if any does, and the members in their order.
 fn build_next(
     previous: &View,
@@ -97,7 +104,7 @@ fn build_next(
     let holders =
         Vec::from_iter(owners.map(|(id, owner)| claimant(id).or_else(|| successor(owner))));
     let placement = place(&holders, &members);
-    let standbys = standbys::choose(Some(previous), &members, &placement);
+    let standbys = standbys::choose(Some(previous), &members, &placement, Keep::FairShares);
     View { number: previous.number + 1, members, placement, secret: previous.secret, standbys }
 }
 

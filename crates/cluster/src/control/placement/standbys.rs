@@ -6,7 +6,8 @@
 //! matters only where zones or machines differ much in size.
 //!
 //! A new standby has to be loaded from the store. So a member that already holds a partition keeps it,
-//! as far as those rules allow. After a swap, that is the former owner.
+//! as far as those rules allow. After a swap, that is the former owner. A failover keeps every such holder that
+//! is far enough, however uneven that is, since more may be about to fail and the store may be in trouble too.
 
 use std::cmp::Reverse;
 
@@ -14,10 +15,18 @@ use epochwright_engine::{Placement, WorkerIndex};
 
 use crate::{Member, View};
 
+/// Which holders keep their partitions as standbys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Keep {
+    FairShares,
+    All,
+}
+
 pub(super) fn choose(
     previous: Option<&View>,
     members: &[Member],
     placement: &Placement,
+    keep: Keep,
 ) -> Vec<WorkerIndex> {
     if members.len() < 2 {
         return Vec::new();
@@ -33,7 +42,9 @@ pub(super) fn choose(
     let owners = || placement.owners.iter().map(|owner| usize::from(*owner)).enumerate();
     let mut tally = Tally::new(members, placement);
     let kept = Vec::from_iter(owners().map(|(partition, owner)| {
-        let holder = holders(partition).find(|holder| tally.is_fair(owner, *holder))?;
+        let holder = holders(partition).find(|holder| {
+            tally.is_allowed(owner, *holder) && (keep == Keep::All || tally.is_fair(owner, *holder))
+        })?;
         Some(tally.add(owner, holder))
     }));
     let mut to_load = vec![Vec::new(); members.len()];
@@ -129,12 +140,15 @@ impl Tally {
         [&mut self.of_owner[owner], &mut self.of_machine[machine], &mut self.of_zone[zone]]
     }
 
+    fn is_allowed(&self, owner: usize, member: usize) -> bool {
+        self.distance(owner, member) == self.farthest[owner] && self.totals[member] < self.max_total
+    }
+
     /// Whether `member` may have one more standby of this owner, however the rest are placed.
     fn is_fair(&self, owner: usize, member: usize) -> bool {
         // Sums of fractions are not exact.
         let is_below = |count: u32, fair: f64| f64::from(count) + 1e-6 < fair;
-        self.distance(owner, member) == self.farthest[owner]
-            && is_below(self.totals[member], self.fair_totals[member].min(self.max_total.into()))
+        is_below(self.totals[member], self.fair_totals[member])
             && self.counts(owner).iter().all(|it| is_below(it.by_member[member], it.fair))
     }
 
