@@ -30,6 +30,8 @@ _NEED_AN_APPLICATION = {
     "up",
     "upgrade",
     "export",
+    "import",
+    "feed",
     "restore",
     "worker",
     "gateway",

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use address::{AddressError, ConnectError, KafkaAddress, LogAddress, connect, connect_over};
 pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
 #[cfg(feature = "kafka")]
-pub use kafka::KafkaForwarder;
+pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
 pub use moving::{Meanings, Move};
 pub use replica_status::{ReplicaState, ReplicaStatus};
 pub use topics::{

@@ -44,7 +44,11 @@ enum Command<S: Subcommands> {
     Scale(epochwright_local::scale::ScaleArgs),
     /// Upgrade a running cluster to this version of the application
     Upgrade(crate::upgrade::Args),
-    /// Print all entities of a type, from a running cluster's store
+    /// Make a call of each row of a CSV or NDJSON file, exactly once
+    Import(crate::intake::import::Args),
+    /// Make a call of each message of a Kafka topic, exactly once
+    Feed(crate::intake::feed::Args),
+    /// Print all entities of some types, from a running cluster's store
     Export(crate::export::Args),
     /// Make calls wait and the workers take a last checkpoint, so that they can be stopped
     Drain(crate::remote::ClusterArgs),
@@ -161,6 +165,8 @@ fn run<S: Subcommands>(
                 version_hash(application.version()),
             )
         }
+        Command::Import(args) => crate::intake::import::run(args, &*application),
+        Command::Feed(args) => crate::intake::feed::run(args, &*application),
         Command::Export(args) => crate::export::run(args, application),
         Command::Upgrade(args) => crate::upgrade::run(args, &application),
         Command::Drain(args) => crate::upgrade::drain(args),

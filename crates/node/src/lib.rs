@@ -17,6 +17,7 @@ mod extension;
 mod function_table;
 mod health;
 mod heap;
+mod intake;
 mod logging;
 mod move_log;
 mod paced_store;

@@ -18,8 +18,24 @@ pub(crate) struct Tuning {
     pub(crate) stats: StatsTuning,
     pub(crate) functions: FunctionsTuning,
     pub(crate) webhook: WebhookTuning,
+    pub(crate) intake: IntakeTuning,
     pub(crate) topics: TopicsTuning,
     pub(crate) actions: ActionsTuning,
+}
+
+/// The `import` and `feed` subcommands.
+pub(crate) struct IntakeTuning {
+    /// The most records from the oldest unanswered one on. It is 200,000 a second at a latency of 160 ms.
+    pub(crate) window_records: usize,
+    /// The same for their size, well below what a gateway holds.
+    pub(crate) window_bytes: usize,
+    /// The reading thread hands over this many records at once, which is one batch of the client's.
+    pub(crate) chunk_records: usize,
+    /// The same for their size.
+    pub(crate) chunk_bytes: usize,
+    /// How often a feed saves its cursor. After a crash it sends this much again.
+    #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
+    pub(crate) save_interval: Duration,
 }
 
 /// The `runner` subcommand.
@@ -448,6 +464,13 @@ pub(crate) const TUNING: Tuning = Tuning {
         error_pause: Duration::from_secs(1),
         counts_interval: Duration::from_secs(5),
         warning_interval: Duration::from_secs(1),
+    },
+    intake: IntakeTuning {
+        window_records: 32_000,
+        window_bytes: 32 << 20,
+        chunk_records: 2_000,
+        chunk_bytes: 1 << 20,
+        save_interval: Duration::from_secs(1),
     },
     webhook: WebhookTuning {
         window_events: 4096,

@@ -19,6 +19,7 @@ mod brokers;
 mod deletion;
 mod election;
 mod events;
+mod follower;
 mod forwarder;
 mod leader_search;
 mod reader;
@@ -47,6 +48,7 @@ use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
 use events::KafkaTopics;
+pub use follower::{KafkaCursor, KafkaFollower, KafkaMessage};
 pub use forwarder::KafkaForwarder;
 use leader_search::LeaderCache;
 

@@ -1,4 +1,4 @@
-//! The file in which a webhook or a forwarder keeps its place.
+//! The file in which a webhook, a forwarder or a feeder keeps its place.
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
@@ -6,26 +6,26 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 
-pub(super) struct CursorFile {
+pub(crate) struct CursorFile {
     path: PathBuf,
     /// Two processes with one file would post each event twice, and out of order.
     _lock: File,
 }
 
 impl CursorFile {
-    pub(super) fn lock(path: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn lock(path: &Path) -> anyhow::Result<Self> {
         let unusable = || format!("cannot keep a cursor in {}", path.display());
         let lock = File::create(path.with_added_extension("lock")).with_context(unusable)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                bail!("another webhook or forwarder is using {}", path.display())
+                bail!("another webhook, forwarder or feeder is using {}", path.display())
             }
             locked => locked.with_context(unusable)?,
         }
         Ok(Self { path: path.into(), _lock: lock })
     }
 
-    pub(super) fn load(&self) -> anyhow::Result<Option<String>> {
+    pub(crate) fn load(&self) -> anyhow::Result<Option<String>> {
         match epochwright_disk::read_text(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             text => {
@@ -36,7 +36,7 @@ impl CursorFile {
     }
 
     /// This call blocks.
-    pub(super) fn save(&self, cursor: &str) -> anyhow::Result<()> {
+    pub(crate) fn save(&self, cursor: &str) -> anyhow::Result<()> {
         epochwright_disk::replace(
             &self.path,
             format!("{cursor}\n").as_bytes(),

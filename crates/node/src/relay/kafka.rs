@@ -19,11 +19,12 @@ pub(crate) struct Args {
 }
 
 #[cfg(not(feature = "kafka"))]
+pub(crate) const NOT_BUILT: &str = "this program was built without the feature `kafka`; add it to the features of `epochwright` \
+         in Cargo.toml";
+
+#[cfg(not(feature = "kafka"))]
 pub(crate) fn run(_: Args) -> anyhow::Result<()> {
-    anyhow::bail!(
-        "this program was built without the feature `kafka`; add it to the features of `epochwright` \
-         in Cargo.toml"
-    )
+    anyhow::bail!(NOT_BUILT)
 }
 
 #[cfg(feature = "kafka")]

@@ -13,7 +13,7 @@
 //!
 //! Left out: giving up on an event. It would be lost, and a later one of its entity would overtake it.
 
-mod cursor_file;
+pub(crate) mod cursor_file;
 pub(crate) mod kafka;
 mod metrics;
 pub(crate) mod webhook;

@@ -247,3 +247,37 @@ fn the_console_gets_a_checkpoint_for_each_search_and_none_in_between() {
         (page["entities"][0]["fields"]["balance"] == deposits && seen.len() <= 2).then_some(())
     });
 }
+
+#[test]
+fn several_types_agree_during_a_sale_although_a_worker_is_killed() {
+    let (dir, cluster) = start(&["--workers", "3", "--partitions", "8"]);
+    let client = Client::of(&cluster, 0);
+    client.commit("funds", "wallet/ada/deposit", r#"{"amount": 1000000}"#);
+    thread::scope(|scope| {
+        let exporting = scope.spawn(|| {
+            let sold = || (client.get("/v1/requests/buy-0").status == 200).then_some(());
+            eventually("a sale", sold);
+            cluster.kill("worker-1").unwrap();
+            command(dir.path(), "--entity wallet,promoter").output().unwrap()
+        });
+        for n in (0..).take_while(|_| !exporting.is_finished()) {
+            let offer = r#"{"price": 1, "promoter": "pat"}"#;
+            client.commit(&format!("list-{n}"), &format!("seat/{n}/list"), offer);
+            client.commit(&format!("buy-{n}"), &format!("seat/{n}/purchase"), r#"{"fan": "ada"}"#);
+        }
+        let output = String::from_utf8(exporting.join().unwrap().stdout).unwrap();
+        let lines = Vec::from_iter(output.lines().map(|line| line.parse::<Value>().unwrap()));
+        let [wallet, promoter, _position] = &lines[..] else { panic!("{output}") };
+        assert_eq!(
+            (&wallet["entity"], &promoter["entity"]),
+            (&json!("wallet"), &json!("promoter"))
+        );
+        let balance = |line: &Value| line["fields"]["balance"].as_i64().unwrap();
+        assert_eq!(balance(wallet) + balance(promoter), 1_000_000);
+    });
+
+    let folder = dir.path().join("tables");
+    export(command(dir.path(), "--entity wallet --entity floor --parquet").arg(&folder));
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 2);
+    assert!(fs::read(folder.join("wallet.parquet")).unwrap().ends_with(b"PAR1"));
+}

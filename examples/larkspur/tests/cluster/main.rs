@@ -7,6 +7,7 @@ mod client;
 mod clients;
 mod export;
 mod holds;
+mod import;
 mod leave_kafka;
 mod memory;
 mod power_cuts;

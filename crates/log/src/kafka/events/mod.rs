@@ -11,7 +11,7 @@ mod leaders;
 pub(super) mod partitions;
 mod publisher;
 mod reader;
-mod requests;
+pub(super) mod requests;
 mod turns;
 
 use std::collections::BTreeMap;

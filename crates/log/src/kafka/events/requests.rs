@@ -14,19 +14,19 @@ use crate::tuning::TUNING;
 pub(super) type BrokerId = i32;
 
 /// Leaves the choice to librdkafka.
-pub(super) const ANY_BROKER: BrokerId = -1;
+pub(in crate::kafka) const ANY_BROKER: BrokerId = -1;
 
 /// What one broker believes of a topic.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Description {
+pub(in crate::kafka) struct Description {
     /// Half of the random ID that Kafka gives each topic when it is made.
-    pub(super) id: u64,
+    pub(in crate::kafka) id: u64,
     /// By partition.
-    pub(super) leaders: Vec<Option<BrokerId>>,
+    pub(in crate::kafka) leaders: Vec<Option<BrokerId>>,
 }
 
 /// The brokers' descriptions in the order of their arrival. One is `None` if there is no such topic.
-pub(super) fn describe<'a>(
+pub(in crate::kafka) fn describe<'a>(
     client: &'a Client,
     topic: &str,
     brokers: &[BrokerId],

@@ -1,7 +1,9 @@
-//! The `export` command, which prints the entities of one type from one checkpoint.
+//! The `export` command, which prints the entities of some types from one checkpoint.
 //!
 //! The workers only take that checkpoint and keep it. The command reads it from the store, a few
 //! partitions at a time, and decodes the fields with its own copy of the application.
+
+mod parquet;
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -25,9 +27,9 @@ const OTHER_VERSION: &str = "run `export` with the version that the workers run"
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The entity type
-    #[arg(long, value_name = "TYPE")]
-    entity: String,
+    /// The entity types. With several, each line names its type
+    #[arg(long, value_name = "TYPE,...", value_delimiter = ',', required = true)]
+    entity: Vec<String>,
     /// Only the entities whose keys begin with this
     #[arg(long, default_value = "", hide_default_value = true, allow_hyphen_values = true)]
     prefix: String,
@@ -37,38 +39,76 @@ pub(crate) struct Args {
     /// Write the entities to this file, and print only the position
     #[arg(long, value_name = "FILE")]
     to: Option<PathBuf>,
+    /// Write TYPE.parquet for each type into this folder, and print only the position
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["to", "timers"])]
+    parquet: Option<PathBuf>,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
 struct Export {
     exporter: Exporter,
+    /// A member with which each line begins.
+    label: Option<String>,
     with_timers: bool,
     /// Only if another version wrote the state. This one might then miss data silently.
     check: Option<SchemaCheck>,
 }
 
 pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Result<()> {
-    let exporter =
-        Exporter::new(Arc::clone(&application), &args.entity).map_err(anyhow::Error::msg)?;
+    let mut exporters = Vec::new();
+    for (index, entity) in args.entity.iter().enumerate() {
+        ensure!(!args.entity[..index].contains(entity), "--entity names `{entity}` twice");
+        exporters
+            .push(Exporter::new(Arc::clone(&application), entity).map_err(anyhow::Error::msg)?);
+    }
     let mut output = Output::open(args.to.as_deref())?;
+    // For each type its file, and a file without a name that holds its lines meanwhile.
+    let mut tables = Vec::new();
+    if let Some(folder) = &args.parquet {
+        epochwright_disk::create_folder(folder)
+            .with_context(|| format!("cannot make {}", folder.display()))?;
+        for entity in &args.entity {
+            let table = Output::open(Some(&folder.join(format!("{entity}.parquet"))))?;
+            tables.push((table, tempfile::tempfile_in(folder)?));
+        }
+    }
+    let names_types = args.entity.len() > 1 && tables.is_empty();
     let position = args.cluster.with_few_threads().run(async |cluster| {
         let snapshots = cluster.snapshots().await?;
         let pinned = cluster.pin_checkpoint().await?;
         let version = pinned.control.last_cut().map(|cut| cut.application);
         let is_foreign = version != Some(version_hash(application.version()));
-        let check = is_foreign
-            .then(|| SchemaCheck::for_export(application, pinned.control.schema(), &args.entity));
         let written = async {
-            let check = check.transpose().map_err(anyhow::Error::msg).context(OTHER_VERSION)?;
-            let export = Export { exporter, with_timers: args.timers, check };
-            Arc::new(export).write(&snapshots, &pinned, &args.prefix, &mut output.writer).await
+            for (index, (entity, exporter)) in args.entity.iter().zip(exporters).enumerate() {
+                let check = is_foreign.then(|| {
+                    SchemaCheck::for_export(
+                        Arc::clone(&application),
+                        pinned.control.schema(),
+                        entity,
+                    )
+                });
+                let check = check.transpose().map_err(anyhow::Error::msg).context(OTHER_VERSION)?;
+                let label = names_types
+                    .then(|| format!(r#""entity":{},"#, serde_json::Value::from(&**entity)));
+                let export = Export { exporter, label, with_timers: args.timers, check };
+                let out: &mut dyn Write = match tables.get_mut(index) {
+                    Some((_, lines)) => lines,
+                    None => &mut output.writer,
+                };
+                Arc::new(export).write(&snapshots, &pinned, &args.prefix, out).await?;
+            }
+            anyhow::Ok(())
         };
         let written = written.await;
         pinned.lease.release().await;
         written.map(|()| position_line(&pinned.checkpoint))
     });
     let finished = position.and_then(|position| {
+        for (table, lines) in &mut tables {
+            parquet::write(lines, &position, &mut table.writer).context("cannot write Parquet")?;
+        }
+        tables.iter_mut().try_for_each(|(table, _)| table.finish())?;
         output.finish()?;
         Ok(writeln!(io::stdout(), "{position}")?)
     });
@@ -128,9 +168,13 @@ impl Export {
         let (mut entities, mut lines) = (Exporter::entities(partition, usize::MAX), Vec::new());
         entities.retain(|entity| self.with_timers || entity.exists());
         for entity in &entities {
+            let start = lines.len() + 1;
             self.exporter
                 .write(entity, self.with_timers, &mut lines)
                 .map_err(anyhow::Error::msg)?;
+            if let Some(label) = &self.label {
+                lines.splice(start..start, label.bytes());
+            }
             lines.push(b'\n');
         }
         Ok((entities.len(), lines))
@@ -150,7 +194,7 @@ fn explain(error: Error) -> anyhow::Error {
 
 /// Standard output or a file. A file gets its name only once it is complete.
 struct Output {
-    writer: Box<dyn Write>,
+    writer: Box<dyn Write + Send>,
     unfinished: Option<(File, PathBuf, PathBuf)>,
 }
 
