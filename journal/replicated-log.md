@@ -72,7 +72,7 @@ The witness covered votes and entries, but not seats, so a disk could forget a r
 | a lone server with those syncs | 28.4–28.7 | 42–43 | 1.2 |
 | three replicas at 200 calls a second | 5.6–5.8 | 8.6–9.8 | 0.8–0.9 |
 
-The rows from the chosen one on were measured on a later build of the workers, except the lone server's. The switches are on the branch `experiment/replicated-log-cpu`.
+The rows from the chosen one on were measured on a later build of the workers, except the lone server's. The branch with the switches has been lost.
 We kept four threads because the leader already takes 1.4 cores. Gathering input saved a tenth of the CPU time, and cost half a millisecond.
 
 **The goal of 3 µs for a call is missed**: it takes 11 µs, or 6 with the slower syncs. The time goes with the number of rounds, not of bytes. In a profile on a busy machine, switching and waking threads took over a quarter, and all copies in user space under 5%.
