@@ -456,3 +456,45 @@ Growing from 64 workers to 96 refused nothing. The slowest calls meanwhile took 
 
 Returning workers became members 1.6 to 1.8 s after the last of them had loaded its partitions. But they wait for each other, and loading took from 1 s to over 16 s on this small store.
 So in the first run one worker waited for **23 s** after it had loaded, where the target is 5 s.
+
+## Many machines, before outputs were attached to cuts
+
+The commit is e5e4e88b, on the branch `experiment/critical-path`, which adds tracing. The workers were in three zones. Traffic went through tunnels that use the VMs' own cores, and a round trip took at least 1.1 ms and typically 3 to 5.
+The hosts had other tenants, and took up to 2.3 cores away from single VMs of workers, and 3.8 in the run that collapsed.
+**That noise has a large effect on every figure**, because each step of an epoch waits for the slowest machine.
+
+### Without faults
+
+Each figure is one run, of 20 s at 250,000 calls a second or of 8 s at 200. The builds took turns on the same VMs, each time with an empty cluster. Times are in ms, and [the stages](../docs/operations/latency.md) are means.
+
+| 250,000 calls a second | p50 | p99 (target 50) | `cut_append` | all steps |
+|---|---|---|---|---|
+| on the replicated log | **14,696**, 150, 145 | **47,841, 243, 289** | 444, 70, 60 | 88, 39, 46 |
+| on Kafka | 276 | **627** | 171 | 64 |
+| cd38d0cb on Kafka | 120, 94, 83 | **254, 375, 158** | 66, 54, 16 | 26, 26, 34 |
+| on the replicated log, with `--no-standbys` | 94 | **174** | 33 | 31 |
+| on the replicated log, with one worker on each VM | 72 | **155** | 30 | 18 |
+
+| 200 calls a second, with `--seats 2k` | p50 | p99 | `cut_append` | all steps |
+|---|---|---|---|---|
+| on the replicated log | 70, 46, 46 | 156, 122, 112 | 19, 18, 13 | 33, 14, 19 |
+| on Kafka | 66 | 152 | 26 | 24 |
+| cd38d0cb on Kafka | 67, 43, 67 | 153, 92, 115 | 44, 17, 26 | 13, 14, 23 |
+
+**The first run on the replicated log collapsed**: 4.6 million of its 5 million calls got `retry` at least once. No other run refused a call.
+Under load, this build is no quicker here than cd38d0cb, and on Kafka it is slower. The hosts were quieter in the last two rows, so those overstate their gains.
+
+The replicated log took 5.6 to 6.3 µs of CPU time for a call, and Kafka 10 to 16. Its leader sent 115 to 133 MB/s, so give that machine's network room for several times as much.
+[The journal](separate-machines.md#where-the-time-goes) says where the time goes.
+
+### A minute in which a machine fails
+
+Each row is one run of 60 s at 250,000 calls a second on the replicated log. The fault came after about 20 s. Times are in ms.
+
+| fault | p50 | p99 (target 100) | worst second | longest gap (target 250) | refused calls |
+|---|--:|--:|--:|--:|--:|
+| A machine of workers, not the first, loses power for 3 s. | 101 | **219** | 401 | **267** | 0 |
+| The log's leader is frozen for 3 s. | 97 | **626** | 844 | **616** | 0 |
+| A machine's workers are stopped for 12 ms in every 18, until the end. | 113 | **358** | 614 | **311** | 2 |
+
+The slow machine's workers left after 1.2 to 5.1 s, and the p50 was then as before. That run's worst seconds came 25 s later, when a host slowed another VM.

@@ -30,7 +30,7 @@ A failed append of a cut was repeated after 50 ms, which every change of the log
 
 ## Measured
 
-**The gain at full load has not been measured yet.** Our comparison on a quiet machine shared one build folder, and so timed the old program twice.
+[Separate machines](commit-path.md) later gave the figures for full load. Our comparison on a quiet machine shared one build folder, and so timed the old program twice.
 What we have is from a machine with a load average of 230 to 400, where the old program was a release build and the new ones were debug builds.
 `commit-path.sh`, on the experiment's branch, ran the sale at 40,000 calls a second on six workers and three replicas of the log, with 3 ms added to each sync. They took turns, and every run passed the checker.
 
