@@ -37,6 +37,10 @@ impl MemoryCluster {
         Self(Mutex::new(Cluster::new(application.0.clone(), workers.get())))
     }
 
+    fn allow_predictions(&self, py: Python<'_>) {
+        py.detach(|| self.0.lock().allow_predictions());
+    }
+
     /// Returns the call's ticket, or why it is rejected.
     fn submit(
         &self,

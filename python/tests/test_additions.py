@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from epochwright import Aborted, Entity, Rejected, read_only
 from epochwright._additions import _places
-from epochwright.testing import Kit
+from kits import predicting_kit
 
 
 class Counter(Entity):
@@ -96,7 +96,7 @@ class Capped(Entity):
 
 @pytest.fixture
 def kit():
-    return Kit(Counter, Caller, compare_processes=False)
+    return predicting_kit(Counter, Caller)
 
 
 def test_only_reads_that_begin_an_addition_are_found():
@@ -162,7 +162,7 @@ def test_the_left_side_is_read_before_the_right(kit, function, expected):
 
 
 def test_a_type_that_watches_its_assignments_sees_each_sum():
-    kit = Kit(Capped, compare_processes=False)
+    kit = predicting_kit(Capped)
     for caller in "abcd":
         kit.entity(Capped, caller).add_to("capped")
     assert kit.entity(Capped, "capped").get() == 5

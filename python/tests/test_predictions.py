@@ -5,6 +5,7 @@ import pytest
 from cluster import up
 from epochwright import Abort, Aborted, Client, Entity, SortedMap
 from epochwright.testing import Kit
+from kits import predicting_kit
 
 RING = """
 from itertools import cycle, pairwise
@@ -73,7 +74,7 @@ def buy(kit, seats):
 
 @pytest.fixture
 def kit():
-    kit = Kit(Show, Seat, Fan, workers=4, compare_processes=False)
+    kit = predicting_kit(Show, Seat, Fan, workers=4)
     kit.entity(Show, "hamlet").set_price(10)
     assert {call.result() for call in buy(kit, range(50))} == {10}
     return kit
@@ -120,12 +121,42 @@ class Team(Entity):
 
 def test_a_map_that_has_entries_never_seems_empty():
     """If it did, `deal` would not end."""
-    kit = Kit(Team, compare_processes=False)
+    kit = predicting_kit(Team)
     for team in range(9):
         kit.entity(Team, str(team)).join("ada")
     for caller in range(50):
         kit.entity(Team, f"caller-{caller}").ask(str(caller % 9))
     assert len(kit.events("dealt")) == 50
+
+
+class Leader(Entity):
+    ring: tuple[str, ...] = ()
+
+    def join(self) -> None:
+        self.ring = (self.key,)
+
+    def play(self) -> None:
+        if self.key not in self.ring:
+            STRANGERS.append(self.key)
+        self.emit("turns", self.key)
+
+    def nudge(self, other: str) -> None:
+        Leader(other).play()
+
+
+STRANGERS: list[str] = []
+
+
+@pytest.mark.parametrize("predicts", [False, True])
+def test_the_kit_never_shows_a_function_the_fields_of_another_entity(predicts):
+    """A loop like that of `RING` would not end on them, and nothing in the kit could stop it."""
+    STRANGERS.clear()
+    kit = predicting_kit(Leader) if predicts else Kit(Leader, compare_processes=False)
+    for leader in range(20):
+        kit.entity(Leader, str(leader)).join()
+    for turn in range(100):
+        kit.entity(Leader, f"judge-{turn}").nudge(str(turn % 20))
+    assert (len(kit.events("turns")), bool(STRANGERS)) == (100, predicts)
 
 
 @pytest.mark.slow

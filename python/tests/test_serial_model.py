@@ -6,13 +6,13 @@ from itertools import islice
 import pytest
 
 import tricky_shop
-from epochwright.testing import Kit
+from kits import predicting_kit
 from serial_model import Model, random_calls
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SEEDS", 12))))
 def test_calls_on_predicted_rows_match_a_plain_serial_run(seed):
-    kit, model, sent = Kit(tricky_shop, workers=2 + seed % 4, compare_processes=False), Model(), []
+    kit, model, sent = predicting_kit(tricky_shop, workers=2 + seed % 4), Model(), []
     calls = random_calls(seed, 1500)
     while some := list(islice(calls, [20, 150, 300][seed % 3])):
         # Timers would need their places in the order, which only a cluster's events tell.

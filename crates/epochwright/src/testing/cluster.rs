@@ -7,7 +7,7 @@ use std::{mem, panic, thread};
 use epochwright_api::Event;
 use epochwright_api::checks::{BadCall, canonical_arguments};
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochReport, Function,
+    Action, Answer, Application, Batch, BatchWriter, Call, CoolDown, Engine, EpochReport, Function,
     FunctionId, GatewayId, Input, Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
     Topic, Unpublished,
 };
@@ -28,6 +28,9 @@ pub struct Cluster {
     /// By topic, in order of position and index.
     events: BTreeMap<Topic, Vec<Event>>,
     engines: Lockstep,
+    /// Every function. A loop that ends on each real state may not end on a predicted one, and the kit
+    /// cannot stop a function as a worker's watchdog does.
+    unpredicted: BTreeSet<FunctionId>,
     repeater: Repeater,
     waiting: BatchWriter,
     reads: BatchWriter,
@@ -56,6 +59,7 @@ impl Cluster {
         let read_only =
             application.functions().iter().zip(signatures).filter(|(_, it)| it.read_only);
         let read_only = read_only.map(|(it, _)| (it.entity.clone(), it.name.clone())).collect();
+        let unpredicted = (0..).map(FunctionId).take(application.functions().len()).collect();
         let (sent, replies) = Default::default();
         Self {
             application,
@@ -63,6 +67,7 @@ impl Cluster {
             digest: 0,
             events: BTreeMap::new(),
             engines,
+            unpredicted,
             repeater,
             waiting,
             reads,
@@ -70,6 +75,11 @@ impl Cluster {
             sent,
             replies,
         }
+    }
+
+    /// Lets functions run on predicted rows, as a real cluster does. It is for the runtime's own tests.
+    pub fn allow_predictions(&mut self) {
+        self.unpredicted.clear();
     }
 
     /// Returns the call's ticket, unless a gateway would reject it. A function that says that it only
@@ -163,6 +173,7 @@ impl Cluster {
         let reports = self.engines.run(&Input {
             stamp: Stamp { time: self.time, seed: self.engines.epoch },
             shards: vec![vec![calls]],
+            cool_down: CoolDown { unpredicted: self.unpredicted.clone(), ..CoolDown::default() },
             ..Input::default()
         });
         for (_, replies) in reports.iter().flat_map(|report| &report.replies) {
