@@ -26,7 +26,8 @@ impl<'a> CopyRequest<'a> {
         Self { key, extent, spans: Spans::default(), may_write: true }
     }
 
-    /// Equal for two that ask for the same.
+    /// Equal for two that ask for the same. Keys with one prefix differ in only 48 bits of their hash, so
+    /// they must be compared too.
     fn identity(self) -> (u64, (u8, u64), bool) {
         let Self { key, extent, spans, may_write } = self;
         let hash =
@@ -97,18 +98,23 @@ impl Footprint {
     }
 
     pub(crate) fn add(&mut self, run: &Run) {
-        let mut known = Vec::from_iter(self.iter().map(CopyRequest::identity));
+        self.reserve(run.touches.len().saturating_sub(self.entries.len()));
+        self.add_missing(run.touches.iter().map(|(key, touch)| CopyRequest {
+            key: key.as_ref(),
+            extent: touch.extent,
+            spans: touch.map_reads.spans(),
+            may_write: touch.may_write(),
+        }));
+    }
+
+    fn add_missing<'a>(&mut self, copy_requests: impl Iterator<Item = CopyRequest<'a>>) {
+        let mut known = Vec::from_iter(self.iter().map(CopyRequest::identity).zip(0..));
         known.sort_unstable();
-        self.reserve(run.touches.len().saturating_sub(known.len()));
-        for (key, touch) in run.touches.iter() {
-            let (extent, may_write) = (touch.extent, touch.may_write());
-            let copy_request = CopyRequest {
-                key: key.as_ref(),
-                extent,
-                spans: touch.map_reads.spans(),
-                may_write,
-            };
-            if known.binary_search(&copy_request.identity()).is_err() {
+        for copy_request in copy_requests {
+            let identity = copy_request.identity();
+            let from_first = &known[known.partition_point(|it| it.0 < identity)..];
+            let mut alike = from_first.iter().take_while(|it| it.0 == identity);
+            if !alike.any(|it| self.get(it.1).key.bytes() == copy_request.key.bytes()) {
                 self.push(copy_request);
             }
         }
@@ -133,5 +139,21 @@ impl Footprint {
     /// An entity may come more than once.
     pub(crate) fn iter(&self) -> impl Iterator<Item = CopyRequest<'_>> {
         (0..self.entries.len()).map(|at| self.get(at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second would never be fetched, and its transaction deferred for ever.
+    #[test]
+    fn an_entity_is_not_taken_for_another_with_the_same_hash() {
+        let mut footprint = Footprint::default();
+        for key in [b"type7-1", b"type7-2", b"type7-1", b"type7-2"] {
+            let request = CopyRequest::to_write(KeyRef::from_parts(1, key), CopyExtent::Row);
+            footprint.add_missing([request].into_iter());
+        }
+        assert_eq!(footprint.iter().count(), 2);
     }
 }
