@@ -226,7 +226,6 @@ fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
     assert!(summed > 10_000, "only {summed} visits were summed");
 }
 
-/// A replay begins with no predictions, and has other placements.
 #[test]
 fn entities_that_are_placed_by_prefix_give_the_serial_replies() {
     for seed in PLACED..PLACED + 300 {
@@ -236,6 +235,7 @@ fn entities_that_are_placed_by_prefix_give_the_serial_replies() {
     }
 }
 
+/// A replay begins with no predictions, and has other placements.
 #[test]
 fn calls_on_predicted_rows_give_the_serial_replies_and_the_usual_digest() {
     for seed in PURCHASES..PURCHASES + 400 {

@@ -6,7 +6,7 @@
 
 mod actions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -15,8 +15,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::model::action::{PENDING, STUCK, TYPE};
 use crate::model::application::live_types;
+use crate::model::encoding::read_all;
 use crate::model::key::{EntityKey, TypeTag};
-use crate::model::kind::{ENTITY, ENTRY, FIELD};
+use crate::model::kind::{ENTITY, ENTRY, FIELD, OUTBOX};
 use crate::model::row::small_fields;
 use crate::model::schema_history::{argument_shapes, fields, separator, shapes_of};
 use crate::model::shape::Encoded;
@@ -25,8 +26,8 @@ use crate::run::Catalog;
 use crate::run::erasure::ERASED;
 use crate::state::{EntryKey, split_field_key};
 use crate::{
-    Application, Claim, FieldId, FieldSchema, FunctionId, Named, Partition, SchemaHistory, Secret,
-    Shape, TypeSchema,
+    Application, Claim, EventRecord, FieldId, FieldSchema, FunctionId, Named, Partition,
+    SchemaHistory, Secret, Shape, TypeSchema,
 };
 
 /// A stored value that would be lost, be taken for something else, or not fit its field.
@@ -44,6 +45,8 @@ pub struct Unreadable {
 pub struct SchemaCheck {
     application: Arc<dyn Application>,
     by_type: BTreeMap<TypeTag, StoredType>,
+    /// The names of the types that the checkpoint's version placed in another way.
+    placed_anew: BTreeSet<String>,
     /// Whether the application is to run the timers. An export only prints them.
     runs_timers: bool,
 }
@@ -93,7 +96,7 @@ type Reader = Result<Option<String>, String>;
 
 impl SchemaCheck {
     /// The kinds of entry that hold the application's data.
-    pub const KINDS: [u8; 3] = [ENTITY, FIELD, ENTRY];
+    pub const KINDS: [u8; 4] = [ENTITY, FIELD, ENTRY, OUTBOX];
 
     /// For a checkpoint with this `history`.
     pub fn new(application: Arc<dyn Application>, history: &SchemaHistory) -> Self {
@@ -101,7 +104,12 @@ impl SchemaCheck {
             .types
             .iter()
             .map(|old| (Catalog::tag(&old.stored), StoredType::new(old, &*application, history)));
-        Self { by_type: by_type.collect(), application, runs_timers: true }
+        let names = live_types(&*application).map(|it| it.name.clone());
+        let placed_anew = BTreeSet::from_iter(names.filter(|name| {
+            let old = history.types.iter().find(|it| it.is_live() && it.name == *name);
+            old.and_then(|it| separator(&it.parts)) != application.place_by_prefix(name)
+        }));
+        Self { by_type: by_type.collect(), placed_anew, application, runs_timers: true }
     }
 
     /// For reading the type `entity` while another version is in charge. An upgrade may drop data, and
@@ -148,8 +156,25 @@ impl SchemaCheck {
                 .map_or(Ok(()), |(key, id)| self.check_field(&key, id, value)),
             [ENTRY, rest @ ..] => EntryKey::parse(rest)
                 .map_or(Ok(()), |it| self.check_entry(&entity(it.entity), it.field, it.key, value)),
+            [OUTBOX, ..] if !self.placed_anew.is_empty() => {
+                read_all(value).try_for_each(|event| self.check_event(event))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// An entity's events stay in order only because they pass through one partition's outbox.
+    fn check_event(&self, event: EventRecord) -> Result<(), Unreadable> {
+        let emitter = String::from_utf8_lossy(event.key);
+        let mut splits =
+            emitter.match_indices('/').map(|(at, _)| (&emitter[..at], &emitter[at + 1..]));
+        let Some((entity, key)) = splits.find(|it| self.placed_anew.contains(it.0)) else {
+            return Ok(());
+        };
+        let problem = "one of its events may not be published yet, and with another \
+                       `place_by_prefix` later ones could overtake it. Let the old version publish \
+                       this type's events, and keep it from emitting more until the upgrade is over";
+        Err(Unreadable { entity: entity.into(), key: key.into(), problem: problem.into() })
     }
 
     /// Checks what a partition holds in memory.

@@ -154,6 +154,35 @@ fn a_type_that_has_data_keeps_its_placement() {
 }
 
 #[test]
+fn a_type_keeps_its_placement_until_its_events_are_published() {
+    macro_rules! bell {
+        ($($options:tt)*) => {{
+            #[entity($($options)*)]
+            struct Bell {}
+
+            #[functions]
+            impl Bell {
+                pub fn set(&mut self, value: u64) {
+                    self.emit("rings", &value);
+                }
+            }
+
+            application!(Bell)
+        }};
+    }
+    let mut cluster = Cluster::new(bell!(), "7");
+    for next in [|| bell!(place_by_prefix = "-"), || bell!(place_by_prefix = ":"), || bell!()] {
+        cluster.refuse(next(), "`bell/ada`: one of its events may not be published");
+        let epoch = cluster.engines.epoch;
+        cluster.engines.engines[0].remove_published(epoch + 1, &BTreeMap::new());
+        cluster.engines.run(&Input { shards: vec![Vec::new()], ..Input::default() });
+        cluster.save();
+        cluster.upgrade(next()).set("8");
+    }
+    cluster.upgrade(bell!().with_version("only the code differs"));
+}
+
+#[test]
 fn a_renamed_type_keeps_its_data_and_its_fields_are_checked() {
     let mut cluster = Cluster::new(first(), "7");
     cluster.refuse(version!(Wallet() { funds: u64 }), "the data of the type `purse` would be lost");
