@@ -47,6 +47,21 @@ The profile is flat: copying is 7.5%, and no function of ours has 2%. With one w
 
 Larger epochs may gain a little at the same rate, but refused calls in one run of two, as [before](tpcc.md#a-larger-allowance). The rule for an epoch's size is unchanged.
 
+## An independent check
+
+Both findings came from reading the code.
+
+- **A type with nothing but unpublished events could change its placement.** An entity's events are in order because they pass through one partition's outbox, and an upgrade does not wait for those to empty.
+  Its next events would have gone through another worker, and could have appeared first. The check of stored data now reads the outboxes too, and refuses such a change.
+  Waiting for empty outboxes was not built, since a blocked topic would then hold up every upgrade, and a restart cannot wait.
+- **A footprint told entities apart by their hash alone.** With 48 bits, two entities of a large group may well share one. A deferred call that came to the second after the first would never have fetched it. Keys are now compared.
+
+What held, by reading: a timer's target and an action's starter are stored as a type and a key, so they follow any placement. Deferred calls finish before another version starts, and no backup has them.
+Calls in the log have names only, and a gateway's routing of reads is a hint. The index of timers allows for equal hashes. A page's index uses none of the shared bits.
+Odd keys, such as the separator alone, `ÿ` and 1 KiB, came back whole from replies, events and an export on 7 partitions, and after a restart.
+
+Two entities with the same hash still draw the same random numbers in one transaction. That takes about 2^48 pairs of one group, each of which draws in the same transaction.
+
 ## The mix in overload: tried, and not kept
 
 Functions get equal parts of the time, so the dearest is refused first. That is also what keeps a flood from hurting others, and only the past can tell a flood from a rise of all calls.

@@ -119,6 +119,14 @@ It found one wrong answer and one halt. Both came from reading the code, and wer
 | Each worker remembers the functions of suspects | Not built. A worker that restarts slowly would miss the suspect and hang again, and an unrelated crash would end predictions |
 | **The crash report says whether the run had a prediction, and the quarantine keeps the function** | Built. The 200 calls now cost one restart. A report that does not say so changes nothing |
 
+That left the test kit hanging, on programs that were correct before.
+
+| option for the kit | |
+|---|---|
+| Stop a predicted run after some time | Not built. Nothing can stop a Rust function in the test's process |
+| Kept copies, but no typical rows | Not built. A kept copy is a real state, but it may be far older than the other entities of its run |
+| **The kit makes no predictions** | Built, with the quarantine's own switch. Outcomes do not depend on predictions. The runtime's tests turn them on again |
+
 What held:
 
 - `python/tests/tricky_shop.py` has values that change back, deletions, large values, the same key twice, reads after blind writes, additions of every type and at every bound, call-backs, swallowed aborts and timers.
@@ -136,7 +144,7 @@ An upgrade under load and the bound on kept copies were only read. The bound lea
 
 ## What is left
 
-- A loop that never ends on a typical row still costs one recovery, and hangs the test kit. One that takes so much memory that the system kills the worker is not reported as predicted.
+- A loop that never ends on a typical row still costs one recovery, and the test kit gives no warning of it. One that takes so much memory that the system kills the worker is not reported as predicted.
 - **TPC-C gains nothing from predictions alone.** Its stock and customers change, so it needs real copies, until [a warehouse's entities share a worker](placement.md).
 - Each worker is deferred once for each entity that it reads. A copy could be sent to all workers when the first asks.
 - One hot entity's owner still inserts each entry, finds it again for the digest and the state, and sorts each event. That is about a quarter of a purchase in Rust, and bounds one show's rate.
