@@ -33,7 +33,7 @@ def test_odd_keys_come_back_as_they_were_sent(tmp_path):
             assert client.entity("stock", key).add() == key
             assert client.entity("stock", "b-1").add_to(other=key) == key
         exported = run("export", app, "--entity=stock", "--dir", data).stdout.splitlines()
-        assert sorted(json.loads(it)["key"] for it in exported) == sorted(KEYS)
+        assert sorted(json.loads(it)["key"] for it in exported[:-1]) == sorted(KEYS)
     with up(app, data) as cluster, Client(cluster.gateways) as client:
         assert [client.entity("stock", key).get() for key in KEYS] == [2] * len(KEYS)
         events = {it.id: it for it in client.events("added", follow=False)}.values()
