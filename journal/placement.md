@@ -49,7 +49,7 @@ Larger epochs may gain a little at the same rate, but refused calls in one run o
 
 ## An independent check
 
-Both findings came from reading the code.
+Both findings came from reading the code. Neither was seen to do harm on a cluster.
 
 - **A type with nothing but unpublished events could change its placement.** An entity's events are in order because they pass through one partition's outbox, and an upgrade does not wait for those to empty.
   Its next events would have gone through another worker, and could have appeared first. The check of stored data now reads the outboxes too, and refuses such a change.
