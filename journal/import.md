@@ -56,3 +56,32 @@ The command used only 1.5 cores on new rows, and twice that on repeats. So it wa
 Its own cost is high too. A debug build's profile is flat, with allocation and task handling on top: each call has a task, a timer and a channel. Giving the client whole batches would remove those.
 
 The code of Parquet and Snappy is about 0.9 MB of the executable.
+
+## An independent check
+
+It read the code, and then used the commands from Rust and from Python. The first five faults were reproduced before their fixes. The others were found by reading, or by variants of a file.
+
+| fault | fix |
+|---|---|
+| A row ran twice after a spreadsheet had respelled a text argument: a `Decimal` `12.50` as `12.5`, `007` as `7`, or a line break in a cell as CRLF. | The hash leaves out such spelling, so the cluster answers `id_reused`. |
+| A row ran twice after an upgrade from `int` to `Decimal`, because `5` had become `"5"`. | The same. |
+| `1.000` in a file with semicolons became the `Decimal` 1, since its schema says text. | A decimal is checked like other numbers. |
+| In JSON, the member of `--id` or `--key` was removed even if a parameter had its name, which then got its default. CSV passed it. | Both pass it. |
+| A stray quote was closed by a later row's opening quote, and the rows between became one cell. | A row of several lines must have an even number of quotes. |
+| A file of refusals could be imported, and a fixed row then passed for an equal one that had committed. | It is refused. |
+| A NUL in a CSV key, or a Kafka key of four binary bytes, named another entity. | Such a key is not used. |
+| Of two imports that finished together, one could fail to remove the empty file of refusals. | A missing file is no error. |
+| `feed` had no offset for a partition without messages so far, and missed a gap there. | Each partition gets an offset at the start, and an added one gets 0. |
+| Its cursor stayed before a transaction's marker, whose deletion would look like a gap. | The cursor is the consumer's position, and travels through the sender behind its messages. |
+| A Parquet column of nulls was text, and an integer in the next export. | It has the null type, which PyArrow combines with the other. |
+
+The coarser hash has a trap of its own. Two different rows, with the notes `01` and `1`, share a hash, and an inserted third one would push the last to a new ID. So after an `id_reused`, the later rows of that key whose hash has had several spellings are refused too.
+Hashing the cells' text instead would survive upgrades, but not a spreadsheet.
+
+These held: 60 variants of a file with no silent misreading of a number, integers beyond 2^53, line numbers after quoted line breaks, the exit code, aborted Kafka transactions and added partitions. PyArrow read back exact large integers, decimals as text, and sorted maps as JSON.
+
+These remain:
+
+- A spreadsheet that turns the key `007` into `7`, or rewrites a date that is passed as text, makes a new row. So does renaming a parameter. Only `--id` helps.
+- Two stray quotes are valid CSV.
+- Parquet's types still come from the values. One integer beyond 64 bits turns its column into JSON, and an empty type has only `key`. The application would have to describe its fields as it does its parameters.

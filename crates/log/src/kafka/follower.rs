@@ -23,6 +23,8 @@ use crate::KafkaAddress;
 
 /// How long a read waits for its first message, and the pause after a failure.
 const WAIT: Duration = Duration::from_millis(500);
+/// How long the partitions' leaders may take to say where they begin.
+const PATIENCE: Duration = Duration::from_secs(10);
 /// The least time between two warnings.
 const QUIET: Duration = Duration::from_secs(10);
 
@@ -37,23 +39,19 @@ pub struct KafkaMessage {
 }
 
 /// A place in a topic. The default is before its oldest kept messages.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct KafkaCursor {
     topic_id: u64,
-    /// The next offset of each partition that has been read.
+    /// The next offset of each partition. One that was added later is at 0.
     offsets: BTreeMap<i32, i64>,
 }
 
 impl KafkaCursor {
-    /// Moves it behind this message.
-    pub fn pass(&mut self, message: &KafkaMessage) {
-        self.enter(message.topic_id);
-        self.offsets.insert(message.partition, message.offset + 1);
-    }
-
-    fn enter(&mut self, topic_id: u64) {
-        if self.topic_id != topic_id {
-            *self = Self { topic_id, offsets: BTreeMap::new() };
+    fn advance(&mut self, places: &TopicPartitionList) {
+        for place in places.elements() {
+            if let Offset::Offset(offset) = place.offset() {
+                self.offsets.insert(place.partition(), offset);
+            }
         }
     }
 }
@@ -82,13 +80,24 @@ impl KafkaFollower {
         Ok(Self { brokers, admin, topic: topic.clone(), cursor, consumer: None, warned: None })
     }
 
+    /// The place behind all that has been read.
+    pub fn cursor(&self) -> &KafkaCursor {
+        &self.cursor
+    }
+
     /// The next messages, up to about these limits. This call blocks for a moment, and returns none while
     /// Kafka is away. It fails if messages were deleted before they were read.
     pub fn read(&mut self, count: usize, bytes: usize) -> anyhow::Result<Vec<KafkaMessage>> {
         let (identity, consumer) = match self.consumer.take() {
             Some(open) => open,
             None => match self.identify() {
-                Ok(identity) => (identity, self.open(identity)?),
+                Ok(identity) => {
+                    let consumer = self.connect(identity)?;
+                    if let Err(error) = self.assign(&consumer, identity) {
+                        return Ok(self.wait(&error));
+                    }
+                    (identity, consumer)
+                }
                 Err(error) => return Ok(self.wait(&error)),
             },
         };
@@ -114,7 +123,8 @@ impl KafkaFollower {
             Ok(_) => return Ok(Vec::new()),
             Err(error) => return Ok(self.wait(&error)),
         }
-        messages.iter().for_each(|message| self.cursor.pass(message));
+        // This is also behind transactions' markers, whose deletion would otherwise look like a gap.
+        self.cursor.advance(&consumer.position()?);
         match failure.as_ref().map(|error| (error, error.rdkafka_error_code())) {
             // One dead broker of several is no reason to start again.
             None | Some((_, Some(RDKafkaErrorCode::BrokerTransportFailure))) => {
@@ -147,29 +157,44 @@ impl KafkaFollower {
         Ok((topic.id, topic.leaders.len()))
     }
 
-    fn open(
-        &mut self,
-        (id, partitions): Identity,
+    fn connect(
+        &self,
+        (id, _): Identity,
     ) -> anyhow::Result<BackgroundDrop<BaseConsumer<LoggingContext>>> {
         ensure!(id != 0, "this Kafka gives its topics no IDs; it must be version 2.8 or later");
-        if ![0, id].contains(&self.cursor.topic_id) {
-            tracing::warn!(
-                topic = self.topic,
-                "this is a new topic; reading it from its beginning"
-            );
-        }
-        self.cursor.enter(id);
         let mut config = settings::consumer(&self.brokers);
         config.set("isolation.level", "read_committed");
-        let consumer: BaseConsumer<_> = config.create_with_context(LoggingContext)?;
-        let mut places = TopicPartitionList::new();
-        for partition in 0..partitions as i32 {
-            let next = self.cursor.offsets.get(&partition);
-            let offset = next.map_or(Offset::Beginning, |it| Offset::Offset(*it));
-            places.add_partition_offset(&self.topic, partition, offset)?;
+        Ok(BackgroundDrop::new(config.create_with_context(LoggingContext)?))
+    }
+
+    /// Each partition gets a definite offset, so a gap is noticed also in one that has had no message yet.
+    fn assign(
+        &mut self,
+        consumer: &BaseConsumer<LoggingContext>,
+        (topic_id, partitions): Identity,
+    ) -> anyhow::Result<()> {
+        let places = |offset: &dyn Fn(i32) -> Offset| {
+            let mut places = TopicPartitionList::new();
+            for partition in 0..partitions as i32 {
+                places.add_partition_offset(&self.topic, partition, offset(partition))?;
+            }
+            anyhow::Ok(places)
+        };
+        if self.cursor.topic_id != topic_id {
+            let oldest = consumer.offsets_for_times(places(&|_| Offset::Beginning)?, PATIENCE)?;
+            oldest.elements().iter().try_for_each(|it| it.error())?;
+            ensure!(self.identify()?.0 == topic_id, "it is being made again");
+            if self.cursor.topic_id != 0 {
+                tracing::warn!(
+                    topic = self.topic,
+                    "this is a new topic; reading it from its beginning"
+                );
+            }
+            self.cursor = KafkaCursor { topic_id, offsets: BTreeMap::new() };
+            self.cursor.advance(&oldest);
         }
-        consumer.assign(&places)?;
-        Ok(BackgroundDrop::new(consumer))
+        let next = |partition| self.cursor.offsets.get(&partition).copied().unwrap_or(0);
+        Ok(consumer.assign(&places(&|partition| Offset::Offset(next(partition)))?)?)
     }
 
     fn wait(&mut self, error: &anyhow::Error) -> Vec<KafkaMessage> {

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
 use std::sync::Arc;
 
-use parquet::basic::{Compression, ConvertedType, Repetition, Type as Physical};
+use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, Type as Physical};
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DoubleType, Int64Type};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
@@ -68,12 +68,13 @@ impl Kind {
             Self::Integer => (Physical::INT64, ConvertedType::NONE),
             Self::Float => (Physical::DOUBLE, ConvertedType::NONE),
             Self::Json => (Physical::BYTE_ARRAY, ConvertedType::JSON),
-            Self::Null | Self::TextOrFloat | Self::Text => {
-                (Physical::BYTE_ARRAY, ConvertedType::UTF8)
-            }
+            Self::TextOrFloat | Self::Text => (Physical::BYTE_ARRAY, ConvertedType::UTF8),
+            Self::Null => (Physical::BYTE_ARRAY, ConvertedType::NONE),
         };
         Type::primitive_type_builder(name, physical)
             .with_converted_type(meaning)
+            // Readers combine the null type with whatever type the column has in another export.
+            .with_logical_type((self == Self::Null).then_some(LogicalType::Unknown))
             .build()
             .map(Arc::new)
     }
@@ -174,16 +175,18 @@ mod tests {
     #[test]
     fn each_field_gets_a_type_that_holds_all_its_values() {
         let mut lines = tempfile::tempfile().unwrap();
-        let text = r#"{"key":"007","fields":{"b":true,"f":"NaN","i":null,"j":1,"t":"NaN"}}
+        let text = r#"{"key":"007","fields":{"b":true,"f":"NaN","i":null,"j":1,"n":null,"t":"NaN"}}
             {"key":"x","fields":{"b":null,"f":0.5,"i":-3,"j":18446744073709551616,"t":"\u00e9"}}"#;
         lines.write_all(text.as_bytes()).unwrap();
         let mut file = Vec::new();
         write(&lines, "{}", &mut file).unwrap();
         let reader = SerializedFileReader::new(bytes::Bytes::from(file)).unwrap();
+        let always_null = reader.metadata().file_metadata().schema_descr().column(5);
+        assert_eq!(always_null.logical_type_ref(), Some(&LogicalType::Unknown));
         let rows = reader.get_row_iter(None).unwrap().map(|row| row.unwrap().to_string());
         let expected = [
-            r#"{key: "007", fields: {b: true, f: NaN, i: null, j: "1", t: "NaN"}}"#,
-            r#"{key: "x", fields: {b: null, f: 0.5, i: -3, j: "18446744073709551616", t: "é"}}"#,
+            r#"{key: "007", fields: {b: true, f: NaN, i: null, j: "1", n: null, t: "NaN"}}"#,
+            r#"{key: "x", fields: {b: null, f: 0.5, i: -3, j: "18446744073709551616", n: null, t: "é"}}"#,
         ];
         assert_eq!(Vec::from_iter(rows), expected);
     }

@@ -3,6 +3,7 @@
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
+#[derive(Clone)]
 pub(super) struct Parameter {
     pub(super) name: String,
     pub(super) is_required: bool,
@@ -26,7 +27,9 @@ fn collect_types(schema: &Value, named: &Map<String, Value>, depth: u8, types: &
         Some(Value::Array(items)) => items.as_slice(),
         other => other.map_or(&[][..], std::slice::from_ref),
     };
-    types.extend(list("type").iter().filter_map(Value::as_str).map(String::from));
+    let is_decimal = |kind: &str| kind == "string" && schema["format"] == "decimal";
+    let kinds = list("type").iter().filter_map(Value::as_str);
+    types.extend(kinds.map(|it| if is_decimal(it) { "decimal" } else { it }.into()));
     types.extend(list("enum").iter().chain(list("const")).map(|choice| {
         String::from(match choice {
             Value::Null => "null",
@@ -75,6 +78,10 @@ impl Parameter {
             let (json, example) = match kind.as_str() {
                 "integer" => (number(word, true, true), "a whole number such as 1234"),
                 "number" => (number(word, false, points_may_group), "a number such as 1234.5"),
+                "decimal" => (
+                    number(word, false, points_may_group).map(|it| format!("\"{it}\"")),
+                    "a number such as 1234.5",
+                ),
                 "boolean" => (truth(word), "true or false"),
                 _ => (serde_json::from_str::<&RawValue>(word).ok().map(|_| word.into()), "JSON"),
             };
@@ -86,6 +93,19 @@ impl Parameter {
         wanted.dedup();
         Err(format!("`{name}` is `{word}`, but must be {}", wanted.join(" or ")))
     }
+}
+
+/// An argument as it counts in a row's identity, or `None` if it is empty. It leaves out what a spreadsheet
+/// changes when it saves a cell, and what an upgrade changes when it gives the parameter another type.
+pub(super) fn essence(json: &str) -> Option<String> {
+    let Ok(text) = serde_json::from_str::<String>(json) else {
+        return (json != "null").then(|| json.into());
+    };
+    let word = text.trim();
+    let truth = ["true", "false"].into_iter().find(|it| word.eq_ignore_ascii_case(it));
+    let plain = number(word, false, false).or(truth.map(String::from));
+    let text = || Value::from(word.replace("\r\n", "\n")).to_string();
+    (!word.is_empty()).then(|| plain.unwrap_or_else(text))
 }
 
 fn truth(word: &str) -> Option<String> {
@@ -136,6 +156,9 @@ mod tests {
         assert_eq!(read(count.clone(), "").unwrap(), "null");
         assert_eq!(read(json!({"type": "number"}), "-.125").unwrap(), "-0.125");
         assert_eq!(read(json!({"type": "boolean"}), "TRUE").unwrap(), "true");
+        let decimal = json!({"type": "string", "format": "decimal"});
+        assert_eq!(read(decimal.clone(), " 12.50").unwrap(), "\"12.50\"");
+        assert_eq!(read(decimal, "1,000"), None);
         for doubtful in ["1.000", "1,000", "1.23E+11", "2.5", "$5", "-", "1 000"] {
             assert_eq!(read(count.clone(), doubtful), None, "{doubtful}");
         }

@@ -42,12 +42,12 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     use anyhow::Context;
     use epochwright_log::{KafkaCursor, KafkaFollower};
 
-    use super::sender::Sender;
+    use super::sender::{Record, Sender};
     use crate::relay::cursor_file::CursorFile;
     use crate::tuning::TUNING;
 
-    let Args { from, mapping, cursor_file, refused, cluster } = args;
-    mapping.find_function(application)?;
+    let Args { from, mut mapping, cursor_file, refused, cluster } = args;
+    mapping.find_parameters(application)?;
     let file = CursorFile::lock(&cursor_file)?;
     let saved = file.load()?.map(|text| serde_json::from_str::<(String, KafkaCursor)>(&text));
     let saved = saved
@@ -67,20 +67,34 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     super::runtime()?.block_on(async {
         let client = cluster.client()?;
         let job = format!("{}feed:{name}", client.id_prefix());
+        let mut sent = cursor.clone();
         let mut sender = Sender::start(client, move |out| loop {
             let messages = follower.read(TUNING.intake.chunk_records, TUNING.intake.chunk_bytes)?;
-            let records = messages.into_iter().map(|message| record(message, &mapping, &job));
-            if out.blocking_send(Ok(records.collect())).is_err() {
+            let mut records = Vec::from_iter(messages.into_iter().map(|it| record(it, &mapping, &job)));
+            if *follower.cursor() != sent {
+                sent = follower.cursor().clone();
+                let call = Err(super::bad_record("it is no message"));
+                records.push(Record { origin: Item::Cursor(sent.clone()), bytes: 0, is_doubtful: false, call });
+            }
+            if out.blocking_send(Ok(records)).is_err() {
                 return Ok(());
             }
         });
         tracing::info!(%from, "feeding");
         let mut ticks = tokio::time::interval(TUNING.intake.save_interval);
-        let (mut messages, mut refused) = (0u64, 0u64);
+        let (mut has_moved, mut refused) = (false, 0u64);
         loop {
             tokio::select! {
                 next = sender.next() => {
-                    let (message, verdict) = next?.context("the topic's reader has stopped")?;
+                    let (item, verdict) = next?.context("the topic's reader has stopped")?;
+                    has_moved = true;
+                    let message = match item {
+                        Item::Message(message) => message,
+                        Item::Cursor(next) => {
+                            cursor = next;
+                            continue;
+                        }
+                    };
                     if let Err(problem) = verdict {
                         let [key, value] = [&message.key, &message.value].map(|it| it.as_deref().map(String::from_utf8_lossy));
                         let line = serde_json::json!({
@@ -91,17 +105,15 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
                         refusals.write_all(format!("{line}\n").as_bytes()).with_context(unwritable)?;
                         refused += 1;
                     }
-                    cursor.pass(&message);
-                    messages += 1;
                 }
-                _ = ticks.tick(), if messages > 0 => {
+                _ = ticks.tick(), if has_moved => {
                     if refused > 0 {
                         refusals.flush().and_then(|()| refusals.get_ref().sync_data()).with_context(unwritable)?;
                         tracing::warn!(refused, file = %path.display(), "messages were refused");
                     }
                     file.save(&serde_json::to_string(&(&name, &cursor))?)?;
-                    tracing::debug!(messages, "saved the cursor");
-                    (messages, refused) = (0, 0);
+                    tracing::debug!("saved the cursor");
+                    (has_moved, refused) = (false, 0);
                     ticks.reset();
                 }
             }
@@ -109,19 +121,29 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     })
 }
 
+/// What passes through the sender, which keeps its order.
+#[cfg(feature = "kafka")]
+enum Item {
+    Message(epochwright_log::KafkaMessage),
+    /// The place behind all earlier items. It also moves past offsets that hold no message.
+    Cursor(epochwright_log::KafkaCursor),
+}
+
 #[cfg(feature = "kafka")]
 fn record(
     message: epochwright_log::KafkaMessage,
     mapping: &Mapping,
     job: &str,
-) -> super::sender::Record<epochwright_log::KafkaMessage> {
+) -> super::sender::Record<Item> {
     let epochwright_log::KafkaMessage { topic_id, partition, offset, key, value } = &message;
     let value = value.as_deref().ok_or_else(|| super::bad_record("it has no value"));
     let bytes = value.as_ref().map_or(0, |it| it.len()) + key.as_ref().map_or(0, Vec::len);
     let text_key = key.as_deref().and_then(|it| str::from_utf8(it).ok());
+    // A binary key, such as a small integer's four bytes, may happen to be UTF-8.
+    let text_key = text_key.filter(|it| !it.contains(char::is_control));
     let call = value.and_then(|value| mapping.read_json(value, text_key)).and_then(|draft| {
         let lane = key.as_deref().map_or_else(|| draft.lane(), xxhash_rust::xxh3::xxh3_64);
         Ok((lane, draft.into_call(job, |_| format!("{topic_id:016x}:{partition}:{offset}"))?))
     });
-    super::sender::Record { origin: message, bytes, call }
+    super::sender::Record { origin: Item::Message(message), bytes, is_doubtful: false, call }
 }

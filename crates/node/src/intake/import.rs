@@ -1,11 +1,11 @@
 //! The `import` subcommand, which makes a call of each row of a CSV or NDJSON file.
 //!
-//! A row's request ID is a hash of its call, and the number of equal calls before it. Neither its line nor
+//! A row's request ID is a hash of its call without its spelling, and the number of equal calls before it. Neither its line nor
 //! the file's name counts, so a file may be fixed, sorted, extended or renamed between runs.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{BufRead, BufReader, BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -14,11 +14,12 @@ use csv::ByteRecord;
 use epochwright_client::{Error, Problem};
 use epochwright_engine::Application;
 use serde_json::json;
+use serde_json::value::RawValue;
 use tokio::sync::mpsc;
 
 use super::sender::{Chunk, Record, Sender};
 use super::table::{REASON_COLUMNS, Table};
-use super::{Draft, Mapping, cells};
+use super::{Draft, Mapping, canonical, cells};
 use crate::client_commands::Cluster;
 use crate::tuning::TUNING;
 
@@ -47,8 +48,7 @@ enum Source {
 }
 
 impl Source {
-    fn open(path: &Path, mapping: &Mapping, application: &dyn Application) -> anyhow::Result<Self> {
-        let function = mapping.find_function(application)?;
+    fn open(path: &Path, mapping: &Mapping) -> anyhow::Result<Self> {
         let mut file = BufReader::with_capacity(1 << 16, File::open(path)?);
         let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
         if ["ndjson", "jsonl", "json"].iter().any(|it| extension == *it) {
@@ -60,11 +60,8 @@ impl Source {
             ensure!(!start.starts_with(b"["), "it is a JSON array; write one object on each line");
             return Ok(Self::Ndjson { file, line: 0 });
         }
-        let function = function.context("a CSV file needs --entity and --function")?;
-        let description = application.describe();
-        let signature =
-            description.functions.get(function).context("the function has no description")?;
-        let parameters = cells::parameters(&signature.arguments, &description.schemas);
+        ensure!(mapping.function.is_some(), "a CSV file needs --entity and --function");
+        let parameters = mapping.parameters.clone().context("the function has no description")?;
         Ok(Self::Csv(Box::new(Table::open(file, mapping, parameters)?)))
     }
 
@@ -96,12 +93,19 @@ impl Source {
         job: &str,
         out: &mpsc::Sender<Chunk<Row>>,
     ) -> anyhow::Result<()> {
-        let mut seen = HashMap::<[u8; 16], u32>::new();
-        let mut place = |Draft { entity, key, function, arguments, .. }: &Draft| {
-            let call = serde_json::to_vec(&(entity, key, function, arguments)).expect("it is JSON");
+        // For each hash its count, and a hash of the rows' spelling, which is 0 once they have several.
+        let mut seen = HashMap::<[u8; 16], (u32, u32)>::new();
+        let mut place = |Draft { entity, key, function, arguments, .. }: &Draft,
+                         is_doubtful: &mut bool| {
+            let call = (entity, key, function, essence(arguments));
+            let call = serde_json::to_vec(&call).expect("it is JSON");
             // Should two calls ever share a hash, their numbers still differ.
             let hash = xxhash_rust::xxh3::xxh3_128(&call);
-            let number = seen.entry(hash.to_le_bytes()).or_default();
+            let spelling = xxhash_rust::xxh3::xxh3_64(arguments.get().as_bytes()) as u32 | 1;
+            let (number, shared) = seen.entry(hash.to_le_bytes()).or_insert((0, spelling));
+            if *shared != spelling {
+                (*shared, *is_doubtful) = (0, true);
+            }
             *number += 1;
             format!("{hash:032x}:{number}")
         };
@@ -112,8 +116,10 @@ impl Source {
                 end => break end.map(drop),
             };
             let bytes = origin.1.as_slice().len();
-            let call = draft.and_then(|it| Ok((it.lane(), it.into_call(job, &mut place)?)));
-            chunk.push(Record { origin, bytes, call });
+            let mut is_doubtful = false;
+            let place = |draft: &Draft| place(draft, &mut is_doubtful);
+            let call = draft.and_then(|it| Ok((it.lane(), it.into_call(job, place)?)));
+            chunk.push(Record { origin, bytes, is_doubtful, call });
             chunk_bytes += bytes;
             if chunk.len() >= TUNING.intake.chunk_records
                 || chunk_bytes >= TUNING.intake.chunk_bytes
@@ -127,6 +133,19 @@ impl Source {
         out.blocking_send(Ok(chunk)).ok();
         end
     }
+}
+
+/// Arguments that are the same for every spelling of one row. Should an earlier run have sent another
+/// spelling, the cluster answers `id_reused`, and the row does not run again.
+fn essence(arguments: &RawValue) -> Box<RawValue> {
+    let members: BTreeMap<String, &RawValue> =
+        serde_json::from_str(arguments.get()).unwrap_or_default();
+    let member = |(name, value): (String, &RawValue)| {
+        Some(format!("{}:{}", json!(name), cells::essence(value.get())?))
+    };
+    let members = Vec::from_iter(members.into_iter().filter_map(member)).join(",");
+    // A text may look like a number that is too large to be one.
+    canonical(format!("{{{members}}}").as_bytes()).unwrap_or_else(|_| arguments.to_owned())
 }
 
 /// The refused rows, in the format of the input. Each run writes them all again.
@@ -179,9 +198,10 @@ impl Refused {
 
 /// Fails unless every row committed, so that scripts can tell.
 pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
-    let Args { file, mapping, refused, cluster } = args;
+    let Args { file, mut mapping, refused, cluster } = args;
+    mapping.find_parameters(application)?;
     let unreadable = format!("cannot import {}", file.display());
-    let source = Source::open(&file, &mapping, application).context(unreadable.clone())?;
+    let source = Source::open(&file, &mapping).context(unreadable.clone())?;
     let extension = if matches!(source, Source::Csv(_)) { "refused.csv" } else { "refused.ndjson" };
     let path = refused.unwrap_or_else(|| file.with_added_extension(extension));
     let is_input =
@@ -229,7 +249,11 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         println!("{rows} rows in {took:.1?}: {committed} committed ({earlier} of them by an earlier run), {refused} refused.");
         match first {
             Some(first) => Err(anyhow!("{} has the refused rows. The first is on {first}", path.display())),
-            None if path.symlink_metadata()?.is_file() => Ok(std::fs::remove_file(&path)?),
+            None if path.symlink_metadata().is_ok_and(|it| it.is_file()) => match std::fs::remove_file(&path) {
+                // Another run of the same file may be finishing too.
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+                _ => Ok(()),
+            },
             None => Ok(()),
         }
     })

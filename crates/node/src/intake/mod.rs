@@ -45,6 +45,9 @@ struct Mapping {
     /// Columns or members that are no arguments
     #[arg(long, value_name = "COLUMN", value_delimiter = ',', requires = "function")]
     ignore: Vec<String>,
+    /// The function's, if the application describes it.
+    #[arg(skip)]
+    parameters: Option<Vec<cells::Parameter>>,
 }
 
 fn job_name(name: &str) -> Result<String, &'static str> {
@@ -89,20 +92,24 @@ fn canonical(json: &[u8]) -> Result<Box<RawValue>, Problem> {
 }
 
 impl Mapping {
-    /// The index of the function that the options name, if they name one.
-    fn find_function(&self, application: &dyn Application) -> anyhow::Result<Option<usize>> {
-        let Some(entity) = &self.entity else { return Ok(None) };
+    /// Fails if the options name a type or a function that the application lacks.
+    fn find_parameters(&mut self, application: &dyn Application) -> anyhow::Result<()> {
+        let Some(entity) = &self.entity else { return Ok(()) };
         let all = application.functions().iter().enumerate();
         let public = Vec::from_iter(all.filter(|(_, it)| it.entity == *entity && !it.internal));
         if public.is_empty() {
             bail!("there is no entity type `{entity}` with a public function");
         }
-        let Some(name) = &self.function else { return Ok(None) };
+        let Some(name) = &self.function else { return Ok(()) };
         let Some((index, _)) = public.iter().find(|(_, it)| it.name == *name) else {
             let names = Vec::from_iter(public.iter().map(|(_, it)| &*it.name)).join(", ");
             bail!("`{entity}` has no public function `{name}`; it has {names}");
         };
-        Ok(Some(*index))
+        let description = application.describe();
+        let signature = description.functions.get(*index);
+        self.parameters =
+            signature.map(|it| cells::parameters(&it.arguments, &description.schemas));
+        Ok(())
     }
 
     /// `outer_key` is the key that comes with the record, as a Kafka message's does.
@@ -134,7 +141,9 @@ impl Mapping {
         let key_member = self.key.as_deref().or(outer_key.is_none().then_some("key"));
         let key = key_member.map_or_else(|| Ok(outer_key.unwrap_or_default().into()), text)?;
         let id = self.id.as_deref().map(text).transpose()?;
-        for name in self.ignore.iter().chain(&self.id).map(String::as_str).chain(key_member) {
+        let is_argument = |name: &&str| self.parameters.iter().flatten().any(|it| it.name == *name);
+        let own = self.id.as_deref().into_iter().chain(key_member).filter(|it| !is_argument(it));
+        for name in self.ignore.iter().map(String::as_str).chain(own) {
             members.remove(name);
         }
         let arguments = canonical(&serde_json::to_vec(&members).map_err(bad_record)?)?;

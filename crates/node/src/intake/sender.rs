@@ -4,7 +4,7 @@
 //! holds for each sender by itself, so two senders of the same calls cannot reorder them either.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use anyhow::bail;
 use epochwright_client::{Call, Client, Error, Outcome, Problem, Reply};
@@ -13,10 +13,15 @@ use tokio::task::JoinSet;
 
 use crate::tuning::TUNING;
 
+const REUSED: &str = "id_reused";
+
 pub(super) struct Record<T> {
     /// Where it came from.
     pub(super) origin: T,
     pub(super) bytes: usize,
+    /// Its ID may have belonged to an earlier record of its lane, or the reverse. So it is refused too if
+    /// one of those is answered with `id_reused`.
+    pub(super) is_doubtful: bool,
     /// Its lane and its call, or why it has none.
     pub(super) call: Result<(u64, Call), Problem>,
 }
@@ -37,8 +42,11 @@ pub(super) struct Sender<T> {
     first: usize,
     bytes: usize,
     /// For each lane with a call in flight, the calls behind that one.
-    lanes: HashMap<u64, VecDeque<(usize, Call)>>,
-    in_flight: JoinSet<(usize, u64, Result<Reply, Error>)>,
+    lanes: HashMap<u64, VecDeque<(usize, bool, Call)>>,
+    /// The lanes in which a call was answered with `id_reused`.
+    reused: HashSet<u64>,
+    /// A doubtful call that is refused here has no reply.
+    in_flight: JoinSet<(usize, u64, Result<Option<Reply>, Error>)>,
 }
 
 impl<T: Send + 'static> Sender<T> {
@@ -63,6 +71,7 @@ impl<T: Send + 'static> Sender<T> {
             first: 0,
             bytes: 0,
             lanes: HashMap::new(),
+            reused: HashSet::new(),
             in_flight: JoinSet::new(),
         }
     }
@@ -93,20 +102,24 @@ impl<T: Send + 'static> Sender<T> {
         }
     }
 
-    fn admit(&mut self, Record { origin, bytes, call }: Record<T>) {
+    fn admit(&mut self, Record { origin, bytes, is_doubtful, call }: Record<T>) {
         let number = self.first + self.window.len();
         let refusal = call.map(|(lane, call)| match self.lanes.entry(lane) {
-            Entry::Occupied(behind) => behind.into_mut().push_back((number, call)),
+            Entry::Occupied(behind) => behind.into_mut().push_back((number, is_doubtful, call)),
             Entry::Vacant(free) => {
                 free.insert(VecDeque::new());
-                self.send(number, lane, call);
+                self.send(number, lane, is_doubtful, call);
             }
         });
         self.window.push_back((origin, bytes, refusal.err().map(Err)));
         self.bytes += bytes;
     }
 
-    fn send(&mut self, number: usize, lane: u64, call: Call) {
+    fn send(&mut self, number: usize, lane: u64, is_doubtful: bool, call: Call) {
+        if is_doubtful && self.reused.contains(&lane) {
+            self.in_flight.spawn(async move { (number, lane, Ok(None)) });
+            return;
+        }
         let client = self.client.clone();
         self.in_flight.spawn(async move {
             loop {
@@ -114,25 +127,35 @@ impl<T: Send + 'static> Sender<T> {
                     Err(Error::Unknown { .. }) => {
                         tokio::time::sleep(TUNING.remote.retry_pause).await
                     }
-                    reply => return (number, lane, reply),
+                    reply => return (number, lane, reply.map(Some)),
                 }
             }
         });
     }
 
-    fn settle(&mut self, number: usize, lane: u64, reply: Reply) -> anyhow::Result<()> {
-        let problem = reply.error.unwrap_or_default();
-        let is_ours = matches!(&*problem.code, "unauthorized" | "forbidden");
-        self.window[number - self.first].2 = Some(match reply.outcome {
-            Outcome::Committed => Ok(reply.position.iter().flatten().next().map_or(0, |it| *it)),
-            // That is no fault of the record's, so it must not be passed over.
-            Outcome::Rejected if is_ours => bail!("the cluster refuses this token: {problem}"),
-            _ => Err(problem),
-        });
+    fn settle(&mut self, number: usize, lane: u64, reply: Option<Reply>) -> anyhow::Result<()> {
+        let message = "an earlier run may have sent this row, which looks like an earlier one";
+        let doubt = || Ok(Err(Problem { code: REUSED.into(), message: message.into() }));
+        let verdict = reply.map_or_else(doubt, verdict)?;
+        if verdict.as_ref().is_err_and(|it| it.code == REUSED) {
+            self.reused.insert(lane);
+        }
+        self.window[number - self.first].2 = Some(verdict);
         match self.lanes.get_mut(&lane).and_then(VecDeque::pop_front) {
-            Some((number, call)) => self.send(number, lane, call),
+            Some((number, is_doubtful, call)) => self.send(number, lane, is_doubtful, call),
             None => drop(self.lanes.remove(&lane)),
         }
         Ok(())
     }
+}
+
+fn verdict(reply: Reply) -> anyhow::Result<Verdict> {
+    let problem = reply.error.unwrap_or_default();
+    let is_ours = matches!(&*problem.code, "unauthorized" | "forbidden");
+    Ok(match reply.outcome {
+        Outcome::Committed => Ok(reply.position.iter().flatten().next().map_or(0, |it| *it)),
+        // That is no fault of the record's, so it must not be passed over.
+        Outcome::Rejected if is_ours => bail!("the cluster refuses this token: {problem}"),
+        _ => Err(problem),
+    })
 }

@@ -13,7 +13,7 @@ use super::{Draft, Mapping, bad_record, canonical};
 /// A last line of our own. Only a quote that is never closed can take it into a cell.
 const END: &[u8] = b"\n\0\n";
 const SAVE_AS_UTF8: &str = "it is not UTF-8 text; save the file as \"CSV UTF-8\"";
-/// The columns that a file of refused rows adds. They are passed over, so that it can be imported.
+/// The columns that a file of refused rows adds.
 pub(super) const REASON_COLUMNS: [&str; 3] = ["refused_line", "refused_code", "refused_message"];
 
 pub(super) struct Table {
@@ -36,6 +36,16 @@ fn is_blank(cell: &[u8]) -> bool {
     cell.trim_ascii().is_empty()
 }
 
+/// The library lets the opening quote of a later row close a stray one, and the rows between them become
+/// one cell. It drops only quotes, separators and line ends, so the row's length tells how many it had.
+fn has_odd_quotes(row: &ByteRecord, breaks: u64, end: &csv::Position) -> bool {
+    // The first row may have lost a byte order mark too.
+    let Some(start) = row.position().filter(|it| it.byte() > 0) else { return false };
+    let line_ends = end.line() - start.line() - breaks;
+    let others = row.as_slice().iter().filter(|it| **it != b'"').count() + row.len() - 1;
+    (end.byte() - start.byte() - line_ends - others as u64) % 2 == 1
+}
+
 /// The next row that is not blank, and the line on which it begins.
 fn next_row(reader: &mut csv::Reader<impl Read>) -> anyhow::Result<Option<(u64, ByteRecord)>> {
     let mut row = ByteRecord::with_capacity(64, 8);
@@ -44,6 +54,9 @@ fn next_row(reader: &mut csv::Reader<impl Read>) -> anyhow::Result<Option<(u64, 
         let last = &row[row.len() - 1];
         if last.ends_with(END) {
             bail!("a quote on line {} is never closed", reader.position().line() - breaks);
+        }
+        if breaks > 0 && has_odd_quotes(&row, breaks, reader.position()) {
+            bail!("a quote on line {} is never closed", reader.position().line() - 1 - breaks);
         }
         if let Some(last) = last.strip_suffix(b"\r").map(<[u8]>::to_vec) {
             row.truncate(row.len() - 1);
@@ -85,6 +98,12 @@ impl Table {
             !names.iter().any(|it| it.trim().contains('\r')),
             "its lines end in CR alone; save the file as \"CSV UTF-8\""
         );
+        // Under the same name, a fixed row would pass for an equal one that has committed.
+        ensure!(
+            !names.contains(&REASON_COLUMNS[0]),
+            "it is a file of refused rows. Fix them in the original file, and run that again; or \
+             remove the first three columns here, and give a new --name"
+        );
         let find = |name: &str| {
             let mut found = (0..names.len()).filter(|it| plain(names[*it]) == plain(name));
             let first = found.next();
@@ -101,10 +120,7 @@ impl Table {
         let key = find(key_name)?.with_context(|| lacks(key_name, advice))?;
         let id =
             mapping.id.as_ref().map(|it| find(it)?.with_context(|| lacks(it, ""))).transpose()?;
-        let is_ignored = |name: &str| {
-            let mut ignored = mapping.ignore.iter().map(String::as_str).chain(REASON_COLUMNS);
-            ignored.any(|it| plain(it) == plain(name))
-        };
+        let is_ignored = |name: &str| mapping.ignore.iter().any(|it| plain(it) == plain(name));
         let known = Vec::from_iter(parameters.iter().map(|it| &*it.name)).join(", ");
         let mut arguments = Vec::new();
         for parameter in parameters {
@@ -154,6 +170,9 @@ impl Table {
             "" => Err(bad_record(format!("its {what} is empty"))),
             text if text.trim() != text => {
                 Err(bad_record(format!("its {what} has spaces around it")))
+            }
+            text if text.contains(char::is_control) => {
+                Err(bad_record(format!("its {what} has a line break or another control character")))
             }
             text => Ok(text.to_owned()),
         };

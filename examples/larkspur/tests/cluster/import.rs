@@ -35,7 +35,7 @@ fn a_fixed_file_runs_only_its_new_rows() {
     let (dir, client) = (dir.path(), Client::of(&cluster, 0));
     let march = &format!("{DEPOSITS} march");
     let saved =
-        "\u{feff}Key;Amount;\r\n007;5;\r\n\r\n;;\r\n007;5;\r\n\"b\no\";x;\r\nbo;1.000;\r\ncy;0;";
+        "\u{feff}Key;Amount;\r\n007;5;\r\n\r\n;;\r\n007;5;\r\nbo;\"x\n\";\r\nbo;1.000;\r\ncy;0;";
     let (is_ok, said) = import(dir, "a.csv", saved.as_bytes(), march);
     assert!(!is_ok && said.contains("2 committed") && said.contains("3 refused"), "{said}");
     let refused = fs::read_to_string(dir.join("a.csv.refused.csv")).unwrap();
@@ -63,8 +63,11 @@ fn a_fixed_file_runs_only_its_new_rows() {
         (b"\xff\xfek\0e\0y\0", "UTF-8"),
         (b"key,amount\red,1\r", "CR alone"),
         (b"key,amount\nTotal,9\n", "row of sums"),
+        (b"key,amount\ned\0,9\n", "control character"),
         (b"key,amount,note\n", "--ignore 'note'"),
         (b"amount,key\n1,\"ed\n2,flo\n", "quote on line 2"),
+        (b"amount,key\r\n\n1,\"ed\r\n2,flo\r\n3,\"gus\"\r\n", "quote on line 3"),
+        (refused.as_bytes(), "file of refused rows"),
     ] {
         let (is_ok, said) = import(dir, "d.csv", contents, march);
         assert!(!is_ok && said.contains(cause), "{said}");
