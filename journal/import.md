@@ -78,10 +78,11 @@ It read the code, and then used the commands from Rust and from Python. The firs
 The coarser hash has a trap of its own. Two different rows, with the notes `01` and `1`, share a hash, and an inserted third one would push the last to a new ID. So after an `id_reused`, the later rows of that key whose hash has had several spellings are refused too.
 Hashing the cells' text instead would survive upgrades, but not a spreadsheet.
 
-These held: 60 variants of a file with no silent misreading of a number, integers beyond 2^53, line numbers after quoted line breaks, the exit code, aborted Kafka transactions and added partitions. PyArrow read back exact large integers, decimals as text, and sorted maps as JSON.
+These held: 60 variants of a file with no silent misreading of a number, integers beyond 2^53, line numbers after quoted line breaks, the exit code, aborted Kafka transactions, added partitions, a killed broker, a lost cursor file, headers and a null value. PyArrow read back exact large integers, decimals as text, and sorted maps as JSON.
 
 These remain:
 
 - A spreadsheet that turns the key `007` into `7`, or rewrites a date that is passed as text, makes a new row. So does renaming a parameter. Only `--id` helps.
+- Compaction drops unread messages without a sign: of 600 deposits published while the feeder was stopped, 210 ran. Transactions leave the same holes in the offsets, so only the topic's `cleanup.policy` could tell.
 - Two stray quotes are valid CSV.
 - Parquet's types still come from the values. One integer beyond 64 bits turns its column into JSON, and an empty type has only `key`. The application would have to describe its fields as it does its parameters.
