@@ -73,6 +73,7 @@ It read the code, and then used the commands from Rust and from Python. The firs
 | Of two imports that finished together, one could fail to remove the empty file of refusals. | A missing file is no error. |
 | `feed` had no offset for a partition without messages so far, and missed a gap there. | Each partition gets an offset at the start, and an added one gets 0. |
 | Its cursor stayed before a transaction's marker, whose deletion would look like a gap. | The cursor is the consumer's position, and travels through the sender behind its messages. |
+| Of 600 deposits published to a compacted topic while the feeder was stopped, 210 ran, with no error. | Such a topic is refused without `--allow-compacted`. Transactions leave the same holes in the offsets, so only the setting can tell. |
 | A Parquet column of nulls was text, and an integer in the next export. | It has the null type, which PyArrow combines with the other. |
 
 The coarser hash has a trap of its own. Two different rows, with the notes `01` and `1`, share a hash, and an inserted third one would push the last to a new ID. So after an `id_reused`, the later rows of that key whose hash has had several spellings are refused too.
@@ -83,6 +84,6 @@ These held: 60 variants of a file with no silent misreading of a number, integer
 These remain:
 
 - A spreadsheet that turns the key `007` into `7`, or rewrites a date that is passed as text, makes a new row. So does renaming a parameter. Only `--id` helps.
-- Compaction drops unread messages without a sign: of 600 deposits published while the feeder was stopped, 210 ran. Transactions leave the same holes in the offsets, so only the topic's `cleanup.policy` could tell.
+- A topic that becomes compacted while a feeder runs is noticed only when that connects again.
 - Two stray quotes are valid CSV.
 - Parquet's types still come from the values. One integer beyond 64 bits turns its column into JSON, and an empty type has only `key`. The application would have to describe its fields as it does its parameters.

@@ -1,4 +1,4 @@
-//! Reads an ordinary topic, of which it asks no setting. It is no part of the log.
+//! Reads an ordinary topic. It is no part of the log.
 //!
 //! A topic that is deleted and made again uses its offsets again, and a fetched message does not say which of
 //! the two it is from. So the topic's ID is asked for before and after each read, and the messages count only
@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
+use futures::executor::block_on;
+use rdkafka::admin::ResourceSpecifier;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::{Message, Offset, TopicPartitionList};
@@ -65,6 +67,7 @@ pub struct KafkaFollower {
     admin: Arc<Admin>,
     topic: String,
     cursor: KafkaCursor,
+    allows_compaction: bool,
     /// It is dropped together with any messages that do not count.
     consumer: Option<(Identity, BackgroundDrop<BaseConsumer<LoggingContext>>)>,
     warned: Option<Instant>,
@@ -72,12 +75,24 @@ pub struct KafkaFollower {
 
 impl KafkaFollower {
     /// Fails only if the settings are unusable. It does not wait for the brokers.
-    pub fn new(address: &KafkaAddress, cursor: KafkaCursor) -> anyhow::Result<Self> {
+    pub fn new(
+        address: &KafkaAddress,
+        cursor: KafkaCursor,
+        allows_compaction: bool,
+    ) -> anyhow::Result<Self> {
         let KafkaAddress { brokers, topic, security } = address;
         let brokers = Brokers::new(brokers, security.as_deref()).map_err(anyhow::Error::msg)?;
         let client = super::admin::create(&brokers).map_err(anyhow::Error::msg)?;
         let admin = Arc::new(Admin::new(brokers.clone(), Some(client)));
-        Ok(Self { brokers, admin, topic: topic.clone(), cursor, consumer: None, warned: None })
+        Ok(Self {
+            brokers,
+            admin,
+            topic: topic.clone(),
+            cursor,
+            allows_compaction,
+            consumer: None,
+            warned: None,
+        })
     }
 
     /// The place behind all that has been read.
@@ -92,6 +107,15 @@ impl KafkaFollower {
             Some(open) => open,
             None => match self.identify() {
                 Ok(identity) => {
+                    match (!self.allows_compaction).then(|| self.is_compacted()) {
+                        Some(Ok(true)) => bail!(
+                            "{} is compacted, so Kafka may drop messages unread. If each message \
+                             replaces its key's earlier ones, give --allow-compacted",
+                            self.topic
+                        ),
+                        Some(Err(error)) => return Ok(self.wait(&error)),
+                        _ => {}
+                    }
                     let consumer = self.connect(identity)?;
                     if let Err(error) = self.assign(&consumer, identity) {
                         return Ok(self.wait(&error));
@@ -155,6 +179,16 @@ impl KafkaFollower {
         leaders.dedup();
         ensure!(ask(&leaders)?.iter().all(|it| it.id == topic.id), "it is being made again");
         Ok((topic.id, topic.leaders.len()))
+    }
+
+    /// Compaction leaves the same holes among the offsets as transactions do, so only the setting tells.
+    fn is_compacted(&self) -> anyhow::Result<bool> {
+        let (client, topic) = (self.admin.client()?, [ResourceSpecifier::Topic(&self.topic)]);
+        let configs = block_on(client.describe_configs(&topic, &settings::admin_options()))?.pop();
+        let policy = configs.and_then(|it| it.ok()?.get("cleanup.policy")?.value.clone());
+        let advice =
+            "cannot read its cleanup.policy; allow DescribeConfigs, or give --allow-compacted";
+        Ok(policy.ok_or(anyhow!(advice))?.contains("compact"))
     }
 
     fn connect(

@@ -25,6 +25,9 @@ pub(crate) struct Args {
     /// The file to which refused messages are added [default: the cursor file's name + .refused.ndjson]
     #[arg(long, value_name = "FILE")]
     refused: Option<PathBuf>,
+    /// Read a compacted topic, although messages that Kafka drops before they are read never run
+    #[arg(long)]
+    allow_compacted: bool,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -46,7 +49,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     use crate::relay::cursor_file::CursorFile;
     use crate::tuning::TUNING;
 
-    let Args { from, mut mapping, cursor_file, refused, cluster } = args;
+    let Args { from, mut mapping, cursor_file, refused, allow_compacted, cluster } = args;
     mapping.find_parameters(application)?;
     let file = CursorFile::lock(&cursor_file)?;
     let saved = file.load()?.map(|text| serde_json::from_str::<(String, KafkaCursor)>(&text));
@@ -56,7 +59,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     let (name, mut cursor) =
         saved.unwrap_or_else(|| (mapping.name.clone(), KafkaCursor::default()));
     anyhow::ensure!(name == mapping.name, "{} belongs to the feed `{name}`", cursor_file.display());
-    let mut follower = KafkaFollower::new(&from, cursor.clone())?;
+    let mut follower = KafkaFollower::new(&from, cursor.clone(), allow_compacted)?;
     let path = refused.unwrap_or_else(|| cursor_file.with_added_extension("refused.ndjson"));
     let unwritable = || format!("cannot write to {}", path.display());
     let refusals =
