@@ -1,7 +1,7 @@
 # Earlier figures
 
 These are the two pages of benchmarks on one machine as they stood at commit 5e8d8a1, with the figures of many older commits.
-They are kept as a record. [The current figures](../docs/benchmarks/one-machine.md) are in the documentation.
+They are kept as a record, and [the last section](#replaced-at-commit-3824b8e6) has figures that were replaced later. [The current figures](../docs/benchmarks/one-machine.md) are in the documentation.
 
 ## Benchmarks
 
@@ -431,3 +431,37 @@ later, behind the backlog: in the last row the slowest calls waited **2.3 s**, s
 [The journal](chaos.md#timed-faults) times most named faults at 4,000 to 10,000 calls a
 second, with a debug build on a busy machine, and lists those that missed. Detection should carry over
 to higher rates. Replay and the backlog will not, since both grow with the rate.
+
+## Replaced at commit 3824b8e6
+
+These gave way to [the figures of the default replicated cluster](../docs/benchmarks/one-machine.md#the-default-replicated-cluster). So did the two rows for `sale` in [the table of 8f66b26](#bounded-epochs-in-turns-with-cb628a7),
+and [the highest rate of 556f0d0](#cpu-time-of-a-call), 450,000 to 620,000 a second. The sale with a frozen worker ran on Kafka and Ceph, with 8 workers.
+
+### The sale, with a worker that freezes
+
+    cargo xtask figures opening sale-with-first-frozen
+
+The machine has just booted, and the wallets of all 9M fans have been funded. The sale goes from idle to 250,000 calls a second at once, and runs for 60 s. The first worker is frozen from 30 to 40 s. No call was refused.
+
+| three runs, in ms | cb628a7 | cd2e0c5 | target |
+|---|---|---|---|
+| p99 over the whole minute | 864, 758, 839 | 55, 54, 68 | 100 |
+| longest gap between commits | 1,077, 967, 1,079 | 240, 238, **251** | 250 |
+| p99 of the first second | 65, 57, 44 | 58, 39, 55 | 100 |
+| worst p99 of any second before the freeze | 101, 66, 297 | 67, 67, 84 | 100 |
+
+### The cost of recording outputs
+
+    larkspur up --dir DIR --workers 12
+    larkspur bench sale --dir DIR --rate 250k --duration 6s
+
+These runs used the embedded log and a folder as the store. Commit cd38d0cb recorded no [outputs](../docs/internals/recovery.md#recording-outputs). Commit 62cdd45a recorded all, with `EPOCHWRIGHT_HEAVY_LOAD=inf`.
+
+| three runs | cd38d0cb | 62cdd45a |
+|---|---|---|
+| p50, ms | 9, 8, 9 | 14, 14, 13 |
+| p99, ms | 53, 19, 18 | 31, 26, 24 |
+| p99 with 3 ms added to each `fsync`, ms | 29, 27, 28 | 42, 44, 42 |
+| p99 with a worker killed after 3 s, ms | 39, 37, 39 | 48, 99, 101 |
+| MB that the log wrote | 230, 231, 231 | 427, 429, 435 |
+| the workers' CPU time, s | 65, 64, 63 | 63, 63, 64 |
