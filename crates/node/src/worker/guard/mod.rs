@@ -193,5 +193,5 @@ async fn report_crash(log: &dyn Log, crash_report: CrashReport) {
     let CrashReport { request, crash_kind, is_isolated_retry, was_predicted, view, .. } =
         crash_report;
     let request = format_args!("{:016x}", request.0 as u64);
-    tracing::warn!(%request, ?crash_kind, is_isolated_retry, was_predicted, view, "reported the call that this worker was running");
+    tracing::warn!(%request, was_predicted, ?crash_kind, is_isolated_retry, view, "reported the call that this worker was running");
 }
