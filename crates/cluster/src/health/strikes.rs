@@ -49,7 +49,7 @@ pub(crate) struct Strikes {
     /// How many unexplained failures in a row came before the cluster was calm again.
     #[serde(rename = "short_views")]
     recurrences: u8,
-    /// How many more of them were not counted, because whole machines were lost.
+    /// How many more of them were not counted, because they came late or whole machines were lost.
     #[serde(skip_serializing_if = "is_zero")]
     excused: u8,
     /// The cuts since the last of those failures: how many, and the times of the first and the last.
@@ -179,9 +179,10 @@ impl Strikes {
         lost_machines: bool,
     ) {
         let Some(suspects) = suspects else { return };
+        let is_late = !self.screens() && self.has_run_for(TUNING.quarantine.soon);
         if self.is_calm() {
             self.forget_failures();
-        } else if lost_machines && self.excused < TUNING.quarantine.max_excused {
+        } else if (lost_machines || is_late) && self.excused < TUNING.quarantine.max_excused {
             self.excused += 1;
         } else {
             self.recurrences = self.recurrences.saturating_add(1);
@@ -247,9 +248,12 @@ impl Strikes {
         self.struck.iter().filter(|(_, it)| it.is_quarantined()).map(|(request, _)| *request)
     }
 
+    fn has_run_for(&self, time: Duration) -> bool {
+        self.cuts > 0 && Duration::from_micros(self.last_cut.saturating_sub(self.first_cut)) >= time
+    }
+
     fn is_calm(&self) -> bool {
-        let span = Duration::from_micros(self.last_cut.saturating_sub(self.first_cut));
-        self.cuts > 0 && span >= TUNING.quarantine.calm || self.cuts >= TUNING.quarantine.calm_cuts
+        self.has_run_for(TUNING.quarantine.calm) || self.cuts >= TUNING.quarantine.calm_cuts
     }
 
     pub(crate) fn screens(&self) -> bool {

@@ -41,8 +41,11 @@ pub(crate) struct Quarantine {
     /// Input is screened once a failure has recurred this often without a calm. One machine's failure
     /// can take two evictions, and so recur once.
     pub(crate) recurrences_to_screen: u8,
-    /// This many losses of whole machines do not count as recurrences. Further ones do, since bad
-    /// input could take a machine down too, for example by using up its memory.
+    /// Bad input usually fails a worker within this long of a recovery. Screening refuses much of a
+    /// heavy load, so a few later failures must not start it.
+    pub(crate) soon: Duration,
+    /// This many later failures and losses of whole machines do not count as recurrences. Further
+    /// ones do, since bad input can wait behind a backlog, or use up a machine's memory.
     pub(crate) max_excused: u8,
     /// The breaker opens after this many recurrences. Strikes have not helped by then, so new bad input keeps
     /// arriving, or it was admitted earlier.
@@ -107,6 +110,7 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     calm: Duration::from_secs(10),
     calm_cuts: 4096,
     recurrences_to_screen: 2,
+    soon: Duration::from_secs(2),
     max_excused: 4,
     recurrences_to_shed: 4,
     strike_delay: Duration::from_millis(2500),
