@@ -47,7 +47,7 @@ Outputs that go straight to the server were 6 ms quicker in `cut_append` than th
 In the run with a p50 of 74 ms, the slowest 1% spent 13 ms reaching a worker, 35 waiting for an epoch, 45 in its steps, 35 in `cut_append` and 4 on the reply. The means were 11, 9, 25, 26 and 3.
 So **a slow call is one that meets a long epoch**, and no one step is to blame. In the first run, one VM that lost two cores was last in half of all steps, and there the tail was mostly `cut_append`, with 84 ms. `cut_read` was 0.3 to 1.0 ms, so attachments did not slow it.
 
-The branch `experiment/commit-path` traces a cut. These are means of 340 cuts of 344 kB, in one quiet run:
+Commit 374c0ad8 traces a cut. These are means of 340 cuts of 344 kB, in one quiet run:
 
 | | ms |
 |---|--:|

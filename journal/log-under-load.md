@@ -41,7 +41,7 @@ Two first versions were wrong.
 
 ## Bytes and CPU time
 
-`xtask/log_cost.py` on a quiet 32-core machine, with 12 workers and 2 gateways: `sale` for 5 s, three runs each, all checked. The switches are on the branch `experiment/log-cost`.
+`xtask/log_cost.py` on a quiet 32-core machine, with 12 workers and 2 gateways: `sale` for 5 s, three runs each, all checked. The switches are in commit 5e8367fb.
 
 | | at 250,000 a second: the leader's bytes a call | the replicas' cores | p50, ms | at 200: cores | p50, ms |
 |---|--:|--:|--:|--:|--:|
@@ -55,7 +55,7 @@ The second row has two changes, which we did not separate. Its lower p50 should 
 With the leader frozen for 1.5 s, commits paused for 169 to 251 ms before, and for 142 to 167 ms with the fourth row. The p99 of those runs fell from 256–285 ms to 156–177.
 
 - **Writers compress input** with zstd at level 1, in the log's client. Replicas never look inside, Kafka keeps its own lz4, and a lone log's records are as before.
-- **Filtering outputs for the readers of input** is on the branch `experiment/filtered-outputs`, unfinished. Attachments took the outputs out of the shards, and made it needless.
+- **Filtering outputs for the readers of input** is in commit 225d4e6b, unfinished. Attachments took the outputs out of the shards, and made it needless.
 - **Readers still get input that they have had as a preview**, and only from the leader. That is under a third of what it sends, since each follower gets the same input and the outputs too.
   Followers learn of a commit only with the next message, so reading from them would delay each cut.
 - **Fewer disk requests**: zeros written ahead, so that a sync changes no file's length, and a segment's header confirmed only every 256 entries. It gained nothing on a file system without a journal. One with a journal may differ.

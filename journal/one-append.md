@@ -14,7 +14,7 @@ A healthy cluster was slower than cd38d0cb. The guarantee had to stay: nothing i
 | Append the cut beside the outputs, and have a new view seal the shards to learn which cuts are whole. | Not built. It is the only one that would help Kafka. But each failover would wait for an append to every shard and a scan of it, and a stalled shard would stall the recovery. |
 | Put the outputs in the cut. | That is what light load does. At 250,000 calls a second each hub, gateway and coordinator would read 17 MB/s or more, and every worker would keep it until the next checkpoint. |
 | **Attach the outputs to the cut's record, and let the log hold them back from ordinary readers.** | Built and chosen. |
-| The same record, but each worker sends its part straight to the log's server, which appends the cut once the parts that it names are there. | Built for a healthy cluster only, on the branch `experiment/staged-outputs`. |
+| The same record, but each worker sends its part straight to the log's server, which appends the cut once the parts that it names are there. | Built for a healthy cluster only, in commit 65176836. |
 
 We began with the receipts, and dropped them when we counted hops. One record for each machine needs a hop to the hub. The reports that the cut needs anyway take that hop and one more, and can carry the bytes.
 Then there is one record, so nothing is ever half there, and the rules of the control log do not change at all.

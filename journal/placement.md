@@ -65,7 +65,7 @@ Two entities with the same hash still draw the same random numbers in one transa
 ## The mix in overload: tried, and not kept
 
 Functions get equal parts of the time, so the dearest is refused first. That is also what keeps a flood from hurting others, and only the past can tell a flood from a rise of all calls.
-The branch `experiment/usual-mix` learns each function's part of the time while no call waits, and uses those parts as weights while calls are shed. A rare or new function gets an eighth of the largest weight.
+Commit 06e04fc3 learns each function's part of the time while no call waits, and uses those parts as weights while calls are shed. A rare or new function gets an eighth of the largest weight.
 
 - In the gateways' test bed, two functions that cost 4 and 1 were each offered 120,000 calls. It served 47,000 and 80,000, where equal parts would be 37,500 and 120,000, and the true mix 60,000 each. We have not found the rest.
   Keeping the weights for as long as gateways throttle changed nothing. All the tests of floods passed.

@@ -20,7 +20,7 @@ The doorbell is no futex, because the engine's thread must also wake for sockets
 
 ## The options
 
-`xtask/steps.c`, on the branch `experiment/step-model`, runs steps on 3 machines of 8 processes, all on one host, with frames of 4 kB within a machine. Three runs on a crowded host, whose times were too noisy to tell the options apart:
+`xtask/steps.c`, in commit 60f39280, runs steps on 3 machines of 8 processes, all on one host, with frames of 4 kB within a machine. Three runs on a crowded host, whose times were too noisy to tell the options apart:
 
 | within a machine | wake-ups in a row | a machine's CPU time for a step, µs |
 |---|--:|--:|
