@@ -459,7 +459,7 @@ So in the first run one worker waited for **23 s** after it had loaded, where th
 
 ## Many machines, before outputs were attached to cuts
 
-The commit is e5e4e88b, on the branch `experiment/critical-path`, which adds tracing. The workers were in three zones. Traffic went through tunnels that use the VMs' own cores, and a round trip took at least 1.1 ms and typically 3 to 5.
+The commit was on an experimental branch that added tracing, and has been lost. The workers were in three zones. Traffic went through tunnels that use the VMs' own cores, and a round trip took at least 1.1 ms and typically 3 to 5.
 The hosts had other tenants, and took up to 2.3 cores away from single VMs of workers, and 3.8 in the run that collapsed.
 **That noise has a large effect on every figure**, because each step of an epoch waits for the slowest machine.
 
