@@ -80,6 +80,22 @@ What held:
 - **The console** lists a slow call in Chromium, escapes its key, and its button ends the call.
 - **By reading only.** Both paths need an administrator. A timer's hash covers its entity, so no other timer is cancelled with it. A cancelled continuation leads to `undo` or a stuck action. A resting function's calls keep their order, and at worst get `retry`. A read is shed only if its budget refuses it twice, so a pause alone sheds none. A replaced list is compared once more before it is dropped, and only a weak reference could still reach a part of it.
 
+## Three kills under the sale
+
+Counting failures for 10 s was a bad regression, which only the full load showed. Three workers were killed 3 s apart, at 250,000 calls a second on 12 workers of a quiet machine. Screening began, and it cannot list that many calls.
+
+| three runs each | p99, ms | refused, of 3M |
+|---|---|---|
+| cd38d0cb, after an overload | 179, 152, 836 | none |
+| 3824b8e6, after an overload | 7,651, 10,789, 12,427 | 0.92M, 1.07M, 1.17M |
+| 3824b8e6, in turns with the next row | 6,152, 7,123, 8,495 | 0.80M, 1.06M, 1.10M |
+| **a failure over 2 s after the recovery is excused like a lost machine** | 89, 156, 84 | none |
+
+Going back to 2 s would lose the evidence again, so only four such failures are excused, and none once screening has begun. Seed 101,202 still passes. A seventh kill at that pace would start screening.
+The sound rule would ask whether the cluster had caught up with its input before it failed, but a cut does not record that.
+
+`other_calls_commit_beside_a_stream_of_poison_with_new_ids` failed once before this change, at a load average near 90: an innocent call shared a batch with the poison, and waited for five crashes instead of four. It passed seven later runs. We have not found out why that batch mixed the two functions.
+
 ## What is left
 
 - **A slow call still costs the others.** Nothing commits during its runs, so the p99 beside it is its run's length, and a call that is too long holds others up for about 16 s in all. Only running it off the engine's thread would change that.
