@@ -12,6 +12,7 @@ mod feed;
 mod kafka;
 mod moving;
 mod replica_status;
+pub mod staging;
 mod topics;
 mod tuning;
 
