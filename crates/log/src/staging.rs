@@ -46,3 +46,13 @@ pub(crate) async fn resolve(record: Bytes) -> Option<Bytes> {
     });
     Some(crate::attach(crate::attachment::bare_copy(&whole)?, &parts))
 }
+
+/// With TRACE_COMMITS, writes a line with the time in µs.
+pub fn trace(what: std::fmt::Arguments) {
+    static IS_ON: LazyLock<bool> = LazyLock::new(|| std::env::var_os("TRACE_COMMITS").is_some());
+    if *IS_ON {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros();
+        let line = format!("T {now} {what}\n");
+        drop(std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()));
+    }
+}

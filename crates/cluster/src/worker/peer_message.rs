@@ -26,6 +26,13 @@ pub(super) enum Payload {
 }
 
 impl PeerMessage {
+    pub fn describe(&self, say: impl Fn(std::fmt::Arguments)) {
+        if let Payload::Logged { inputs, outputs, .. } = &self.payload {
+            inputs.iter().for_each(|it| say(format_args!("input {} {}", it.epoch, it.shard)));
+            outputs.iter().for_each(|it| say(format_args!("output {} {}", it.epoch, it.worker)));
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }

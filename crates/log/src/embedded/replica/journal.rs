@@ -342,6 +342,13 @@ impl RaftLogStorage<Types> for Journal {
     {
         let entries = Vec::from_iter(entries);
         let bytes: usize = entries.iter().map(weight_of).sum();
+        for entry in &entries {
+            if let Some(super::command::Command::Append(channel, _)) = command_of(entry) {
+                let is_cut = *channel == crate::embedded::service::Channel::Stream(crate::Stream::Control);
+                let (index, bytes) = (entry.log_id.index, weight_of(entry));
+                crate::staging::trace(format_args!("entry {index} {bytes} {is_cut}"));
+            }
+        }
         let needed = bytes.min(TUNING.replica.max_unsynced_bytes) as u32;
         let permit =
             self.0.room.clone().acquire_many_owned(needed).await.map_err(io::Error::other)?;

@@ -87,7 +87,11 @@ impl JournalWriter {
             let records = Vec::from_iter(entries.iter().map(encode));
             let is_empty = self.files.confirmed().bounds().is_empty();
             let keep_from = if is_empty { first } else { 0 };
+            let began = std::time::Instant::now();
             self.persist(|writer| writer.files.copy_in(keep_from, first, &records))?;
+            let (bytes, took) = (records.iter().map(Bytes::len).sum::<usize>(), began.elapsed());
+            let last = first + records.len() as u64 - 1;
+            crate::staging::trace(format_args!("synced {last} {bytes} {}", took.as_micros()));
             self.promises.1 = entries.last().map(|entry| entry.log_id);
         }
         self.witness.lock().note(self.promises);

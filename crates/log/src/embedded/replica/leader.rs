@@ -95,11 +95,14 @@ impl Leader {
             }
             _ => (&self.control_room, command.weight()),
         };
+        let is_cut = matches!(&command, Command::Append(Channel::Stream(Stream::Control), _));
+        let got = Instant::now();
         let permit = room.clone().acquire_many_owned(bytes as u32);
         let permit = self.deposed.run_until_cancelled(permit).await.ok_or_else(not_leading)?;
         let (outcome, run) = (propose(&self.replica, command).await?, self.starts.present());
         let position = async move {
             let outcome = outcome.await?;
+            crate::staging::trace(format_args!("committed {is_cut} {bytes} {}", got.elapsed().as_micros()));
             drop(permit);
             if outcome.run == Some(run) { outcome.position } else { Err(not_leading()) }
         };

@@ -127,7 +127,9 @@ impl RaftNetworkV2<Types> for Peer {
                     }
                     awaited.lock().get_or_insert_with(|| (None, Instant::now())).0 =
                         request.last_log_id();
+                    let last = request.last_log_id().map_or(0, |it| it.index);
                     outgoing.send(&Some(request)).await?;
+                    crate::staging::trace(format_args!("sent {last}"));
                 }
                 awaited.lock().get_or_insert_with(|| (None, Instant::now()));
                 outgoing.send(&None::<()>).await
@@ -184,6 +186,7 @@ async fn next_answer(
     loop {
         if let Ok(answer) = timeout(TUNING.embedded.heartbeat, incoming.receive()).await {
             if let Ok(Some(Ok(acknowledged))) = &answer {
+                crate::staging::trace(format_args!("acked {}", Option::<LogId>::map_or(*acknowledged, 0, |it| it.index)));
                 let mut awaited = awaited.lock();
                 let newest =
                     awaited.map(|(newest, _)| newest).filter(|newest| newest > acknowledged);
