@@ -27,7 +27,7 @@ pub use control::encoding::UnreadableRecord;
 pub use control::events::EventProgress;
 pub use control::intent::Intent;
 pub use control::lease::{Lease, Purpose};
-pub use control::output::{Output, Seal};
+pub use control::output::{Output, PIECE_TAG, Seal};
 pub use control::placement::next_view;
 pub use control::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut, InputRecord};
 pub use control::restore::RestorePoint;

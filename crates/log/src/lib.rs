@@ -36,6 +36,9 @@ pub type Offset = u64;
 /// The largest record that every log accepts.
 pub const MAX_RECORD_BYTES: usize = 8 << 20;
 
+/// The first byte of a shard's records that hold outputs, and no calls. They are compressed already.
+pub const OUTPUT_TAG: u8 = 0x80;
+
 /// How many shards the input of a new log gets.
 const DEFAULT_SHARDS: u16 = 8;
 
@@ -117,6 +120,17 @@ pub trait Log: Send + Sync {
         from: Offset,
     ) -> BoxStream<'static, Result<Record, LogError>> {
         self.read(stream, from)
+    }
+
+    /// Like `read`, but a record that begins with [`OUTPUT_TAG`] may come as that byte alone.
+    fn read_calls(&self, shard: u16, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.read(Stream::Shard(shard), from)
+    }
+
+    /// Whether all streams are committed in one order. If an append is then slow, another stream is
+    /// no quicker, and a second copy only adds to the load.
+    fn has_one_queue(&self) -> bool {
+        !self.replicas().is_empty()
     }
 
     /// The offsets that the stream holds now.

@@ -38,6 +38,10 @@ pub(crate) struct EmbeddedTuning {
     /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
     /// number.
     pub(crate) append_overhead_bytes: usize,
+    /// The level of zstd for records. Higher ones shrink calls little more, and delay them.
+    pub(crate) compression_level: i32,
+    /// A smaller record fits in one packet anyway.
+    pub(crate) min_packed_bytes: usize,
     /// How many earlier starts of the server its folder remembers.
     pub(crate) max_starts: usize,
     /// The most appends in one group commit, and the most unacknowledged appends on one connection.
@@ -172,6 +176,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         heartbeat: Duration::from_secs(1),
         reconnect_pause: Duration::from_millis(50),
         append_overhead_bytes: 256,
+        compression_level: 1,
+        min_packed_bytes: 1024,
         max_starts: 100,
         max_group: 4096,
         segment_bytes: 32 << 20,

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Cut;
 
 /// The first byte of a piece, where a record of calls has its format. A checksum of the rest follows.
-const PIECE_TAG: u8 = 0x80;
+pub const PIECE_TAG: u8 = 0x80;
 const PIECE_HEADER_BYTES: usize = 1 + 8;
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -63,6 +63,11 @@ pub(crate) fn join<'a>(records: impl Iterator<Item = &'a Bytes>, seal: Seal) -> 
     let whole = records.map(|it| piece_body(it)).collect::<Option<Vec<_>>>()?.concat();
     let is_sound = xxh3_64(&whole) == seal.checksum;
     is_sound.then(|| zstd::bulk::decompress(&whole, seal.bytes).expect("a worker compressed it"))
+}
+
+/// Whether a reader of input skips this record. The log may have cut a piece to its tag for that reader.
+pub(crate) fn is_piece(record: &[u8]) -> bool {
+    record == [PIECE_TAG] || piece_body(record).is_some()
 }
 
 /// `None` for a record of calls, and for a damaged record of either kind.

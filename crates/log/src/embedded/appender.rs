@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::folder::Identity;
+use super::packing::pack;
 use super::wire::{self, Action, Incoming, Outgoing, Remote, Request};
 use crate::tuning::TUNING;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
@@ -84,7 +85,9 @@ async fn run(server: &Remote, identity: Identity, stream: Stream, mut queue: Que
         match connection {
             Ok((connection, run)) => {
                 let confirm = |offset: &Offset| server.seen.record(stream, *offset, run);
-                pipeline(connection, (record, waiter), &mut queue, confirm).await
+                let is_replicated = !server.servers.borrow().replicas.is_empty();
+                let pack = |record| pack(stream, record, is_replicated);
+                pipeline(connection, (record, waiter), &mut queue, pack, confirm).await
             }
             Err(error) => drop(waiter.outcome.send(Err(error))),
         }
@@ -96,6 +99,7 @@ async fn pipeline(
     (mut incoming, mut outgoing): (Incoming, Outgoing),
     first: (Bytes, Waiter),
     queue: &mut Queue,
+    pack: impl Fn(Bytes) -> Bytes,
     confirm: impl Fn(&Offset),
 ) {
     let (sent, mut in_flight) = mpsc::unbounded_channel::<Waiter>();
@@ -104,7 +108,7 @@ async fn pipeline(
         let mut next = Some(first);
         while let Some((record, waiter)) = next {
             let _ = sent.send(waiter);
-            outgoing.send(&record).await?;
+            outgoing.send(&pack(record)).await?;
             next = queue.recv().await;
         }
         Ok(())

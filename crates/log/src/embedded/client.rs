@@ -19,7 +19,7 @@ use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
 use super::topics::{TopicClient, TopicRequest};
 use super::wire::{self, Action, Remote, Request};
-use super::{frame, leader_watch};
+use super::{frame, leader_watch, packing};
 use crate::address::AttemptError;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
@@ -47,6 +47,28 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
     Ok(Arc::new(Client { server, identity, appenders, topics, runtime }))
 }
 
+impl Client {
+    fn start_reader(
+        &self,
+        stream: Stream,
+        from: Offset,
+        action: fn(Offset) -> Action,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        let (mut feed, records) = Feed::open(stream, from);
+        let (server, identity) = (self.server.clone(), self.identity);
+        self.runtime.spawn(async move {
+            while !feed.is_abandoned() {
+                let (pause, request) = (server.pause(), Request::Use(identity, stream, action(feed.next())));
+                match follow(&server, &request, &mut feed).await {
+                    Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
+                    Err(error) => return feed.fail(error).await,
+                }
+            }
+        });
+        records
+    }
+}
+
 #[async_trait]
 impl Log for Client {
     fn shards(&self) -> u16 {
@@ -62,18 +84,11 @@ impl Log for Client {
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        let (mut feed, records) = Feed::open(stream, from);
-        let (server, identity) = (self.server.clone(), self.identity);
-        self.runtime.spawn(async move {
-            while !feed.is_abandoned() {
-                let pause = server.pause();
-                match follow(&server, identity, &mut feed).await {
-                    Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
-                    Err(error) => return feed.fail(error).await,
-                }
-            }
-        });
-        records
+        self.start_reader(stream, from, |from| Action::Read { from })
+    }
+
+    fn read_calls(&self, shard: u16, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.start_reader(Stream::Shard(shard), from, |from| Action::ReadCalls { from })
     }
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
@@ -137,23 +152,35 @@ async fn ask_within<T: DeserializeOwned>(
 }
 
 /// Feeds a reader from one connection, until the reader is dropped or the connection fails.
-async fn follow(server: &Remote, identity: Identity, feed: &mut Feed) -> Result<(), LogError> {
-    let request = Request::Use(identity, feed.stream(), Action::Read { from: feed.next() });
-    let ((mut incoming, _outgoing), run) = wire::dial(server, &request).await?;
+async fn follow(server: &Remote, request: &Request, feed: &mut Feed) -> Result<(), LogError> {
+    let ((mut incoming, _outgoing), run) = wire::dial(server, request).await?;
     while !feed.is_abandoned() {
         let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
         let mut frames = answer.map_err(LogError::unavailable)??;
-        let records: Vec<_> = std::iter::from_fn(|| frame::decode(&mut frames)).collect();
-        if let Some(last) = records.last() {
+        while !frames.is_empty() {
+            let records = take_batch(&mut frames);
+            let Some(last) = records.last() else {
+                let (stream, offset) = (feed.stream(), feed.next());
+                let damage = format!("record {offset} of {stream} fails its checksum");
+                return Err(LogError::Corrupt(damage));
+            };
             server.seen.record(feed.stream(), last.offset, run);
-        }
-        feed.deliver(records).await?;
-        if !frames.is_empty() {
-            let (stream, offset) = (feed.stream(), feed.next());
-            return Err(LogError::Corrupt(format!(
-                "record {offset} of {stream} fails its checksum"
-            )));
+            feed.deliver(records).await?;
         }
     }
     Ok(())
+}
+
+/// Takes records off `frames`, up to a damaged one. Packed records may expand to many batches.
+fn take_batch(frames: &mut Bytes) -> Vec<Record> {
+    let (mut records, mut total, mut rest) = (Vec::new(), 0, frames.clone());
+    while total < TUNING.read_batch_bytes
+        && let Some(Record { offset, bytes }) = frame::decode(&mut rest)
+        && let Some(bytes) = packing::unpack(bytes)
+    {
+        total += bytes.len();
+        records.push(Record { offset, bytes });
+        *frames = rest.clone();
+    }
+    records
 }

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::{Offset, Record};
+use crate::{OUTPUT_TAG, Offset, Record};
 
 pub(super) const HEADER_BYTES: usize = 16;
 
@@ -33,6 +33,16 @@ pub(super) fn encode_all<'a>(
     let mut frames = Vec::with_capacity(records.clone().map(|it| HEADER_BYTES + it.len()).sum());
     (start..).zip(records).for_each(|(offset, record)| encode(offset, record, &mut frames));
     frames
+}
+
+/// These frames, with each record of an output cut to its tag. Damage is left for the reader to find.
+pub(super) fn without_outputs(mut frames: Bytes) -> Bytes {
+    let mut kept = Vec::new();
+    while let Some(Record { offset, bytes }) = decode(&mut frames) {
+        encode(offset, if bytes.starts_with(&[OUTPUT_TAG]) { &[OUTPUT_TAG] } else { &bytes }, &mut kept);
+    }
+    kept.extend_from_slice(&frames);
+    kept.into()
 }
 
 /// The records of these frames, if all are whole, and their offsets count from `start`.

@@ -24,6 +24,7 @@ mod frame;
 mod leader_watch;
 mod log_path;
 mod lone;
+mod packing;
 mod replica;
 mod requests;
 mod segment;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_link::Links;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::folder::Identity;
+use super::frame;
 use super::lone::Lone;
 use super::replica::Replica;
 use super::service::{Channel, Service};
@@ -18,7 +19,7 @@ use super::stale_copy::{Ends, StaleCopyAlarm};
 use super::topics::TopicRequest;
 use super::wire::{self, Action, Connection, Outgoing, Request, within};
 use crate::tuning::TUNING;
-use crate::{LogError, Offset, Stream};
+use crate::{LogError, Stream};
 
 pub(super) enum Backend {
     Lone(Arc<Lone>),
@@ -147,7 +148,7 @@ impl Requests {
                 }
             }
             TopicRequest::Read(topic, from) => {
-                send_records(service, Channel::topic(topic)?, from, outgoing).await
+                send_records(service.read(Channel::topic(topic)?, from), outgoing).await
             }
             TopicRequest::Bounds(topic) => {
                 outgoing.answer(service.bounds(&Channel::topic(topic)?).await).await
@@ -179,7 +180,12 @@ async fn act(
     match action {
         Action::Append => take_appends(&*service, &channel, connection).await,
         Action::Read { from } => {
-            let error = send_records(service, channel, from, outgoing).await;
+            let error = send_records(service.read(channel, from), outgoing).await;
+            outgoing.answer(error).await
+        }
+        Action::ReadCalls { from } => {
+            let batches = service.read(channel, from).map_ok(frame::without_outputs);
+            let error = send_records(batches, outgoing).await;
             outgoing.answer(error).await
         }
         Action::Bounds => {
@@ -215,12 +221,9 @@ async fn take_appends(
 }
 
 async fn send_records(
-    service: Arc<dyn Service>,
-    channel: Channel,
-    from: Offset,
+    mut batches: impl futures::Stream<Item = Result<Bytes, LogError>> + Unpin,
     outgoing: &mut Outgoing,
 ) -> Result<(), LogError> {
-    let mut batches = service.read(channel, from);
     loop {
         let batch = timeout(TUNING.embedded.heartbeat, batches.next()).await;
         let Some(frames) = batch.unwrap_or(Some(Ok(Bytes::new()))) else { return Ok(()) };

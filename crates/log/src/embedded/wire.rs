@@ -50,6 +50,8 @@ pub(super) enum Action {
     Trim { first: Offset },
     /// Starts a new segment. Answered with `()`.
     Roll,
+    /// Like `Read`, but each record of an output is cut to its first byte.
+    ReadCalls { from: Offset },
 }
 
 pub(super) type Bounds = Range<Offset>;
