@@ -41,8 +41,17 @@ impl Dispatcher {
             let now = Instant::now();
             while let Some((shard, record)) = in_flight.next_record(now) {
                 let record = bytes::Bytes::from(record);
+                let earliest = in_flight.shards.earliest_for_preview(shard, now);
+                if earliest.is_some()
+                    && in_flight.shards.may_ride(record.len(), now)
+                    && previews.is_open(shard, now)
+                    && previews.send(Preview { shard, earliest: None, record: record.clone() })
+                {
+                    in_flight.ride(shard, record.len(), now);
+                    continue;
+                }
                 let append = log.append(Stream::Shard(shard), record.clone());
-                if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
+                if earliest.is_some() {
                     previews.send(Preview { shard, earliest, record });
                 }
                 appends.push(append.map(move |outcome| (shard, now, outcome)));

@@ -47,6 +47,8 @@ pub(crate) fn split_ticket(ticket: u64) -> (u64, usize) {
 enum Stage {
     Queued,
     Appending,
+    /// Its record was only previewed, for the cut to contain it.
+    Riding,
     Logged(RecordLocation),
     Executed(Instant),
 }
@@ -217,6 +219,15 @@ impl InFlight {
                 pending.times.appended(now);
                 self.queue.remove(number, pending.flow);
             }
+        }
+    }
+
+    /// Notes that the record which [`next_record`](Self::next_record) just gave is not appended.
+    pub(crate) fn ride(&mut self, shard: u16, bytes: usize, now: Instant) {
+        for number in self.shards.ride(shard, bytes, now) {
+            let pending = self.pending.get_mut(&number).expect("it was just put in the record");
+            pending.stage = Stage::Riding;
+            pending.times.appended(now);
         }
     }
 
@@ -399,6 +410,7 @@ impl InFlight {
             }
             let resend_reason = match pending.stage {
                 Stage::Queued | Stage::Appending => None,
+                Stage::Riding => self.shards.gives_up_ride(pending.sent, now).then_some("overdue"),
                 Stage::Logged(place) => match self.shards.record_status(place, now) {
                     RecordStatus::Waiting => None,
                     RecordStatus::Skipped => Some("shard_unread"),

@@ -3,6 +3,7 @@
 //! worker also gets the record from the log.
 
 use std::io;
+use std::time::Instant;
 
 use epochwright_cluster::{Handshake, Member, Preview, shard_reader};
 use epochwright_link::Links;
@@ -14,8 +15,8 @@ use tokio::time::{sleep, timeout};
 use crate::links::dial;
 use crate::tuning::TUNING;
 
-/// A queue for each shard.
-pub(crate) struct Previews(Vec<mpsc::Sender<Preview>>);
+/// For each shard, a queue, and when its present connection last took a preview.
+pub(crate) struct Previews(Vec<(mpsc::Sender<Preview>, watch::Receiver<Option<Instant>>)>);
 
 impl Previews {
     pub(crate) fn start(
@@ -25,17 +26,30 @@ impl Previews {
         shards: u16,
     ) -> Self {
         let queues = (0..shards).map(|shard| {
-            let (queue, previews) = mpsc::channel(1);
-            tasks.spawn(follow_reader(workers.clone(), view.clone(), shard, shards, previews));
-            queue
+            let ((queue, previews), (used, last_use)) = (mpsc::channel(1), watch::channel(None));
+            tasks.spawn(follow_reader(
+                workers.clone(),
+                view.clone(),
+                shard,
+                shards,
+                previews,
+                used,
+            ));
+            (queue, last_use)
         });
         Self(queues.collect())
     }
 
-    pub(crate) fn send(&self, preview: Preview) {
-        if preview.record.len() <= Preview::MAX_RECORD_BYTES {
-            let _ = self.0[usize::from(preview.shard)].try_send(preview);
-        }
+    /// Returns whether it was queued.
+    pub(crate) fn send(&self, preview: Preview) -> bool {
+        preview.record.len() <= Preview::MAX_RECORD_BYTES
+            && self.0[usize::from(preview.shard)].0.try_send(preview).is_ok()
+    }
+
+    /// Whether a preview is likely to arrive.
+    pub(crate) fn is_open(&self, shard: u16, now: Instant) -> bool {
+        let last_use = *self.0[usize::from(shard)].1.borrow();
+        last_use.is_some_and(|at| now - at < TUNING.append.ride_link_age)
     }
 }
 
@@ -45,8 +59,10 @@ async fn follow_reader(
     shard: u16,
     shards: u16,
     mut previews: mpsc::Receiver<Preview>,
+    used: watch::Sender<Option<Instant>>,
 ) {
     loop {
+        used.send_replace(None);
         let reader = {
             let members = view.borrow_and_update();
             let index = || usize::from(shard_reader(shard, shards.into(), members.len()));
@@ -54,10 +70,11 @@ async fn follow_reader(
         };
         let sending = async {
             if let Some(reader) = &reader
-                && let Err(error) = send_to(&workers, reader, &mut previews).await
+                && let Err(error) = send_to(&workers, reader, &mut previews, &used).await
             {
                 tracing::debug!(worker = reader.name, %error, "cannot send previews");
             }
+            used.send_replace(None);
             sleep(TUNING.links.redial_pause).await;
         };
         tokio::select! {
@@ -73,6 +90,7 @@ async fn send_to(
     workers: &Links,
     reader: &Member,
     previews: &mut mpsc::Receiver<Preview>,
+    used: &watch::Sender<Option<Instant>>,
 ) -> io::Result<()> {
     previews.recv().await;
     let handshake = Handshake::Previews(reader.incarnation);
@@ -81,6 +99,7 @@ async fn send_to(
     while let Some(preview) = previews.recv().await {
         timeout(TUNING.links.silence_timeout, link.send(bytes::Bytes::from(preview.encode())))
             .await??;
+        used.send_replace(Some(Instant::now()));
     }
     Ok(())
 }

@@ -74,6 +74,8 @@ pub(crate) struct Shards {
     has_one_queue: bool,
     /// When the newest append that has succeeded began.
     newest_success: Instant,
+    /// No record rides before this. It is pushed ahead by the bytes of each that does.
+    rides_from: Instant,
     turn: usize,
     last_append: Instant,
     usual_latency: Duration,
@@ -96,6 +98,7 @@ impl Shards {
             shards,
             has_one_queue,
             newest_success: now,
+            rides_from: now,
             turn,
             last_append: now,
             usual_latency: Duration::ZERO,
@@ -143,6 +146,29 @@ impl Shards {
         let mut in_flight = self.shards.iter().filter_map(|shard| shard.append.as_ref());
         let is_quick = self.usual_latency < limit && in_flight.all(|it| now - it.began < limit);
         appended.filter(|_| is_healthy && is_quick).map(|appended| appended.max(*end))
+    }
+
+    /// Whether a record of this size may [ride](epochwright_cluster::Preview) instead of being
+    /// appended. Every reader of cuts then gets it, so only a light load does.
+    pub(crate) fn may_ride(&self, bytes: usize, now: Instant) -> bool {
+        self.has_one_queue
+            && self.rides_from.max(now) + ride_cost(bytes) <= now + TUNING.append.ride_burst
+    }
+
+    /// Lets the record ride whose append has just begun, and returns its submissions.
+    pub(crate) fn ride(&mut self, shard: u16, bytes: usize, now: Instant) -> Vec<u64> {
+        self.rides_from = self.rides_from.max(now) + ride_cost(bytes);
+        let append = self.shards[usize::from(shard)].append.take();
+        append.expect("only an append that began can ride").submissions
+    }
+
+    /// Whether a record that has ridden since `since` is to be appended now. If so, none rides for a while.
+    pub(crate) fn gives_up_ride(&mut self, since: Instant, now: Instant) -> bool {
+        let is_overdue = now - since >= self.stall();
+        if is_overdue {
+            self.rides_from = now + TUNING.append.unhealthy_for;
+        }
+        is_overdue
     }
 
     /// Ends an append. Returns its submissions, and the record's location if it succeeded.
@@ -215,9 +241,31 @@ impl Shards {
     }
 }
 
+fn ride_cost(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / TUNING.append.ride_bytes_per_second)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_light_load_rides_and_not_after_a_ride_went_unanswered() {
+        let now = Instant::now();
+        assert!(!Shards::new(1, false, 0, now).may_ride(100, now));
+        let (mut shards, mut ridden) = (Shards::new(1, true, 0, now), 0);
+        assert!(!shards.may_ride(TUNING.append.record_bytes, now));
+        while shards.may_ride(100, now) {
+            shards.begin(0, vec![7], now);
+            assert_eq!(shards.ride(0, 100, now), [7]);
+            ridden += 100;
+        }
+        assert!((1000..5000).contains(&ridden));
+        let late = now + TUNING.append.min_stall;
+        assert!(shards.may_ride(100, late) && !shards.gives_up_ride(now, now));
+        assert!(shards.gives_up_ride(now, late) && !shards.may_ride(100, late));
+        assert!(shards.may_ride(100, late + TUNING.append.unhealthy_for));
+    }
 
     #[test]
     fn with_one_queue_a_slow_append_is_repeated_only_once_it_is_overtaken() {

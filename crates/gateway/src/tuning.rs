@@ -184,6 +184,12 @@ pub(crate) struct AppendTuning {
     /// Records are previewed only while appends take less than this. After 100 ms, workers copy a
     /// previewed record into its cut.
     pub(crate) max_preview_latency: Duration,
+    /// How much may ride in cuts: about a thousand small calls a second.
+    pub(crate) ride_bytes_per_second: f64,
+    /// So much of that may be used at once.
+    pub(crate) ride_burst: Duration,
+    /// A record rides only on a connection that was used this lately, since a worker closes idle ones.
+    pub(crate) ride_link_age: Duration,
     /// How long a shard is avoided after a failure, and the most that an append may take before it
     /// counts as stalled.
     pub(crate) unhealthy_for: Duration,
@@ -333,6 +339,9 @@ pub(crate) const TUNING: Tuning = Tuning {
         stall_factor: 4,
         min_stall: Duration::from_millis(50),
         max_preview_latency: Duration::from_millis(80),
+        ride_bytes_per_second: 128e3,
+        ride_burst: Duration::from_millis(20),
+        ride_link_age: Duration::from_secs(5),
         unhealthy_for: Duration::from_secs(1),
         skipped_after: Duration::from_millis(300),
         epochs_under_way: 3,

@@ -98,7 +98,8 @@ impl World {
         }
     }
 
-    /// Appends a record, and mostly previews it too. Sometimes the gateway dies between the two.
+    /// Appends a record, and mostly previews it too. Sometimes the gateway dies between the two,
+    /// or lets the record ride.
     fn submit(self: &Rc<Self>, gateway: Node, record: Bytes) {
         let shard = self.below(self.config.shards.into()) as u16;
         let reader = self.log.borrow().staffed_view().map(|view| {
@@ -107,6 +108,8 @@ impl World {
         });
         if let Some(reader) = reader.filter(|_| !self.one_in(4)) {
             let earliest = self.end_of(Stream::Shard(shard)).saturating_sub(self.below(4) as u64);
+            // It has no draw of its own, so that it changes no other choice of a seed.
+            let earliest = Some(earliest).filter(|_| record.len() % 4 != 0);
             let (world, preview) =
                 (Rc::clone(self), Preview { shard, earliest, record: record.clone() });
             self.send(gateway, Node::Worker(reader), move || {
@@ -114,7 +117,7 @@ impl World {
                     process.preview(preview, world.scheduler.now());
                 }
             });
-            if self.is_fault_period() && self.one_in(30) {
+            if self.is_fault_period() && self.one_in(30) || earliest.is_none() {
                 return;
             }
         }

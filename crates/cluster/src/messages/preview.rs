@@ -1,5 +1,8 @@
 //! A copy of an input record, which a gateway sends to the shard's reader as it appends the record.
 //! With it an epoch can run while the append is in flight. It may be lost, or ignored.
+//!
+//! At a light load a record may instead *ride*: it is not appended, and the cut contains it. That
+//! saves the calls an append. If no replies come, the gateway appends the calls after all.
 
 use bytes::Bytes;
 use epochwright_engine::{Malformed, WorkerIndex};
@@ -9,7 +12,8 @@ use serde::{Deserialize, Serialize};
 pub struct Preview {
     pub shard: u16,
     /// The shard had reached this offset before the append began, so the record lands no earlier.
-    pub earliest: u64,
+    /// `None` if the record rides.
+    pub earliest: Option<u64>,
     pub record: Bytes,
 }
 

@@ -13,7 +13,7 @@
 //!   each request ID runs only once.
 //! - A shard may stall, or a gateway may die before its append, and the replies of all later epochs
 //!   would then wait. So the reader reports a late record in full, and the cut contains it. If it
-//!   reaches the shard after all, it is treated as a repeat.
+//!   reaches the shard after all, it is treated as a repeat. A record that rides is late at once.
 
 use std::collections::VecDeque;
 use std::time::Duration;

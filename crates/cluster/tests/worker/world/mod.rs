@@ -137,7 +137,7 @@ impl World {
 
     pub(crate) fn preview(&mut self, ids: &[&str]) {
         let (record, earliest) = (self.record(ids), self.shards[0].records.len() as u64);
-        let preview = Preview { shard: 0, earliest, record };
+        let preview = Preview { shard: 0, earliest: Some(earliest), record };
         self.previewed.push(preview);
         self.send_preview_again();
     }
