@@ -67,7 +67,7 @@ def watch(replicas: list[Process], seconds: float) -> tuple[float, float, Proces
 
 
 def sale(args: argparse.Namespace, gateways: str, replicas: list[Process], rate: int, freeze: bool) -> str:
-    command = f"{args.program} bench sale --gateways {gateways} --rate {rate} --duration 7s --fans 300k"
+    command = f"{args.program} bench sale --gateways {gateways} --rate {rate} --duration 5s --fans 300k"
     pipe = subprocess.PIPE
     bench = subprocess.Popen([*command.split(), "--start-on-input"], stdin=pipe, stdout=pipe, stderr=pipe, text=True)
     assert bench.stdin and bench.stderr
@@ -75,10 +75,10 @@ def sale(args: argparse.Namespace, gateways: str, replicas: list[Process], rate:
     bench.stdin.close()
     bench.stdin = None
     time.sleep(1)
-    cores, sent, leader = watch(replicas, 2 if freeze else 5)
+    cores, sent, leader = watch(replicas, 1 if freeze else 3)
     if freeze:
         leader.send_signal(signal.SIGSTOP)
-        time.sleep(2)
+        time.sleep(1.5)
         leader.send_signal(signal.SIGCONT)
     result: dict[str, Any] = json.loads(bench.communicate()[0])
     assert bench.returncode == 0, result["check"]

@@ -9,6 +9,13 @@
 //! If all shards share [one queue](epochwright_log::Log::has_one_queue), a slow or failed append says
 //! nothing about its shard. It is repeated only once it has failed, or a later one has overtaken it.
 
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::OnceLock<Option<u64>> = std::sync::OnceLock::new();
+        V.get_or_init(|| std::env::var($name).ok().and_then(|v| v.parse().ok())).unwrap_or($default)
+    }};
+}
+
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::Cut;
@@ -114,7 +121,7 @@ impl Shards {
     /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
         let spacing =
-            (self.usual_latency / 2).clamp(TUNING.append.min_spacing, TUNING.append.max_spacing);
+            (self.usual_latency / 2).clamp(Duration::from_micros(knob!("EW_SPACING", 2000)), TUNING.append.max_spacing);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
@@ -151,7 +158,7 @@ impl Shards {
     /// Whether a record of this size may [ride](epochwright_cluster::Preview) instead of being
     /// appended. Every reader of cuts then gets it, so only a light load does.
     pub(crate) fn may_ride(&self, bytes: usize, now: Instant) -> bool {
-        self.has_one_queue
+        self.has_one_queue && knob!("EW_RIDE", 0) == 1
             && self.rides_from.max(now) + ride_cost(bytes) <= now + TUNING.append.ride_burst
     }
 

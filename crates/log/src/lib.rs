@@ -4,6 +4,13 @@
 //! tests both. [`connect`] chooses one by its address. Kafka needs the Cargo feature `kafka`.
 //! Each also keeps the application's events, in [`Topics`].
 
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::OnceLock<Option<u64>> = std::sync::OnceLock::new();
+        V.get_or_init(|| std::env::var($name).ok().and_then(|v| v.parse().ok())).unwrap_or($default)
+    }};
+}
+
 mod address;
 mod attachment;
 pub mod embedded;

@@ -25,7 +25,7 @@ use crate::tuning::TUNING;
 pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
     let settings = args.settings()?;
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        tokio::runtime::Builder::new_multi_thread().worker_threads(knob!("EW_THREADS", 4) as usize).enable_all().build()?;
     runtime.block_on(async {
         let mut server = Server::open(&settings, false).await?;
         loop {
