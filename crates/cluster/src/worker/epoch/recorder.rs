@@ -47,6 +47,8 @@ pub(crate) struct Recorder {
     view: ViewNumber,
     me: WorkerIndex,
     workers: usize,
+    /// The size of its last output.
+    pub(crate) last_bytes: u64,
     /// Where pieces go, and since when.
     shard: u16,
     moved_at: Duration,
@@ -84,6 +86,7 @@ impl Recorder {
             view: view.number,
             me,
             workers: view.members.len(),
+            last_bytes: 0,
             shard: me % cx.identity.shards,
             moved_at: cx.now.elapsed,
             appending: VecDeque::new(),
@@ -95,7 +98,15 @@ impl Recorder {
         }
     }
 
-    pub(crate) fn record(&mut self, cx: &mut Context, epoch: Epoch, writes: &Writes) {
+    /// `last_total` is the sum of all members' `last_bytes`.
+    pub(crate) fn record(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        writes: &Writes,
+        last_total: u64,
+    ) {
+        let last = std::mem::replace(&mut self.last_bytes, writes.bytes() as u64);
         if writes.bytes() == 0 {
             return self.add_report(cx, epoch, None);
         }
@@ -107,7 +118,8 @@ impl Recorder {
         let fed = FedOutput { view: self.view, epoch, writes: writes.clone() };
         cx.effects.push_back(Effect::Feed(fed));
         let (whole, seal) = output::compress(&encoded, self.me);
-        if self.can_attach(cx, whole.len()) {
+        let share = share(cx.settings.attached_output_bytes, self.workers, last, last_total);
+        if self.can_attach(whole.len(), share) {
             let output = Some(Output::Attached(whole.len(), seal));
             return self
                 .push(cx, Recorded { epoch, worker: self.me, output, attachment: Some(whole) });
@@ -118,8 +130,7 @@ impl Recorder {
         self.appending.push_back(Appending { epoch, fallback, pieces, seal });
     }
 
-    fn can_attach(&self, cx: &Context, bytes: usize) -> bool {
-        let share = cx.settings.attached_output_bytes / self.workers;
+    fn can_attach(&self, bytes: usize, share: usize) -> bool {
         let attached = self.reports.iter().filter_map(|(report, _)| report.attachment.as_ref());
         let unaccepted = bytes + attached.map(Bytes::len).sum::<usize>();
         bytes <= share && unaccepted <= share * TUNING.outputs.attached_shares
@@ -240,8 +251,23 @@ impl Recorder {
     }
 }
 
+/// A member's part of an attachment of `room` bytes. Half is divided equally. The rest follows the last
+/// outputs, so that one busy member does not send every epoch the slow way.
+fn share(room: usize, workers: usize, last: u64, last_total: u64) -> usize {
+    let (half, equal) = (room / 2, room / 2 / workers);
+    equal + (half as u64 * last).checked_div(last_total).map_or(equal, |it| it as usize)
+}
+
 impl Piece {
     fn place(&self) -> Option<Place> {
         if let Self::At(place) = self { Some(*place) } else { None }
     }
+}
+
+#[test]
+fn shares_follow_the_load_and_fit_together() {
+    let shares = |lasts: [u64; 4]| lasts.map(|last| share(800, 4, last, lasts.iter().sum()));
+    assert_eq!(shares([0; 4]), [200; 4]);
+    assert_eq!(shares([7; 4]), [200; 4]);
+    assert_eq!(shares([30, 10, 0, 0]), [400, 200, 100, 100]);
 }

@@ -66,6 +66,8 @@ pub(crate) struct EpochStatus {
     pub(crate) blocked_topics: BTreeSet<Topic>,
     /// The longest time that one worker spent on calls in the previous epoch.
     pub(crate) call_time: Duration,
+    /// The sum of the workers' last outputs.
+    pub(crate) output_bytes: u64,
     /// The usage of the previous epoch.
     pub(crate) usage: Option<Box<Usage>>,
 }
@@ -89,6 +91,7 @@ impl Merge for PeerSummary {
         ours.busy_permille += theirs.busy_permille;
         ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
         ours.draining += theirs.draining;
+        ours.output_bytes += theirs.output_bytes;
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
         ours.awaits_compaction |= theirs.awaits_compaction;
