@@ -11,6 +11,7 @@ mod feed;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod replica_status;
+pub mod staging;
 mod topics;
 mod tuning;
 

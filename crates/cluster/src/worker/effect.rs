@@ -36,6 +36,8 @@ pub enum Effect {
         /// The parts of what is to be stored with the record, or not at all. Readers do not get it.
         attachment: Vec<Bytes>,
     },
+    /// Have the log hold a part of an attachment under a name.
+    Stage(Bytes, Bytes),
     /// Read the attachments of these records of the control log.
     ReadAttachments {
         view: ViewNumber,

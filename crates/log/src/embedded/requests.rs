@@ -201,7 +201,10 @@ async fn take_appends(
     let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
     let receive = async {
         loop {
-            let outcome = service.append(channel, vec![incoming.receive().await?]).await?;
+            let outcome = match crate::staging::resolve(incoming.receive().await?).await {
+                Some(record) => service.append(channel, vec![record]).await?,
+                None => Box::pin(async { Ok(0) }),
+            };
             if unanswered.send(outcome).await.is_err() {
                 return Ok(());
             }

@@ -121,6 +121,13 @@ impl Recorder {
         let share = share(cx.settings.attached_output_bytes, self.workers, last, last_total);
         if self.can_attach(whole.len(), share) {
             let output = Some(Output::Attached(whole.len(), seal));
+            let mut whole = whole;
+            if cx.settings.stages_outputs {
+                let name = self.view << 52 | u64::from(self.me) << 40 | epoch;
+                let name = Bytes::copy_from_slice(&name.to_le_bytes());
+                cx.effects
+                    .push_front(Effect::Stage(name.clone(), std::mem::replace(&mut whole, name)));
+            }
             return self
                 .push(cx, Recorded { epoch, worker: self.me, output, attachment: Some(whole) });
         }
