@@ -2,8 +2,8 @@
 //!
 //! Every node dials and accepts through [`Links`], and gets a [`Link`]. That is either plain TCP,
 //! or TLS 1.3 in which both ends present the cluster's node certificate. The engine thread converts
-//! its links into [`PolledLink`]s. Certificates and tokens are kept in one folder, the
-//! [`Credentials`].
+//! its links into [`PolledLink`]s, and two workers on one machine add a [`SharedLink`]. Certificates and
+//! tokens are kept in one folder, the [`Credentials`].
 //!
 //! Invariants:
 //!
@@ -27,6 +27,7 @@ mod named_tokens;
 mod polled;
 mod reloaded;
 mod retransmission;
+mod shared;
 mod stream;
 mod tokens;
 mod tuning;
@@ -40,5 +41,6 @@ pub use listen::when_port_is_free;
 pub use named_tokens::{Grant, NamedTokenArgs, NamedTokens};
 pub use polled::PolledLink;
 pub use reloaded::Reloaded;
+pub use shared::{Awaited, Doorbell, SharedLink};
 pub use stream::Link;
 pub use tokens::{TokenArgs, Tokens, client_token};

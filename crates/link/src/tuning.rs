@@ -19,6 +19,9 @@ pub(crate) struct Tuning {
     pub(crate) reload_interval: Duration,
     /// Without this buffer, rustls would read from the kernel 4 KiB at a time.
     pub(crate) ciphertext_buffer_bytes: usize,
+    /// Each direction of a shared link. A larger message waits for its reader, and this much of a
+    /// worker's memory may stay in use for each.
+    pub(crate) ring_bytes: usize,
     /// TCP waits for an acknowledgement for at least this much longer than a round trip. It is a few
     /// of the kernel's ticks, and less than the silence that makes a worker suspect.
     pub(crate) min_retransmission_timeout: Duration,
@@ -32,5 +35,6 @@ pub(crate) const TUNING: Tuning = Tuning {
     bind_retry_pause: Duration::from_millis(10),
     reload_interval: Duration::from_millis(250),
     ciphertext_buffer_bytes: 64 << 10,
+    ring_bytes: 1 << 20,
     min_retransmission_timeout: Duration::from_millis(20),
 };

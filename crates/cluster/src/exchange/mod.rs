@@ -124,11 +124,19 @@ impl<F: Merge> Exchange<F> {
 
     /// The frames that keep the step from going on, if any.
     pub(crate) fn wait(&self, mailbox: &Mailbox<F>) -> Option<Wait> {
-        let Waiting { step, hop, .. } = *self.waiting.as_ref()?;
-        let senders = self.routes.senders(hop).iter().copied();
-        let mut missing = senders.filter(|from| !mailbox.has(step, hop, self.routes.me(), *from));
+        let (at, mut missing) = self.missing(mailbox)?;
         let first = missing.next()?;
-        Some(Wait::Frames { at: (step, hop), from: [first, missing.next_back().unwrap_or(first)] })
+        Some(Wait::Frames { at, from: [first, missing.next_back().unwrap_or(first)] })
+    }
+
+    /// The hop that is waiting, and the peers whose frames it lacks, in ascending order.
+    pub(crate) fn missing(
+        &self,
+        mailbox: &Mailbox<F>,
+    ) -> Option<(Position, impl DoubleEndedIterator<Item = WorkerIndex>)> {
+        let Waiting { step, hop, .. } = *self.waiting.as_ref()?;
+        let is_missing = move |from: &WorkerIndex| !mailbox.has(step, hop, self.routes.me(), *from);
+        Some(((step, hop), self.routes.senders(hop).iter().copied().filter(is_missing)))
     }
 
     fn receive(&mut self, hop: Hop, mailbox: &mut Mailbox<F>) -> Option<Waiting<F>> {

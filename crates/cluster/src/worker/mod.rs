@@ -40,7 +40,7 @@ mod replicas;
 
 use std::time::Duration;
 
-use epochwright_engine::{Engine, Epoch, Partition, Secret};
+use epochwright_engine::{Engine, Epoch, Partition, Secret, WorkerIndex};
 
 use crate::time::CarriedTime;
 pub use crate::tuning::Settings;
@@ -56,7 +56,7 @@ pub use observation::{Observation, RecoveryTimes};
 pub use peer_message::PeerMessage;
 pub use replicas::{LoadTicket, StandbyCount};
 
-use crate::{Activity, Condition, Member, ProgressCounter, View, ViewNumber, Wait};
+use crate::{Activity, Condition, Hop, Member, ProgressCounter, View, ViewNumber, Wait};
 use checkpoint::store_watch::StoreWatch;
 use context::Context;
 use epoch::membership::Membership;
@@ -230,6 +230,13 @@ impl Worker {
             Phase::Running(it) => it.wait(cx),
             _ => Some(Wait::Cluster),
         }
+    }
+
+    /// The hop that a running epoch waits for, and the peers whose frames it lacks. No frame matters
+    /// until all of those have come, so none need wake the process before.
+    pub fn awaited_frames(&self) -> Option<(Hop, Vec<WorkerIndex>)> {
+        let Phase::Running(running) = &self.phase else { return None };
+        running.membership.awaited(&self.context).filter(|(_, missing)| !missing.is_empty())
     }
 
     /// Whether an epoch has run a preview whose record has not come from the log.

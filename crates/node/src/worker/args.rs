@@ -64,6 +64,12 @@ pub(crate) struct WorkerArgs {
     /// store grows and recovery slows without limit [default: enough to keep up]
     #[arg(long, env = "EPOCHWRIGHT_COMPACTION_RATE", value_name = "MB")]
     compaction_rate: Option<u32>,
+    /// In a step, look for other workers' frames for this long before sleeping. Give it only to a
+    /// worker with a core of its own
+    // It saves the time that a sleeping CPU takes to wake, which is long on virtual machines. It is off
+    // because on shared cores it holds up the workers that it waits for: see `journal/shared-memory.md`.
+    #[arg(long, env = "EPOCHWRIGHT_SPIN", default_value = "0s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub(super) spin: Duration,
     /// For benchmarks: make each step take this much longer on average, as a network would
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     pub(super) step_delay: Option<Duration>,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use epochwright_cluster::Member;
 use epochwright_cluster::worker::Event;
-use epochwright_link::PolledLink;
 use futures::FutureExt;
 use mio::{Registry, Token, Waker};
 use tokio::runtime::Handle;
@@ -14,9 +13,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::peers::Connection;
 use crate::tuning::TUNING;
 
-/// The poll token that signals a message in the inbox. Every other token is a link.
+/// The poll token that signals a message in the inbox, or in shared memory. Every other token is a socket.
 pub(super) const WAKER: Token = Token(usize::MAX);
 
 #[allow(clippy::large_enum_variant, reason = "nearly every message is an event")]
@@ -25,7 +25,7 @@ pub(super) enum InboxMessage {
     /// An event with a record from the log, and the permit for the record's memory.
     Record(Event, OwnedSemaphorePermit),
     /// A connection to a peer, after its handshake.
-    Link(Member, PolledLink),
+    Link(Member, Connection),
     /// A task panicked, so an event that the worker is waiting for may never come.
     TaskPanicked,
 }

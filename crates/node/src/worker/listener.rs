@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::gateways::Gateways;
 use super::inbox::{Inbox, InboxMessage};
+use super::peers::Connector;
 use super::status::StatusRecorder;
 use super::{feeds, frames, previews, reads, reply_relay};
 use crate::health::HealthReporter;
@@ -22,6 +23,7 @@ use crate::tuning::TUNING;
 pub(super) struct Handlers {
     pub(super) incarnation: u64,
     pub(super) links: Links,
+    pub(super) connector: Connector,
     pub(super) inbox: Inbox,
     pub(super) gateways: Gateways,
     pub(super) health: HealthReporter,
@@ -54,7 +56,8 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { incarnation, links, inbox, gateways, health, status_recorder, feed } = handlers;
+    let Handlers { incarnation, links, connector, inbox, gateways, health, status_recorder, feed } =
+        handlers;
     // Otherwise a gateway that has been cut off would seem to be connected for minutes.
     SockRef::from(&socket).set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
     let mut socket = links.accept(socket).await?;
@@ -63,7 +66,10 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         // It was meant for an earlier process at this address, which may have used another log.
         handshake if !handshake.is_for(incarnation) => {}
         Handshake::Peer(peer, _) => {
-            inbox.send(InboxMessage::Link(peer, socket.into_polled()?)).await
+            let connection =
+                timeout(TUNING.network.handshake_timeout, connector.finish(&peer, socket))
+                    .await??;
+            inbox.send(InboxMessage::Link(peer, connection)).await
         }
         Handshake::Gateway(gateway) => gateways.attach(gateway, socket),
         Handshake::ReplyRelay(gateway, incarnation) => {

@@ -74,8 +74,8 @@ struct LastFrame {
     /// The sender, or `None` for this worker's own frame.
     from: Option<WorkerIndex>,
     at: Duration,
-    /// The time since the previous frame.
-    margin: Duration,
+    /// The time since the previous frame, if there is one.
+    margin: Option<Duration>,
 }
 
 pub(super) struct Straggler<'a> {
@@ -99,8 +99,16 @@ impl StepStragglers {
     }
 
     fn note(&mut self, step: StepId, from: Option<WorkerIndex>, at: Duration) {
-        let margin = self.open.get(&step).map_or(Duration::ZERO, |last| at.saturating_sub(last.at));
-        self.open.insert(step, LastFrame { from, at, margin });
+        let last = match self.open.get(&step) {
+            None => LastFrame { from, at, margin: None },
+            // Frames in shared memory are read together, and not in the order in which they came.
+            Some(last) if at < last.at => LastFrame {
+                margin: Some(last.margin.unwrap_or(Duration::MAX).min(last.at - at)),
+                ..*last
+            },
+            Some(last) => LastFrame { from, at, margin: Some(at - last.at) },
+        };
+        self.open.insert(step, last);
         if self.open.len() > TUNING.stats.open_steps {
             self.open.pop_first();
         }
@@ -115,9 +123,10 @@ impl StepStragglers {
                 None
             }
             Observation::Step { step, .. } => {
-                let last = self.open.remove(step).filter(|last| !last.margin.is_zero())?;
+                let last = self.open.remove(step)?;
+                let margin = last.margin.filter(|margin| !margin.is_zero())?;
                 let peer = &self.members.get(usize::from(last.from?))?.name;
-                Some(Straggler { step: step.step, peer, margin: last.margin })
+                Some(Straggler { step: step.step, peer, margin })
             }
             _ => None,
         }
@@ -151,5 +160,7 @@ mod tests {
         assert_eq!(straggler(&[(Some(2), 3), (None, 8), (Some(1), 10)]), Some(("w1".into(), 2)));
         assert_eq!(straggler(&[(Some(2), 3), (Some(1), 4), (None, 10)]), None);
         assert_eq!(straggler(&[(None, 1), (Some(2), 3), (Some(1), 3)]), None);
+        assert_eq!(straggler(&[(None, 4), (Some(1), 10), (Some(2), 7)]), Some(("w1".into(), 3)));
+        assert_eq!(straggler(&[(None, 9), (Some(1), 3), (Some(2), 7)]), None);
     }
 }
