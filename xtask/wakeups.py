@@ -52,9 +52,14 @@ def measure(options: argparse.Namespace, folder: str, parent: int, rate: str) ->
         output, errors = bench.communicate()
         assert bench.returncode == 0, errors
         breakdown = json.loads(output)["breakdown"]
-        steps = sum(it["mean_ms"] for it in breakdown["stages"] if it["name"].startswith("step_"))
-        total = breakdown["total"]
-        line += f", steps {steps:.2f} p50 {total['p50_ms']:.1f} p99 {total['p99_ms']:.1f} ms"
+        steps = [it for it in breakdown["stages"] if it["name"].startswith("step_")]
+        line += f", steps {sum(it['mean_ms'] for it in steps):.2f}"
+        line += " p50 {p50_ms:.1f} p99 {p99_ms:.1f} ms, last".format(**breakdown["total"])
+        for step in steps[:4]:
+            for last in step.get("stragglers", [])[:1]:
+                line += " {worker}:{share:.0%}+{margin_ms:.2f}".format(**last).replace(
+                    "worker-", ""
+                )
     print(line, flush=True)
     for name, nanos in ran.most_common(options.threads):
         print(f"  {name:28} {nanos / took / 1e9:.3f} cores {slept[name] / took:6.0f} wakes/s")

@@ -19,12 +19,13 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set_default, mi_option_t};
 use mimalloc::MiMalloc;
 use nix::libc::{MADV_DONTNEED, MADV_POPULATE_WRITE, PR_SET_THP_DISABLE, c_ulong, madvise, prctl};
+use nix::time::{ClockId, clock_gettime};
 
 use crate::tuning::TUNING;
 
@@ -139,6 +140,8 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
     let work = move || {
         let (mut may_trim_at, mut may_trim_c_at) = (Instant::now(), Instant::now());
         let mut shrinkage = Shrinkage::default();
+        // In the process's CPU time.
+        let mut renew_at = Duration::ZERO;
         loop {
             let limit = LIMIT.load(Relaxed);
             thread::sleep(if resident_bytes() as u64 > limit / 2 {
@@ -160,9 +163,11 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
             HAS_SHRUNK.store(shrinkage.since.is_some(), Relaxed);
             if is_tight || has_shrunk || is_bloated && may_trim_at <= Instant::now() {
                 give_back();
+                renew_at = Duration::ZERO;
                 may_trim_at = Instant::now() + TUNING.heap.trim_interval;
-            } else if used as u64 <= limit / 2 {
+            } else if used as u64 <= limit / 2 && cpu_time() >= renew_at {
                 touch_ahead(reserve_bytes.min(limit / TUNING.heap.reserve_divisor) as usize);
+                renew_at = cpu_time() + TUNING.heap.renewal_cpu_time;
             }
         }
     };
@@ -238,6 +243,10 @@ fn give_back_c_heap() {
     unsafe {
         nix::libc::malloc_trim(0);
     }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).expect("Linux has this clock").into()
 }
 
 fn resident_bytes() -> usize {

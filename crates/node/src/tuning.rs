@@ -109,7 +109,10 @@ pub(crate) struct HeapTuning {
     pub(crate) reserve_divisor: u64,
     /// How often the reserve is renewed. A busy worker uses only a part of it in this time.
     pub(crate) tick: Duration,
-    /// The same near the limit, where freed memory must be returned quickly.
+    /// A renewal waits until the process has used this much CPU time since the last. It takes a system
+    /// call for each 2 MB, which an idle process can do without.
+    pub(crate) renewal_cpu_time: Duration,
+    /// The tick near the limit, where freed memory must be returned quickly.
     pub(crate) tick_near_limit: Duration,
     /// More than a busy worker needs besides its state, for buffers, compaction and the reserve.
     /// Memory beyond it is returned.
@@ -439,6 +442,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         probe_bytes: 31 << 20,
         reserve_divisor: 32,
         tick: Duration::from_millis(100),
+        renewal_cpu_time: Duration::from_millis(50),
         tick_near_limit: Duration::from_millis(10),
         slack_bytes: 512 << 20,
         min_shrinkage_bytes: 8 << 20,
@@ -449,7 +453,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     memory: MemoryTuning {
         max_growth: 32e9,
         min_period: Duration::from_millis(4),
-        max_period: Duration::from_millis(50),
+        max_period: Duration::from_millis(250),
         notice_period: Duration::from_millis(200),
         base_bytes: 384 << 20,
         advised_limit_bytes: 512 << 20,

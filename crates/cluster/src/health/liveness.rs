@@ -46,7 +46,7 @@ impl ProgressCounter {
 /// What to do now.
 #[derive(Clone, Debug)]
 pub struct Tick {
-    /// Ping each watched peer that has no ping on its way.
+    /// Ping each peer whose [turn](Liveness::is_turn_of) it is, and that has no ping on its way.
     pub ping: bool,
     pub heartbeat: bool,
     /// Spin briefly on another thread, and then call [`Liveness::cpu_probe_finished`].
@@ -69,6 +69,7 @@ struct Watch {
     unanswered_since: Option<Duration>,
     refused: bool,
     is_silent: bool,
+    sits_out: bool,
     round_trips: RoundTrips,
 }
 
@@ -90,6 +91,8 @@ pub struct Liveness {
     step: ((u64, u32), Duration),
     pinged: Duration,
     next_round: Duration,
+    /// How many turns the peers on this machine have had.
+    turns: usize,
     watches: BTreeMap<u64, Watch>,
     reached: BTreeMap<Service, Duration>,
     /// One bit for each of the last eight ticks.
@@ -168,12 +171,12 @@ impl Liveness {
                 60 + xxh3_64_with_seed(&self.beat.to_le_bytes(), self.me.incarnation) % 80;
             self.next_round = now + TUNING.detection.interval * percent as u32 / 100;
         }
-        let ping = is_round
-            || (wait >= Some(TUNING.detection.tick)
-                && now >= self.pinged + 2 * TUNING.detection.tick);
+        let is_waiting = wait >= Some(TUNING.detection.tick);
+        let ping = is_round || (is_waiting && now >= self.pinged + 2 * TUNING.detection.tick);
         if ping {
-            self.pinged = now;
-            self.watches.values_mut().for_each(|it| _ = it.unanswered_since.get_or_insert(now));
+            let is_calm =
+                condition.activity == Activity::Running && wait < Some(TUNING.detection.tick);
+            self.begin_pings(now, is_calm);
         }
         let fallen_silent = Vec::from_iter(self.watches.iter_mut().filter_map(|(peer, watch)| {
             let is_silent = watch.refused || watch.silence(now) >= TUNING.detection.stall;
@@ -208,14 +211,40 @@ impl Liveness {
         }
     }
 
+    /// While epochs run and nothing is late, the peers on this machine take turns. No network lies between
+    /// them, and any fault of theirs stalls a step, which brings pings to all.
+    fn begin_pings(&mut self, now: Duration, is_calm: bool) {
+        let (machine, most) = (self.me.machine(), TUNING.detection.local_pings);
+        let mut local =
+            Vec::from_iter(self.watches.values_mut().filter(|it| it.member.machine() == machine));
+        let count = local.len();
+        for (place, watch) in local.iter_mut().enumerate() {
+            let is_well = watch.unanswered_since.is_none() && watch.round_trips.mean().is_some();
+            watch.sits_out = is_calm && is_well && (place + self.turns) % count >= most;
+        }
+        self.turns += most;
+        // A stall that begins just after such a round need not wait to ping the others.
+        if local.iter().all(|it| !it.sits_out) {
+            self.pinged = now;
+        }
+        let pinged = self.watches.values_mut().filter(|it| !it.sits_out);
+        pinged.for_each(|it| _ = it.unanswered_since.get_or_insert(now));
+    }
+
+    /// Whether the last [`Tick::ping`] was for this peer too.
+    pub fn is_turn_of(&self, incarnation: u64) -> bool {
+        self.watches.get(&incarnation).is_some_and(|watch| !watch.sits_out)
+    }
+
     /// A worker runs a CPU probe when it starts, when it appears starved and when a coordinator
-    /// asks. It repeats a slow probe soon, since an eviction needs several. After a fast probe it
-    /// waits three times as long, unless it has begun to appear starved since then.
+    /// asks. It repeats a slow probe soon if it is asked to, since an eviction needs several. Otherwise it
+    /// waits three times as long, unless it has begun to appear starved since a fast probe.
     fn begin_cpu_probe(&mut self, now: Duration) -> bool {
         let was_slow = self.cpu_probe_slowdown > Some(TUNING.detection.slowdown);
         let seems_starved = self.seems_starved(now);
-        let is_compared = self.is_cpu_probe_wanted && self.lost_time() > TUNING.detection.lost_time;
-        let is_urgent = was_slow || is_compared || (seems_starved && !self.probed_while_starved);
+        let is_behind = was_slow || self.lost_time() > TUNING.detection.lost_time;
+        let is_compared = self.is_cpu_probe_wanted && is_behind;
+        let is_urgent = is_compared || (seems_starved && !self.probed_while_starved);
         let interval = TUNING.detection.pulse * if is_urgent { 1 } else { 3 };
         let is_wanted = was_slow || self.starved > self.cpu_probe_began || self.is_cpu_probe_wanted;
         let is_due = self.cpu_probe_began.is_none_or(|began| is_wanted && now - began >= interval);

@@ -77,6 +77,8 @@ pub struct Detection {
     /// How many members on other machines ping each member, besides its neighbours. An eviction
     /// needs two probers.
     pub(crate) remote_probers: usize,
+    /// How many peers on its own machine a worker pings in a round, while nothing is late.
+    pub(crate) local_pings: usize,
     /// The size of that test's object, and of an evicted worker's first pings. It exceeds any packet.
     pub test_bytes: usize,
     /// A worker gets one more second to save its part of a checkpoint for each this many bytes.
@@ -119,6 +121,7 @@ pub(super) const DETECTION: Detection = Detection {
     cpu_probe: ms(25),
     spare_sample: 24,
     remote_probers: 2,
+    local_pings: 3,
     test_bytes: 10_000,
     min_save_rate: 10 << 20,
     max_large_test_bytes: 32 << 20,

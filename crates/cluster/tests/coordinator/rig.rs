@@ -345,7 +345,9 @@ impl Rig {
     }
 
     fn ping(&mut self, i: usize) {
-        for peer in self.workers[i].liveness.watched().cloned().collect::<Vec<_>>() {
+        let liveness = &self.workers[i].liveness;
+        let peers = liveness.watched().filter(|peer| liveness.is_turn_of(peer.incarnation));
+        for peer in Vec::from_iter(peers.cloned()) {
             let other = &self.workers[index(&peer)];
             let round_trip = Duration::from_millis(1) + self.workers[i].delay + other.delay;
             if other.dead || other.member != peer {

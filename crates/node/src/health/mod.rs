@@ -354,7 +354,12 @@ impl Shared {
                 self.urgent_update.notify_one();
             }
             pings.mark_unchanged();
-            connection.idle_until(pings.changed()).await;
+            let turn = async {
+                while pings.changed().await.is_ok()
+                    && !self.liveness.lock().is_turn_of(peer.incarnation)
+                {}
+            };
+            connection.idle_until(turn).await;
         }
     }
 }

@@ -52,7 +52,8 @@ pub(super) fn hang_up(world: &World, process: &Process) {
 
 fn ping(world: &World, me: &Process) {
     let mut liveness = me.liveness.borrow_mut();
-    let peers = Vec::from_iter(liveness.watched().map(|peer| (peer.incarnation, machine_of(peer))));
+    let peers = liveness.watched().filter(|peer| liveness.is_turn_of(peer.incarnation));
+    let peers = Vec::from_iter(peers.map(|peer| (peer.incarnation, machine_of(peer))));
     let mut traffic = me.traffic.borrow_mut();
     (traffic.beats, traffic.pings) = (traffic.beats + 1, traffic.pings + peers.len() as u32);
     for (incarnation, machine) in peers {

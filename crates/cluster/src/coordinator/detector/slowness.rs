@@ -70,10 +70,9 @@ impl<'a> Baseline<'a> {
 
     /// Probes take CPU time from the calls, so they are run only when some member stands out.
     pub(super) fn wants_cpu_probes(&self) -> bool {
-        self.health.heard.iter().any(|it| {
-            self.loses_time(it)
-                || it.self_check.cpu_probe_slowdown > Some(TUNING.detection.slowdown)
-        })
+        let limit = self.slowdown.unwrap_or(1.0) * TUNING.detection.slowdown;
+        let mut members = self.health.heard.iter();
+        members.any(|it| self.loses_time(it) || it.self_check.cpu_probe_slowdown > Some(limit))
     }
 
     fn loses_time(&self, member: &Heartbeat) -> bool {
