@@ -58,6 +58,7 @@ def application(
     return _native.Application(
         version,
         [*same_types_as],
+        {name: ord(it._place_by_prefix) for name, it in by_name.items() if it._place_by_prefix},
         natives,
         fields,
         schema,

@@ -122,6 +122,7 @@ class _EntityType(type):
         name: str | None = None,
         stored_as: str | None = None,
         dropped: Iterable[str] = (),
+        place_by_prefix: str | None = None,
     ) -> "_EntityType":
         snake_case = re.sub(r"(?<=[a-z0-9])(?=[A-Z])", "_", class_name).lower()
         # One object is `self` for every key and every run, so it must not be able to hold state.
@@ -129,6 +130,13 @@ class _EntityType(type):
         options = {key: it for key, it in members.items() if isinstance(it, FieldOptions)}
         own |= {key: it.default for key, it in options.items()}
         own |= {"_stored_as": stored_as, "_own_options": options, "_own_dropped": names(dropped)}
+        if place_by_prefix is not None:
+            if not isinstance(place_by_prefix, str) or len(place_by_prefix.encode()) != 1:
+                raise TypeError(
+                    f"{class_name}: `place_by_prefix` takes the one ASCII character that ends the "
+                    'prefix, as in "-"'
+                )
+            own["_place_by_prefix"] = place_by_prefix
         made = super().__new__(cls, class_name, bases, members | own)
         if bases:
             written = members.keys() | members.get("__annotations__", {}).keys()
@@ -163,6 +171,7 @@ class Entity(metaclass=_EntityType):
 
     _name: ClassVar[str]
     _stored_as: ClassVar[str | None]
+    _place_by_prefix: ClassVar[str | None] = None
     _own_options: ClassVar[dict[str, FieldOptions]]
     _own_dropped: ClassVar[tuple[str, ...]]
     _field_schemas: ClassVar[list[dict[str, Any]]]
@@ -176,7 +185,11 @@ class Entity(metaclass=_EntityType):
         def __init__(self, key: str, /) -> None: ...
 
         def __init_subclass__(
-            cls, name: str | None = None, stored_as: str | None = None, dropped: Iterable[str] = ()
+            cls,
+            name: str | None = None,
+            stored_as: str | None = None,
+            dropped: Iterable[str] = (),
+            place_by_prefix: str | None = None,
         ) -> None: ...
 
     else:

@@ -148,6 +148,7 @@ class Application:
         self,
         version: str,
         same_types_as: list[str],
+        separators: dict[str, int],
         functions: list[Function],
         fields: dict[str, tuple[list[Field], list[MapField], dict[int, str]]],
         schema: bytes,

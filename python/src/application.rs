@@ -37,6 +37,7 @@ type TypeFields = (Vec<Py<Field>>, Vec<Py<MapField>>, BTreeMap<u32, String>);
 pub(crate) struct Functions {
     version: String,
     same_types_as: Vec<String>,
+    separators: BTreeMap<String, u8>,
     schema: Vec<TypeSchema>,
     description: Description,
     /// These three are indexed by function ID.
@@ -64,6 +65,7 @@ impl Application {
     fn new(
         version: String,
         same_types_as: Vec<String>,
+        separators: BTreeMap<String, u8>,
         functions: Vec<Py<Function>>,
         fields: BTreeMap<String, TypeFields>,
         schema: &[u8],
@@ -80,6 +82,7 @@ impl Application {
         Ok(Self(Arc::new(Functions {
             version,
             same_types_as,
+            separators,
             schema: serde_json::from_slice(schema).map_err(bad_json)?,
             description: serde_json::from_slice(description).map_err(bad_json)?,
             identities: functions.iter().map(|function| function.get().identity.clone()).collect(),
@@ -197,6 +200,10 @@ impl epochwright_engine::Application for Functions {
 
     fn arguments_shape(&self, function: FunctionId) -> &str {
         &self.functions[usize::from(function.0)].get().arguments_shape
+    }
+
+    fn place_by_prefix(&self, entity: &str) -> Option<u8> {
+        self.separators.get(entity).copied()
     }
 
     fn same_types_as(&self) -> &[String] {

@@ -57,6 +57,7 @@ pub struct Application {
     arithmetic: Vec<Arithmetic>,
     schema: Vec<TypeSchema>,
     shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
+    separators: BTreeMap<&'static str, u8>,
     same_types_as: Vec<String>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     exports: Vec<(&'static str, Export)>,
@@ -80,6 +81,7 @@ impl Application {
             arithmetic: Vec::new(),
             schema: Vec::new(),
             shapes: BTreeMap::new(),
+            separators: BTreeMap::new(),
             same_types_as: Vec::new(),
             field_checks: Vec::new(),
             exports: Vec::new(),
@@ -101,6 +103,7 @@ impl Application {
         self.add_functions(E::NAME, TypeId::of::<E>(), E::DECLARATIONS);
         self.arithmetic.push(E::ARITHMETIC);
         self.declare(E::schema());
+        self.separators.extend(E::PLACE_BY_PREFIX.map(|separator| (E::NAME, separator)));
         self.shapes.insert(E::NAME, E::shapes().into_iter().collect());
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
         self.exports.push((E::NAME, E::export_fields));
@@ -223,6 +226,10 @@ impl epochwright_engine::Application for Application {
 
     fn schema(&self) -> &[TypeSchema] {
         &self.schema
+    }
+
+    fn place_by_prefix(&self, entity: &str) -> Option<u8> {
+        self.separators.get(entity).copied()
     }
 
     fn describe(&self) -> Description {

@@ -104,6 +104,9 @@ pub trait Entity: Sized + 'static {
     }
 
     #[doc(hidden)]
+    const PLACE_BY_PREFIX: Option<u8> = None;
+
+    #[doc(hidden)]
     fn schema() -> TypeSchema;
 
     /// The shape of each type that its fields have had.

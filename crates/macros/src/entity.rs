@@ -18,7 +18,9 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     if let Fields::Unnamed(_) = fields {
         return Err(Error::new_spanned(fields, "give each field a name: it is stored under it"));
     }
-    let EntityOptions { name, stored_as, dropped } = EntityOptions::parse(options)?;
+    let EntityOptions { name, stored_as, dropped, place_by_prefix } =
+        EntityOptions::parse(options)?;
+    let place_by_prefix = place_by_prefix.into_iter();
     let name = name.unwrap_or_else(|| snake_case(&ident.unraw().to_string()));
     let (stored, claim) = storage(&name, stored_as.as_deref(), &[]);
 
@@ -67,6 +69,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
 
         impl ::epochwright::Entity for #ident {
             const NAME: &'static str = #name;
+            #(const PLACE_BY_PREFIX: ::core::option::Option<u8> = ::core::option::Option::Some(#place_by_prefix);)*
 
             fn schema() -> ::epochwright::glue::TypeSchema {
                 ::epochwright::glue::TypeSchema {

@@ -11,6 +11,7 @@ pub(crate) struct EntityOptions {
     pub(crate) name: Option<String>,
     pub(crate) stored_as: Option<String>,
     pub(crate) dropped: Vec<String>,
+    pub(crate) place_by_prefix: Option<u8>,
 }
 
 #[derive(Default)]
@@ -30,9 +31,11 @@ impl EntityOptions {
                 options.stored_as = Some(name(&option)?);
             } else if option.path.is_ident("dropped") {
                 options.dropped.extend(list(&option)?.iter().map(LitStr::value));
+            } else if option.path.is_ident("place_by_prefix") {
+                options.place_by_prefix = Some(separator(&option)?);
             } else {
                 return Err(option.error(
-                    r#"the options are `name = "..."`, `stored_as = "..."` and `dropped = ["..."]`"#,
+                    r#"the options are `name = "..."`, `stored_as = "..."`, `dropped = ["..."]` and `place_by_prefix = "-"`"#,
                 ));
             }
             Ok(())
@@ -83,6 +86,17 @@ fn name(option: &ParseNestedMeta<'_>) -> syn::Result<String> {
         return Err(Error::new(name.span(), "a name cannot be empty"));
     }
     Ok(name.value())
+}
+
+fn separator(option: &ParseNestedMeta<'_>) -> syn::Result<u8> {
+    let text: LitStr = option.value()?.parse()?;
+    match text.value().as_bytes() {
+        [separator] => Ok(*separator),
+        _ => Err(Error::new(
+            text.span(),
+            r#"give the one ASCII character that ends the prefix, as in "-""#,
+        )),
+    }
 }
 
 fn list<T: Parse>(option: &ParseNestedMeta<'_>) -> syn::Result<Vec<T>> {

@@ -15,7 +15,7 @@ const MAX_NAMESAKES: usize = 10_000;
 pub const FIRST_PAYMENT: i64 = 1_000;
 
 /// Its key is `warehouse-district-customer`.
-#[entity]
+#[entity(place_by_prefix = "-")]
 pub struct Customer {
     name: Name,
     address: Address,
@@ -118,7 +118,7 @@ impl Customer {
 }
 
 /// The index of one district's customers by name. It has the district's key.
-#[entity]
+#[entity(place_by_prefix = "-")]
 pub struct LastNames {
     /// Last name, first name and number.
     customers: SortedMap<(String, String, u32), ()>,
@@ -140,7 +140,7 @@ impl LastNames {
 }
 
 /// One payment. Its key is the customer's, and then the number of the payment.
-#[entity]
+#[entity(place_by_prefix = "-")]
 pub struct History {
     payment: Option<Payment>,
 }

@@ -14,7 +14,7 @@ use crate::{Customer, Item, LastNames, Order, Stock, Warehouse};
 const RECENT_ORDERS: u32 = 20;
 const PAGE: usize = 1_000;
 
-#[entity]
+#[entity(place_by_prefix = "-")]
 pub struct District {
     name: String,
     address: Address,

@@ -5,7 +5,7 @@ use epochwright::{Result, abort, entity, functions, value};
 use crate::District;
 use crate::random::Random;
 
-#[entity]
+#[entity(place_by_prefix = "-")]
 pub struct Order {
     /// `None` until the order is created.
     customer: Option<u32>,

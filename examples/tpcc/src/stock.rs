@@ -39,7 +39,7 @@ impl Item {
 }
 
 /// Its key is `warehouse-item`.
-#[entity]
+#[entity(place_by_prefix = "-")]
 pub struct Stock {
     quantity: u32,
     /// One for each district.

@@ -5,7 +5,7 @@ use epochwright::{Result, entity, functions, value};
 use crate::random::Random;
 use crate::{DISTRICTS, District};
 
-#[entity]
+#[entity(place_by_prefix = "-")]
 pub struct Warehouse {
     name: String,
     address: Address,

@@ -349,6 +349,10 @@ impl Application for Layer {
         self.inner.shape(entity, field)
     }
 
+    fn place_by_prefix(&self, entity: &str) -> Option<u8> {
+        self.inner.place_by_prefix(entity)
+    }
+
     fn same_types_as(&self) -> &[String] {
         self.inner.same_types_as()
     }

@@ -58,6 +58,13 @@ pub trait Application: Send + Sync {
         &[]
     }
 
+    /// The ASCII character that ends the prefix by which a type's entities are placed, if they are.
+    /// Entities with the same prefix share a worker, whatever their types. A key without the
+    /// character is all prefix.
+    fn place_by_prefix(&self, _entity: &str) -> Option<u8> {
+        None
+    }
+
     /// Documentation and schemas, from which the OpenAPI document is made.
     fn describe(&self) -> Description {
         Description::default()

@@ -1,15 +1,77 @@
 //! The names of entities, and maps keyed by them.
+//!
+//! A stored key is its type's tag and then the application's key. If the type is
+//! [placed by prefix](crate::Application::place_by_prefix), a mark and the separator come between
+//! them. So the bytes alone say which partition holds an entity, and [`entity_hash`] needs no
+//! application.
 
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Secret;
+use crate::{Placement, Secret};
 
 /// An entity type's name, hashed. It is stored, so that types can be added and reordered.
 pub(crate) type TypeTag = [u8; 4];
 
 const INLINE_BYTES: usize = 48;
+
+/// No text has this byte.
+const PLACED_BY_PREFIX: u8 = 0xff;
+
+/// How the stored keys of one type begin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct KeyHead {
+    pub(crate) tag: TypeTag,
+    /// What ends the prefix that places its entities, if one does.
+    pub(crate) separator: Option<u8>,
+}
+
+impl From<TypeTag> for KeyHead {
+    fn from(tag: TypeTag) -> Self {
+        Self { tag, separator: None }
+    }
+}
+
+impl KeyHead {
+    /// Takes a stored key apart into its head and the application's key.
+    #[inline]
+    pub(crate) fn split(stored: &[u8]) -> Option<(Self, &[u8])> {
+        Some(match stored.split_first_chunk()? {
+            (&tag, [PLACED_BY_PREFIX, separator, key @ ..]) => {
+                (Self { tag, separator: Some(*separator) }, key)
+            }
+            (&tag, key) => (tag.into(), key),
+        })
+    }
+
+    #[inline]
+    pub(crate) fn join(self, key: &[u8]) -> SmallVec<[u8; INLINE_BYTES]> {
+        let (mut inline, mut start) = ([0; INLINE_BYTES], self.tag.len());
+        inline[..start].copy_from_slice(&self.tag);
+        if let Some(separator) = self.separator {
+            inline[start..start + 2].copy_from_slice(&[PLACED_BY_PREFIX, separator]);
+            start += 2;
+        }
+        let length = start + key.len();
+        if length > INLINE_BYTES {
+            return [&inline[..start], key].concat().into();
+        }
+        inline[start..length].copy_from_slice(key);
+        SmallVec::from_buf_and_len(inline, length)
+    }
+}
+
+/// The hash of a stored key. It alone chooses the entity's partition, everywhere.
+#[inline]
+pub(crate) fn entity_hash(secret: &Secret, stored: &[u8]) -> u64 {
+    let own = secret.hash(stored);
+    let Some((KeyHead { separator: Some(separator), .. }, key)) = KeyHead::split(stored) else {
+        return own;
+    };
+    let prefix = key.split(|byte| *byte == separator).next().unwrap_or(key);
+    own & !Placement::SHARED_BITS | secret.hash(prefix) & Placement::SHARED_BITS
+}
 
 /// An entity's type and key, with their hash.
 #[derive(Debug, PartialEq, Eq)]
@@ -55,22 +117,14 @@ impl Clone for EntityKey {
 }
 
 impl EntityKey {
-    pub(crate) fn new(secret: &Secret, tag: TypeTag, key: impl AsRef<[u8]>) -> Self {
-        let (key, mut inline) = (key.as_ref(), [0; INLINE_BYTES]);
-        let length = tag.len() + key.len();
-        let bytes = if length <= INLINE_BYTES {
-            inline[..tag.len()].copy_from_slice(&tag);
-            inline[tag.len()..length].copy_from_slice(key);
-            SmallVec::from_buf_and_len(inline, length)
-        } else {
-            [&tag, key].concat().into()
-        };
-        Self { hash: secret.hash(&bytes), bytes }
+    pub(crate) fn new(secret: &Secret, head: impl Into<KeyHead>, key: impl AsRef<[u8]>) -> Self {
+        let bytes = head.into().join(key.as_ref());
+        Self { hash: entity_hash(secret, &bytes), bytes }
     }
 
     /// Hashes a stored key. Only the state does this: everything else passes a [`KeyRef`].
     pub(crate) fn from_bytes(secret: &Secret, bytes: &[u8]) -> Self {
-        Self { hash: secret.hash(bytes), bytes: SmallVec::from_slice(bytes) }
+        Self { hash: entity_hash(secret, bytes), bytes: SmallVec::from_slice(bytes) }
     }
 
     pub(crate) fn as_ref(&self) -> KeyRef<'_> {
@@ -89,9 +143,18 @@ impl EntityKey {
         *self.bytes.first_chunk().expect("a key starts with its type")
     }
 
+    pub(crate) fn parts(&self) -> (KeyHead, &[u8]) {
+        KeyHead::split(&self.bytes).expect("a key starts with its type")
+    }
+
     /// The key as the application knows it.
     pub(crate) fn name(&self) -> &str {
-        crate::text(&self.bytes[size_of::<TypeTag>()..]).expect("keys are made from strings")
+        crate::text(self.parts().1).expect("keys are made from strings")
+    }
+
+    /// What it counts toward limits, which is the same however it is placed.
+    pub(crate) fn counted_bytes(&self) -> usize {
+        size_of::<TypeTag>() + self.parts().1.len()
     }
 }
 

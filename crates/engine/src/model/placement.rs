@@ -21,6 +21,10 @@ impl Placement {
     /// The bits of a hash that choose its partition.
     pub(crate) const PARTITION_BITS: u64 = (u32::MAX as u64) << 24;
 
+    /// Those of them that entities with one prefix share. Tables need the rest to tell them apart.
+    /// Unless the partitions are a power of two, a few prefixes lie across two partitions.
+    pub(crate) const SHARED_BITS: u64 = (u16::MAX as u64) << 40;
+
     /// The partition of the entity or request ID with this hash.
     pub(crate) fn partition_of(&self, hash: u64) -> PartitionId {
         // The middle bits, because a partition's tables use the lowest, and an epoch's the highest.

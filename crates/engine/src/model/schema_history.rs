@@ -41,7 +41,11 @@ impl SchemaHistory {
                 has_any.then(|| Named { name: String::new(), stored, claim, parts })
             }));
             let arguments = Vec::from_iter(arguments_entry(old, &new.name, application));
-            new.parts = [fields, shapes, arguments].concat();
+            let placement = Vec::from_iter(application.place_by_prefix(&new.name).map(|it| {
+                let (name, parts) = (String::new(), vec![char::from(it).into()]);
+                Named { name, stored: SEPARATOR.into(), claim: Claim::Explicit, parts }
+            }));
+            new.parts = [fields, shapes, arguments, placement].concat();
         }
         let version = version_hash(application.version());
         let mut versions = self.versions.clone();
@@ -102,6 +106,13 @@ fn arguments_entry(
 pub(crate) fn argument_shapes(recorded: &[FieldSchema]) -> Option<BTreeMap<&str, &str>> {
     let parts = &recorded.iter().find(|it| it.stored == ARGUMENTS)?.parts;
     Some(parts.as_chunks().0.iter().map(|[name, shape]| (&name[..], &shape[..])).collect())
+}
+
+/// One more such field, which a type has if it is placed by prefix. Its one part is the separator.
+const SEPARATOR: &str = "\0\0separator";
+
+pub(crate) fn separator(recorded: &[FieldSchema]) -> Option<u8> {
+    recorded.iter().find(|it| it.stored == SEPARATOR)?.parts.first()?.bytes().next()
 }
 
 /// The real fields among those that are recorded for a type.

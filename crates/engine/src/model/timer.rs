@@ -10,7 +10,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::key::{EntityKey, TypeTag};
+use super::key::{EntityKey, KeyHead, TypeTag};
 use super::row::Row;
 use crate::{FieldId, Position, RequestHash, Secret, limits};
 
@@ -80,7 +80,7 @@ impl<'a> Timer<'a> {
         let is_named = crate::text(name).is_ok() && name.len() <= limits::TIMER_NAME_BYTES;
         let is_unnamed = name.len() == unnamed(0, 0).len() && name[0] == UNNAMED;
         (is_named || is_unnamed)
-            && entity.get(size_of::<TypeTag>()..).is_some_and(|key| crate::text(key).is_ok())
+            && KeyHead::split(entity).is_some_and(|(_, key)| crate::text(key).is_ok())
             && postcard::from_bytes(stored).is_ok_and(|timer: Self| timer.time <= LAST_TIME)
     }
 

@@ -105,7 +105,7 @@ impl Transaction {
 
     /// About the memory that it takes while it is deferred.
     pub(crate) fn bytes(&self) -> usize {
-        size_of::<Self>() + self.root.bytes().len() + self.arguments.len()
+        size_of::<Self>() + self.root.counted_bytes() + self.arguments.len()
     }
 
     pub(crate) fn pack(&self) -> PackedTransaction<'_> {

@@ -6,12 +6,12 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::model::application::live_types;
-use crate::model::key::{EntityKey, TypeTag};
+use crate::model::key::{EntityKey, KeyHead, TypeTag};
 use crate::model::timer::Timer;
-use crate::{Application, FieldId, Function, FunctionId, Secret};
+use crate::{Application, FieldId, Function, FunctionId, Secret, TypeSchema};
 
 pub(crate) struct Catalog {
-    functions: Vec<(Function, TypeTag)>,
+    functions: Vec<(Function, KeyHead)>,
     by_name: HashTable<FunctionId>,
     pub(crate) secret: Secret,
 }
@@ -42,7 +42,8 @@ impl Catalog {
             );
             by_name.insert_unique(hash(&id), id, hash);
         }
-        let functions = functions.iter().map(|f| (f.clone(), tag(f))).collect();
+        let head = |f| KeyHead { tag: tag(f), separator: application.place_by_prefix(&f.entity) };
+        let functions = functions.iter().map(|f| (f.clone(), head(f))).collect();
         Self { functions, by_name, secret: Secret::PUBLIC }
     }
 
@@ -58,7 +59,7 @@ impl Catalog {
 
     /// A function as a timer names it: by its own name, and the stored name of its type.
     pub(crate) fn stored(&self, id: FunctionId) -> Option<(&str, TypeTag)> {
-        self.functions.get(usize::from(id.0)).map(|(function, tag)| (&function.name[..], *tag))
+        self.functions.get(usize::from(id.0)).map(|(function, head)| (&function.name[..], head.tag))
     }
 
     /// The function that a timer of the entity `owner` calls, which may be internal. The timers of a
@@ -68,13 +69,14 @@ impl Catalog {
         if tag != owner.tag() && self.any_of(owner.tag()) == Self::MISSING {
             return Self::MISSING;
         }
-        let found = self.functions.iter().position(|it| it.1 == tag && it.0.name == timer.function);
+        let found =
+            self.functions.iter().position(|it| it.1.tag == tag && it.0.name == timer.function);
         found.map_or(Self::MISSING, |at| FunctionId(at as u16))
     }
 
     /// Any function of a type, unless an upgrade has dropped it.
     pub(crate) fn any_of(&self, tag: TypeTag) -> FunctionId {
-        let found = self.functions.iter().position(|it| it.1 == tag);
+        let found = self.functions.iter().position(|it| it.1.tag == tag);
         found.map_or(Self::MISSING, |at| FunctionId(at as u16))
     }
 
@@ -86,6 +88,10 @@ impl Catalog {
         FieldId::named(stored_name).0.to_le_bytes()
     }
 
+    pub(crate) fn head(application: &dyn Application, of: &TypeSchema) -> KeyHead {
+        KeyHead { tag: Self::tag(&of.stored), separator: application.place_by_prefix(&of.name) }
+    }
+
     /// The name of the type that has this tag, unless it has been dropped.
     pub(crate) fn type_name(application: &dyn Application, tag: TypeTag) -> Option<&str> {
         let found = live_types(application).find(|declared| Self::tag(&declared.stored) == tag);
@@ -94,8 +100,8 @@ impl Catalog {
 
     /// The entity that `function` runs on when called with `key`, which is UTF-8.
     pub(crate) fn entity(&self, function: FunctionId, key: &[u8]) -> EntityKey {
-        let tag = self.functions.get(usize::from(function.0)).map(|(_, tag)| *tag);
-        EntityKey::new(&self.secret, tag.unwrap_or_default(), key)
+        let head = self.functions.get(usize::from(function.0)).map(|(_, head)| *head);
+        EntityKey::new(&self.secret, head.unwrap_or_default(), key)
     }
 }
 

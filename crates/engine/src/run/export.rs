@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::Catalog;
 use crate::model::application::live_types;
-use crate::model::key::{EntityKey, TypeTag};
+use crate::model::key::{EntityKey, KeyHead};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, VALUE_ID};
 use crate::model::timer::{TIMERS, Timer};
 use crate::{Application, FieldId, Partition, PartitionId, Placement, Secret, StoredEntity};
@@ -75,7 +75,7 @@ fn entity_of(key: &[u8]) -> Option<&[u8]> {
 pub struct Exporter {
     application: Arc<dyn Application>,
     entity: String,
-    tag: TypeTag,
+    head: KeyHead,
 }
 
 impl Exporter {
@@ -91,7 +91,8 @@ impl Exporter {
             let types = Self::types(&*application).join(", ");
             return Err(format!("there is no entity type `{entity}`; the types are {types}"));
         };
-        Ok(Self { tag: Catalog::tag(&declared.stored), entity: entity.into(), application })
+        let head = Catalog::head(&*application, declared);
+        Ok(Self { head, entity: entity.into(), application })
     }
 
     /// The entities whose keys begin with `prefix`.
@@ -109,7 +110,7 @@ impl Exporter {
     }
 
     pub fn partition_of(&self, key: &str, secret: &Secret, placement: &Placement) -> PartitionId {
-        placement.partition_of(EntityKey::new(secret, self.tag, key).hash())
+        placement.partition_of(EntityKey::new(secret, self.head, key).hash())
     }
 
     /// The entities of a partition into which a selection was loaded, in order of key. They include
@@ -160,7 +161,7 @@ impl Exporter {
         out.extend_from_slice(br#","timers":["#);
         for (number, (name, timer)) in timers.into_iter().enumerate() {
             let (due, Timer { function, target, arguments, .. }) = (timer.due(name), timer);
-            let (tag, key) = target.unwrap_or((self.tag, entity.key()));
+            let (tag, key) = target.unwrap_or((self.head.tag, entity.key()));
             // An unnamed timer is stored under bytes that are not UTF-8.
             write_text(
                 if number > 0 { r#",{"name":"# } else { r#"{"name":"# },
@@ -177,7 +178,7 @@ impl Exporter {
     }
 
     fn stored_key(&self, key: &str) -> Vec<u8> {
-        [&self.tag, key.as_bytes()].concat()
+        self.head.join(key.as_bytes()).into_vec()
     }
 }
 

@@ -18,7 +18,7 @@ use crate::model::application::live_types;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD};
 use crate::model::row::small_fields;
-use crate::model::schema_history::{argument_shapes, fields, shapes_of};
+use crate::model::schema_history::{argument_shapes, fields, separator, shapes_of};
 use crate::model::shape::Encoded;
 use crate::model::timer::{TIMERS, Timer};
 use crate::run::Catalog;
@@ -52,6 +52,8 @@ struct StoredType {
     /// What the last version to have it called it.
     name: String,
     reader: Reader,
+    /// How the type that reads it is placed.
+    separator: Option<u8>,
     fields: BTreeMap<FieldId, StoredField>,
     /// The new version's functions by name, and what the arguments of their timers mean.
     functions: BTreeMap<String, (FunctionId, Result<Meaning, String>)>,
@@ -117,6 +119,9 @@ impl SchemaCheck {
         else {
             return Err(format!("the workers do not have this version's type `{entity}`"));
         };
+        if separator(&theirs.parts) != application.place_by_prefix(entity) {
+            return Err(format!("the two versions give `{entity}` different `place_by_prefix`"));
+        }
         let mut check = Self { runs_timers: false, ..Self::new(application, history) };
         let stored = check.by_type.get_mut(&Catalog::tag(&ours)).expect("it is in the history");
         for old in fields(&theirs.parts) {
@@ -248,7 +253,7 @@ impl SchemaCheck {
         check: impl FnOnce(&StoredType) -> Result<(), String>,
     ) -> Result<(), Unreadable> {
         let Some(stored) = self.by_type.get(&key.tag()) else { return Ok(()) };
-        check(stored).map_err(|problem| Unreadable {
+        stored.check_placement(key).and_then(|()| check(stored)).map_err(|problem| Unreadable {
             entity: stored.name.clone(),
             key: key.name().into(),
             problem,
@@ -287,7 +292,26 @@ impl StoredType {
             let meaning = Meaning::new(was, application.arguments_shape(id), application, history);
             (function.name.clone(), (id, meaning))
         }));
-        Self { name: old_type.name.clone(), reader, fields: by_id, functions }
+        let live = reader.as_ref().ok().and_then(Option::as_deref);
+        let separator = live.and_then(|name| application.place_by_prefix(name));
+        Self { name: old_type.name.clone(), reader, separator, fields: by_id, functions }
+    }
+
+    /// An entity that was stored under another placement would never be found again.
+    fn check_placement(&self, key: &EntityKey) -> Result<(), String> {
+        let (head, name) = key.parts();
+        // The empty key holds only the mark of a purge.
+        let is_read = matches!(self.reader, Ok(Some(_))) && !name.is_empty();
+        if !is_read || head.separator == self.separator {
+            return Ok(());
+        }
+        let was = head.separator.map_or("no `place_by_prefix`".into(), |separator| {
+            format!("`place_by_prefix = {:?}`", char::from(separator).to_string())
+        });
+        Err(format!(
+            "it was stored with {was}, and would not be found with another. Keep that for this \
+             type. To place its data anew, add a new type and copy the entities to it"
+        ))
     }
 }
 

@@ -16,7 +16,7 @@ use super::overflow::{LargeTotal, Overflow};
 use super::packed_page::PackedPage;
 use super::record_form;
 use super::records::{Record, Records};
-use crate::model::key::EntityKey;
+use crate::model::key::{EntityKey, entity_hash};
 use crate::model::map::TreeBuilder;
 use crate::model::prefetch::{prefetch, prefetch_entry};
 use crate::model::row::Row;
@@ -167,7 +167,7 @@ impl Entities {
         let count = self.unindexed.live_bytes().div_ceil(TUNING.state.page_bytes);
         let mut dealt = Vec::from_iter((0..count).map(|_| (Records::default(), Vec::new())));
         std::mem::take(&mut self.unindexed).drain(|record| {
-            let hash = self.secret.hash(record.key);
+            let hash = entity_hash(&self.secret, record.key);
             let (records, hashes) = &mut dealt[page_for(hash, count)];
             if PackedPage::has_room(records) {
                 records.push(record);
@@ -203,7 +203,7 @@ impl Entities {
         let old = self.pages.len() - count.next_power_of_two() / 2;
         let mut halves: [(Records, Vec<u64>); 2] = Default::default();
         std::mem::take(&mut self.pages[old]).into_records().drain(|record| {
-            let hash = self.secret.hash(record.key);
+            let hash = entity_hash(&self.secret, record.key);
             let (records, hashes) = &mut halves[usize::from(page_for(hash, count) != old)];
             records.push(record);
             hashes.push(hash);
@@ -221,7 +221,7 @@ impl Entities {
         for at in [into, last] {
             std::mem::take(&mut self.pages[at]).into_records().drain(|record| {
                 records.push(record);
-                hashes.push(self.secret.hash(record.key));
+                hashes.push(entity_hash(&self.secret, record.key));
             });
         }
         self.pages[into] = PackedPage::new(records, hashes);

@@ -5,6 +5,7 @@
 
 use super::records::{CHUNK_BYTES, Place, Record, Records};
 use crate::Secret;
+use crate::model::key::entity_hash;
 use crate::model::prefetch::prefetch;
 use crate::tuning::TUNING;
 
@@ -167,7 +168,8 @@ impl PackedPage {
         if self.taken * 5 <= self.slots.len() * 4 && !is_sparse {
             return;
         }
-        let hashes = Vec::from_iter(self.records.iter().map(|(_, record)| secret.hash(record.key)));
+        let hashes =
+            Vec::from_iter(self.records.iter().map(|(_, record)| entity_hash(secret, record.key)));
         *self = Self::new(std::mem::take(&mut self.records), hashes);
     }
 }

@@ -101,6 +101,8 @@ pub struct RandomApplication {
     transaction_bytes: usize,
     /// A function that gets half of the random calls.
     favourite: Option<u64>,
+    /// The digit that ends the prefix by which each type is placed, if one does.
+    separators: Vec<Option<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -289,7 +291,16 @@ impl RandomApplication {
             delay_unit: 0,
             transaction_bytes: crate::limits::TRANSACTION_BYTES,
             favourite: None,
+            separators: Vec::new(),
         }
+    }
+
+    /// Places most of its types by a prefix of their keys.
+    #[must_use]
+    pub fn placed_by_prefix(self, seed: u64) -> Self {
+        let rng = &mut SeededRng(seed);
+        let choices = [None, Some(b'0'), Some(b'1'), Some(b'1')];
+        Self { separators: (0..TYPES).map(|_| choices[rng.below(4) as usize]).collect(), ..self }
     }
 
     pub fn with_hot_entities(seed: u64) -> Self {
@@ -467,6 +478,11 @@ impl Application for RandomApplication {
 
     fn check_arguments(&self, _: FunctionId, _: &[u8]) -> Result<(), String> {
         Ok(())
+    }
+
+    fn place_by_prefix(&self, entity: &str) -> Option<u8> {
+        let mut types = self.functions.iter().zip(&self.separators);
+        *types.find(|(function, _)| function.entity == entity)?.1
     }
 
     fn transaction_bytes(&self) -> usize {

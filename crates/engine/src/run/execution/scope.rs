@@ -184,7 +184,7 @@ impl Scope for Execution<'_, '_> {
             touches[self.current].has_spoken = true;
             let (entity, function) = (touches.key(self.current), touches[self.current].function);
             events.push(&Emission { entity: entity.as_ref(), function, topic, value });
-            let bytes = limits::ENTITY_BYTES + entity.bytes().len() + value.len();
+            let bytes = limits::ENTITY_BYTES + entity.counted_bytes() + value.len();
             self.produce(bytes).ok();
         }
     }
