@@ -118,6 +118,31 @@ def test_data_is_renamed_converted_and_dropped_only_as_declared(tmp_path: Path) 
         assert purse.get(name="funds") == 0
 
 
+def test_a_type_with_data_keeps_its_placement_also_at_a_restart(tmp_path: Path) -> None:
+    versions, was = Versions(tmp_path), 'it was stored with `place_by_prefix = "-"`'
+    placed = versions.make("funds: int = 0", "Purse(Entity, place_by_prefix='-')")
+    spread, keys = versions.make("funds: int = 0"), ["7", "7-1", "7-2", "8-1"]
+    with up(placed, versions.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("purse", "7").do(code=f"for key in {keys}: Purse(key).do('self.funds = 5')")
+        versions.refuse(spread, was)
+        exported = run("export", placed, "purse", "--prefix", "7-", "--dir", versions.data)
+        lines = exported.stdout.splitlines()
+        assert sorted(msgspec.json.decode(it)["key"] for it in lines) == ["7-1", "7-2"]
+    restarted = run("up", spread, "--dir", versions.data)
+    assert restarted.returncode != 0
+    assert was in restarted.stderr
+    with up(placed, versions.data) as cluster, Client(cluster.gateways) as client:
+        assert [client.entity("purse", key).get(name="funds") for key in keys] == [5] * 4
+
+
+@pytest.mark.parametrize("separator", ["", "--", "é", 1])
+def test_a_prefix_ends_at_one_ascii_character(separator: Any) -> None:
+    with pytest.raises(TypeError, match="the one ASCII character"):
+
+        class Stock(Entity, place_by_prefix=separator):
+            pass
+
+
 def test_assigning_a_part_of_a_default_record_stores_it(tmp_path: Path) -> None:
     versions = Versions(tmp_path)
     more = "@dataclasses.dataclass\nclass Data: n: int\nclass Struct(msgspec.Struct): n: int"

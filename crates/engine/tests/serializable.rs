@@ -32,6 +32,8 @@ const TINY: u64 = 100_000;
 const ESCROW: u64 = 200_000;
 /// From this one on, applications are like shops, whose calls mostly run on predicted rows.
 const PURCHASES: u64 = 300_000;
+/// From this one on, most types are placed by a prefix of their keys.
+const PLACED: u64 = 400_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -95,8 +97,20 @@ fn both_ways(seeds: impl Iterator<Item = u64>) -> impl Iterator<Item = (u64, boo
     all.filter(|&(seed, forgets)| !forgets || seed % 11 < 6)
 }
 
+fn any_kind(seed: u64) -> RandomApplication {
+    match seed % 7 {
+        0 => RandomApplication::new(seed).emitting(seed).with_tiny_limit(seed),
+        1 => RandomApplication::with_purchases(seed),
+        2 => RandomApplication::with_sums(seed),
+        3 => RandomApplication::with_deletions(seed),
+        4 => RandomApplication::with_maps(seed),
+        _ => RandomApplication::new(seed),
+    }
+}
+
 fn record(seed: u64, workers: u16, forgets: bool) -> History {
     let (random, max_calls) = match seed {
+        PLACED.. => (Arc::new(any_kind(seed).placed_by_prefix(seed)), 60),
         PURCHASES.. => {
             let random = RandomApplication::with_purchases(seed);
             let random = if seed % 7 < 2 { random.with_tiny_limit(seed) } else { random };
@@ -213,6 +227,15 @@ fn entities_in_escrow_give_the_serial_replies_and_the_usual_digest() {
 }
 
 /// A replay begins with no predictions, and has other placements.
+#[test]
+fn entities_that_are_placed_by_prefix_give_the_serial_replies() {
+    for seed in PLACED..PLACED + 300 {
+        let history = record(seed, 2 + seed as u16 % 4, seed % 11 < 3);
+        check_against_oracle(&history, seed);
+        check_replay(&history, seed, [1, 3][seed as usize / 4 % 2]);
+    }
+}
+
 #[test]
 fn calls_on_predicted_rows_give_the_serial_replies_and_the_usual_digest() {
     for seed in PURCHASES..PURCHASES + 400 {
@@ -435,7 +458,8 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
         (2000..2100)
             .chain(DELETING + 700..DELETING + 800)
             .chain(MAPS + 800..MAPS + 900)
-            .chain(PURCHASES + 500..PURCHASES + 550),
+            .chain(PURCHASES + 500..PURCHASES + 550)
+            .chain(PLACED + 300..PLACED + 350),
     ) {
         let history = record(seed, 3, forgets);
         let mut survivors = cluster(&history.application, 3, seed);

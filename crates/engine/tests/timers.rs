@@ -62,10 +62,18 @@ fn next_timer(cluster: &Lockstep) -> Option<u64> {
     cluster.engines.iter().filter_map(Engine::next_timer).min()
 }
 
+/// From this seed on, most types are placed by a prefix of their keys.
+const PLACED: u64 = 10_000;
+
+fn random_application(seed: u64) -> RandomApplication {
+    let random = RandomApplication::with_timers(seed, 1);
+    if seed >= PLACED { random.placed_by_prefix(seed) } else { random }
+}
+
 /// Runs a random application until no timer is left, and checks every epoch against the oracle.
 /// Returns each epoch's input with its plan and digest, and the timers that ran.
 fn run_and_check(seed: u64, cluster: &mut Lockstep) -> (Vec<(Input, u64)>, Vec<TimerRun>) {
-    let random = Arc::new(RandomApplication::with_timers(seed, 1));
+    let random = Arc::new(random_application(seed));
     let (mut oracle, rng) = (Oracle::new(random.clone(), Secret::PUBLIC), &mut SeededRng(seed));
     let (mut calls, mut epochs, mut all_runs) = (Vec::new(), Vec::new(), Vec::new());
     let (mut is_busy, mut is_audited) = (true, false);
@@ -115,14 +123,17 @@ fn run_and_check(seed: u64, cluster: &mut Lockstep) -> (Vec<(Input, u64)>, Vec<T
 }
 
 fn random_cluster(seed: u64, workers: u64) -> Lockstep {
-    let application: Arc<dyn Application> = Arc::new(RandomApplication::with_timers(seed, 1));
+    let application: Arc<dyn Application> = Arc::new(random_application(seed));
     cluster(&application, 1 + workers as u16 % 8, (seed % 5 == workers % 2).then_some(seed))
 }
 
 #[test]
 fn timers_run_as_in_a_serial_run_and_none_is_lost() {
     let runs = Vec::from_iter(
-        (0..1200).chain(1500..1700).flat_map(|n| run_and_check(n, &mut random_cluster(n, n)).1),
+        (0..1200)
+            .chain(1500..1700)
+            .chain(PLACED..PLACED + 100)
+            .flat_map(|n| run_and_check(n, &mut random_cluster(n, n)).1),
     );
     let aborted = runs.iter().filter(|run| run.abort.is_some()).count();
     let deferred = runs.iter().filter(|run| run.position.rank < 0).count();

@@ -80,7 +80,10 @@ pub use crate::time::full_stops;
 pub use crate::timers::timers;
 pub use crate::upgrade::handovers;
 use crate::world::World;
+use epochwright_engine::testing::RandomApplication;
 
+/// In seeds with this bit, most types are placed by a prefix of their keys.
+pub const PLACED_SEEDS: u64 = 1 << 30;
 /// In seeds with this bit, workers have the memory for standbys, and some faults aim at those.
 pub const ROOMY_SEEDS: u64 = 1 << 31;
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
@@ -108,6 +111,10 @@ pub struct Run {
 
 /// A kind of run, such as [`run`] or [`timers()`].
 pub type Kind = fn(u64, bool) -> Run;
+
+fn placed(application: RandomApplication, seed: u64) -> RandomApplication {
+    if seed & PLACED_SEEDS == 0 { application } else { application.placed_by_prefix(seed) }
+}
 
 /// Runs one seed. `trace` prints what happens.
 pub fn run(seed: u64, trace: bool) -> Run {

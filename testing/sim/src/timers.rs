@@ -41,10 +41,11 @@ pub fn timers(seed: u64, trace: bool) -> Run {
 
 /// Replaces the application with one that sets timers and emits events.
 pub(crate) fn add_timers(world: &mut World, seed: u64) {
-    world.application = Arc::new(match seed {
+    let application = match seed {
         crate::MAP_SEEDS.. => RandomApplication::with_everything(seed, DELAY_UNIT),
         _ => RandomApplication::with_timers(seed, DELAY_UNIT),
-    });
+    };
+    world.application = Arc::new(crate::placed(application, seed));
     events::add_events(world, seed);
 }
 

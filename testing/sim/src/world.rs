@@ -96,6 +96,7 @@ impl World {
             0 => RandomApplication::new(rng.roll()),
             _ => RandomApplication::with_hot_entities(rng.roll()),
         };
+        let application = crate::placed(application, seed);
         Self {
             size: config.workers.into(),
             config,

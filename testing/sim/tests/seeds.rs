@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use epochwright_sim::{
-    COUNTING_SEEDS, Counts, ESCROW_SEEDS, MAP_SEEDS, TINY_SEEDS, additions, census, events, poison,
-    run, survey, survey_of, timers,
+    COUNTING_SEEDS, Counts, ESCROW_SEEDS, MAP_SEEDS, PLACED_SEEDS, ROOMY_SEEDS, TINY_SEEDS,
+    additions, census, events, poison, run, survey, survey_of, timers,
 };
 
 #[global_allocator]
@@ -19,6 +19,13 @@ fn keep_every_promise(seeds: Range<u64>) -> Counts {
 #[test]
 fn a_few_seeds_keep_every_promise() {
     keep_every_promise(0..48);
+}
+
+#[test]
+fn entities_that_are_placed_by_prefix_keep_every_promise() {
+    keep_every_promise(PLACED_SEEDS..PLACED_SEEDS + 12);
+    let with_everything = PLACED_SEEDS | MAP_SEEDS | ROOMY_SEEDS;
+    keep_the_promises_of_timers(with_everything..with_everything + 12);
 }
 
 #[test]

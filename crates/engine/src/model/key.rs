@@ -277,3 +277,30 @@ impl<V> std::ops::IndexMut<usize> for KeyMap<V> {
         &mut self.entries[at].1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn keys_with_one_prefix_share_a_partition_and_prefixes_are_spread() {
+        let placement = Placement::even(1024, 8);
+        let partition = |tag, name: &str| {
+            let head = KeyHead { tag: [tag; 4], separator: Some(b'-') };
+            let key = EntityKey::new(&Secret::PUBLIC, head, name);
+            assert_eq!((key.name(), key.tag()), (name, head.tag));
+            assert_eq!(key, EntityKey::from_bytes(&Secret::PUBLIC, key.bytes()));
+            placement.partition_of(key.hash())
+        };
+        let used = BTreeSet::from_iter((0..100).map(|prefix| {
+            let home = partition(1, &prefix.to_string());
+            for rest in ["", "1", "2-3", &"é".repeat(40)] {
+                assert_eq!(partition(2, &format!("{prefix}-{rest}")), home);
+            }
+            home
+        }));
+        assert!(used.len() > 85, "{}", used.len());
+    }
+}

@@ -387,7 +387,8 @@ impl Scope for Serial<'_> {
     }
 
     fn emit(&mut self, topic: &str, value: &[u8]) {
-        self.grow(ENTITY_BYTES + self.place(FieldId(0)).0.len() + value.len()).ok();
+        let key_bytes = self.stack.last().expect("a running entity").counted_bytes();
+        self.grow(ENTITY_BYTES + key_bytes + value.len()).ok();
         let entity = &self.oracle.catalog.get(self.function).expect("it is running").entity;
         let key = self.stack.last().expect("a running entity").name();
         let value: serde_json::Value = serde_json::from_slice(value).expect("an event is JSON");

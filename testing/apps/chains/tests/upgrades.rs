@@ -132,6 +132,27 @@ fn a_renamed_field_keeps_its_data_through_a_chain_and_back() {
 }
 
 #[test]
+fn a_type_that_has_data_keeps_its_placement() {
+    let by_dash = || version!(Purse(place_by_prefix = "-") { funds: u64 });
+    let mut cluster = Cluster::new(first(), "7");
+    cluster.refuse(by_dash(), "`purse/ada`: it was stored with no `place_by_prefix`");
+    assert!(cluster.check_export(by_dash()).unwrap_err().contains("different `place_by_prefix`"));
+    // A type that starts anew may be placed in any way, and going back finds the old data.
+    assert_eq!(cluster.upgrade(by_dash().dropped(["purse"])).get(), "0");
+    cluster.refuse(by_dash(), "no `place_by_prefix`");
+    assert_eq!(cluster.upgrade(first()).get(), "7");
+
+    let (mut cluster, was) = (Cluster::new(by_dash(), "7"), r#"with `place_by_prefix = "-"`"#);
+    cluster.refuse(first(), was);
+    cluster.refuse(version!(Purse(place_by_prefix = ":") { funds: u64 }), was);
+    cluster.refuse(version!(Wallet(stored_as = "purse") { funds: u64 }), was);
+    assert!(cluster.check_export(first()).is_err());
+    assert_eq!(cluster.check_export(by_dash()), Ok(()));
+    let renamed = version!(Wallet(stored_as = "purse", place_by_prefix = "-") { funds: u64 });
+    assert_eq!(cluster.upgrade(renamed).get(), "7");
+}
+
+#[test]
 fn a_renamed_type_keeps_its_data_and_its_fields_are_checked() {
     let mut cluster = Cluster::new(first(), "7");
     cluster.refuse(version!(Wallet() { funds: u64 }), "the data of the type `purse` would be lost");
