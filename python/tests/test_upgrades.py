@@ -125,7 +125,7 @@ def test_a_type_with_data_keeps_its_placement_also_at_a_restart(tmp_path: Path) 
     with up(placed, versions.data) as cluster, Client(cluster.gateways) as client:
         client.entity("purse", "7").do(code=f"for key in {keys}: Purse(key).do('self.funds = 5')")
         versions.refuse(spread, was)
-        exported = run("export", placed, "purse", "--prefix", "7-", "--dir", versions.data)
+        exported = run("export", placed, "--entity=purse", "--prefix", "7-", "--dir", versions.data)
         lines = exported.stdout.splitlines()
         assert sorted(msgspec.json.decode(it)["key"] for it in lines) == ["7-1", "7-2"]
     restarted = run("up", spread, "--dir", versions.data)

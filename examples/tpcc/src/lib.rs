@@ -1,7 +1,9 @@
 //! TPC-C (revision 5.11), written as an application's author would write it.
 //!
-//! Each row is an entity, whose key is the row's primary key with dashes between its parts. A
-//! district has four of the five transactions, and a warehouse has Delivery. Money is in cents, and
+//! Each row is an entity, whose key is the row's primary key with dashes between its parts. The rows
+//! of one warehouse are placed together.
+//!
+//! A district has four of the five transactions, and a warehouse has Delivery. Money is in cents, and
 //! taxes and discounts are in hundredths of a percent. Clause numbers refer to the standard.
 
 pub mod bench;

@@ -32,8 +32,9 @@ pub(super) enum Ending {
 #[derive(Serialize)]
 pub struct Report {
     pub seed: u64,
-    /// Committed calls a second, until the last reply.
-    pub per_second: u64,
+    /// Committed calls a second, until the last reply. There is no such figure if any call was refused or
+    /// failed, since those that commit are then not the mix that was offered.
+    pub per_second: Option<u64>,
     pub total: Figures,
     pub functions: BTreeMap<&'static str, Figures>,
     pub timeline: Vec<Figures>,
@@ -70,7 +71,8 @@ impl Report {
         let total = Figures::of(records);
         Self {
             seed: load.seed,
-            per_second: (total.committed as f64 / end.as_secs_f64()) as u64,
+            per_second: (total.refused + total.failed == 0)
+                .then(|| (total.committed as f64 / end.as_secs_f64()) as u64),
             total,
             functions: functions.into_iter().map(|(name, all)| (name, Figures::of(all))).collect(),
             timeline: seconds.into_iter().map(Figures::of).collect(),
@@ -121,6 +123,10 @@ impl fmt::Display for Report {
         for (function, figures) in &self.functions {
             writeln!(f, "{function:12}{figures}")?;
         }
-        write!(f, "{:12}{}  {} commits a second", "total", self.total, self.per_second)
+        write!(f, "{:12}{}  ", "total", self.total)?;
+        match self.per_second {
+            Some(rate) => write!(f, "{rate} commits a second"),
+            None => write!(f, "no rate, since not every call ran"),
+        }
     }
 }
