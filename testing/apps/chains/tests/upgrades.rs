@@ -139,7 +139,8 @@ fn a_type_that_has_data_keeps_its_placement() {
     assert!(cluster.check_export(by_dash()).unwrap_err().contains("different `place_by_prefix`"));
     // A type that starts anew may be placed in any way, and going back finds the old data.
     assert_eq!(cluster.upgrade(by_dash().dropped(["purse"])).get(), "0");
-    cluster.refuse(by_dash(), "no `place_by_prefix`");
+    let back = version!(Purse(stored_as = "purse", place_by_prefix = "-") { funds: u64 });
+    cluster.refuse(back, "no `place_by_prefix`");
     assert_eq!(cluster.upgrade(first()).get(), "7");
 
     let (mut cluster, was) = (Cluster::new(by_dash(), "7"), r#"with `place_by_prefix = "-"`"#);
