@@ -20,6 +20,9 @@
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
 //! queues are shed. Each reply names its flow, and the gateway then throttles that flow.
 //!
+//! **The mix.** Equal parts would refuse only the dearest functions when all calls grow alike. So while
+//! calls are shed, each flow's part follows [its usual one](mix).
+//!
 //! **One overloaded flow.** If a flow is offered several times what it gets while others get all
 //! that they ask for, it has little to lose. Its part of each epoch is then kept small. It is
 //! never less than the cluster did before, because retries make any flow look that large.
@@ -28,6 +31,7 @@
 //! needs none of this.
 
 mod flows;
+mod mix;
 mod size;
 mod usage;
 
@@ -132,7 +136,7 @@ impl Scheduler {
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
             let gives_way = now < self.growing_until.max(self.shedding_until);
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
-            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer);
+            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer, now);
             self.choose(queue, late, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
@@ -146,7 +150,7 @@ impl Scheduler {
         selection
     }
 
-    /// Divides `quota` among the flows by max-min fairness. The longest queue gets at most `limit`,
+    /// Divides `quota` among the flows by weighted max-min fairness. The longest queue gets at most `limit`,
     /// or what the others leave of `usual` if that is more.
     /// The heavy flows' calls in the first `late` records get only what all others leave.
     fn share_out(
@@ -155,7 +159,15 @@ impl Scheduler {
         late: usize,
         [mut quota, limit, usual]: [f64; 3],
         sizer: &EpochSizer,
+        now: Duration,
     ) {
+        // Shedding comes and goes while gateways throttle, and they do so for this much longer.
+        let is_shedding =
+            !self.shedding_until.is_zero() && now < self.shedding_until + sizer.tuning.hold;
+        let claim = |flow| match is_shedding && flow != NO_FLOW {
+            true => sizer.mix.claim(flow, &sizer.tuning),
+            false => 1.0,
+        };
         let (longest, max_debt) = (self.longest().0, quota * sizer.shards);
         // For each flow: what it asks for at once, what it asks for in all, and its share.
         let mut flows = BTreeMap::<Flow, [f64; 3]>::new();
@@ -171,12 +183,14 @@ impl Scheduler {
         let limit = limit.max(usual - others);
         for round in 0..2 {
             let mut wants = Vec::from_iter(flows.iter_mut().map(|(flow, it)| {
-                (it[round].min(if *flow == longest { limit } else { f64::MAX }) - it[2], &mut it[2])
+                let wanted = it[round].min(if *flow == longest { limit } else { f64::MAX }) - it[2];
+                (wanted, claim(*flow), &mut it[2])
             }));
-            wants.sort_by(|a, b| b.0.total_cmp(&a.0));
-            while let Some((wanted, share)) = wants.pop() {
-                let more = wanted.min(quota / (wants.len() + 1) as f64);
-                (*share, quota) = (*share + more, quota - more);
+            wants.sort_by(|a, b| (b.0 / b.1).total_cmp(&(a.0 / a.1)));
+            let mut claims: f64 = wants.iter().map(|it| it.1).sum();
+            while let Some((wanted, claim, share)) = wants.pop() {
+                let more = wanted.min(quota * claim / claims);
+                (*share, quota, claims) = (*share + more, quota - more, claims - claim);
             }
         }
 
@@ -189,7 +203,10 @@ impl Scheduler {
         }
         self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-6);
         let min = self.longest().1 * sizer.tuning.heavy_share;
-        self.heavy = self.backlogs.iter().filter(|it| *it.1 >= min).map(|it| *it.0).collect();
+        // A flow with a smaller claim takes as long to work off a shorter queue.
+        let is_heavy = |flow, backlog| backlog >= min * (claim(flow) / claim(longest)).min(1.0);
+        self.heavy =
+            self.backlogs.iter().filter(|it| is_heavy(*it.0, *it.1)).map(|it| *it.0).collect();
     }
 
     /// Chooses each flow's share of calls to run, and in an overload the calls to shed.

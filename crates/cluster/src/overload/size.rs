@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::mix::UsualMix;
 use super::{Flow, KEPT, Tuning, Usage};
 
 /// What any call costs beyond its runs, in seconds.
@@ -40,6 +41,7 @@ pub struct EpochSizer {
     queued: u64,
     /// The part of its time that the cluster has lately worked, or did before a flow was overloaded.
     busy: f64,
+    pub(super) mix: UsualMix,
     heavy_flows: usize,
     other_calls_until: Duration,
 }
@@ -119,6 +121,10 @@ impl EpochSizer {
         let growth = usage.queued as f64 - std::mem::replace(&mut self.queued, usage.queued) as f64;
         self.served = self.served * kept + (usage.started - usage.other_calls) as f64;
         self.excess = self.excess * kept + usage.refused as f64 + growth;
+        if usage.queued + usage.refused == 0 {
+            let work = usage.costs.iter().map(|(flow, cost)| (*flow, cost.time.as_secs_f64()));
+            self.mix.add(work, took + idle, &self.tuning);
+        }
         self.heavy_flows = usage.heavy_flows;
         if !self.has_excess() {
             let busy = work / (usage.took + idle).as_secs_f64();

@@ -43,6 +43,10 @@ pub struct Tuning {
     pub hold: Duration,
     /// A flow's late calls are shed only if its queue is at least this part of the longest one.
     pub heavy_share: f64,
+    /// The usual mix of functions is that of about this much time without a queue.
+    pub mix_memory: Duration,
+    /// In an overload a new or rare flow may have this part of what the usually busiest one gets.
+    pub least_claim: f64,
     /// The most calls that readers shed in a second. Refusing a large backlog at once would delay
     /// every other reply.
     pub shed_rate: f64,
@@ -83,6 +87,8 @@ impl Tuning {
         growing_queue_wait: Duration::from_millis(150),
         hold: Duration::from_millis(750),
         heavy_share: 0.25,
+        mix_memory: Duration::from_secs(2),
+        least_claim: 0.125,
         shed_rate: 1e6,
         hot_share: 0.125,
         overloaded_flow_refusals: 5.0,

@@ -83,6 +83,28 @@ fn a_tenfold_overload_at_most_doubles_the_latency_of_other_calls_and_refuses_non
     }
 }
 
+#[test]
+fn when_all_calls_grow_alike_a_cheap_and_a_dear_function_lose_like_parts() {
+    for rate in [40, 100] {
+        let cluster = Cluster { first_cost: Some(4.0), ..Cluster::new(100) };
+        let load = |time| [if time < 1000 { 8 } else { rate }; 2];
+        let run = Run::through([any_key; 2], cluster, 5000, 0..0, load);
+        let dear = 3000 * rate - run.total(2000..5000, |seen| seen.refused_at[0]);
+        let cheap = 3000 * rate - run.total(2000..5000, |seen| seen.refused_at[1]);
+        println!("at {rate}: {dear} dear, {cheap} cheap, p99 {}", run.p99(0..2, 2000..4500));
+        assert!(dear.abs_diff(cheap) < cheap / 5, "{dear} and {cheap} at {rate}");
+        assert!(dear > 3000 * 20 * 8 / 10, "the cluster is kept busy: {dear}");
+    }
+}
+
+#[test]
+fn a_flood_refuses_nothing_of_a_function_that_usually_needs_most_of_the_cluster() {
+    let cluster = Cluster { first_cost: Some(1.0), ..Cluster::new(100) };
+    let load = |time| [if time < 1000 { 0 } else { 500 }, 60];
+    let run = Run::through([any_key; 2], cluster, 5000, 0..0, load);
+    assert_eq!(run.total(2000..5000, |seen| seen.refused_at[1] + seen.timed_out), 0);
+}
+
 /// Each batch takes the cluster longer than its calls may wait.
 #[test]
 fn batches_of_a_slow_function_get_no_other_call_at_their_gateway_refused() {
