@@ -74,7 +74,7 @@ A relief or a return also came within 8 s before each earlier trial, so we never
 
 ## What is left
 
-- **A planned move should not drop a standby before its successor is ready.** On noisy hosts, relief and returns make a view every few seconds, so some standbys are nearly always missing. This is the next thing to fix.
+- **A planned move should not drop a standby before its successor is ready.** On noisy hosts, relief and returns make a view every few seconds, so some standbys are nearly always missing. [That is now fixed](standbys-first.md), in the simulator.
 - **A stalled store gets healthy workers evicted.** With a zone gone, two more views evicted workers as `BlockingOnStoreWrites`. Once, with no fault of ours, no new cluster could start for about four minutes, and one shrank from 96 workers to 21. Ceph seems to have stalled; we do not know why.
 - When worker 0's first write to the store is slow, the others log that they cannot see its snapshot, and blame their settings. The cluster then starts normally.
 - At 1,000,000 calls a second, an epoch's steps took 165 ms and `cut_append` 121, while no machine used half of its cores. We did not trace that.
