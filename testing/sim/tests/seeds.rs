@@ -56,7 +56,7 @@ fn two_thousand_seeds_keep_every_promise() {
     let mut counts = keep_every_promise(48..2048);
     // Only about fifty of those seeds reach this case. No other count gains from the added runs.
     let many_checks = "epochs with 100 checks on one worker";
-    let bursts = survey_of(epochwright_sim::bursts, 0..200, 5);
+    let bursts = survey_of(epochwright_sim::bursts, 0..400, 5);
     assert!(bursts.failures.is_empty(), "{:#?}", bursts.failures);
     *counts.get_mut(many_checks).expect(many_checks) += bursts.counts[many_checks];
     for rarity in [
