@@ -270,6 +270,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn failures_that_come_seconds_apart_start_screening_later() {
+        let failures_until_screening = |gap: u64| {
+            let (mut strikes, mut time) = (Strikes::default(), 0);
+            (1..).find(|&view| {
+                // The first failure follows a calm.
+                strikes.cut(time);
+                time += if view == 1 { 20_000_000 } else { gap };
+                strikes.cut(time);
+                strikes.end_view(view, Some(BTreeMap::new()), false);
+                strikes.screens()
+            })
+        };
+        assert_eq!(failures_until_screening(1_900_000), Some(3));
+        assert_eq!(failures_until_screening(2_000_000), Some(7));
+    }
+
+    #[test]
     fn strikes_outlast_a_jump_of_the_clock_and_then_expire() {
         const SECOND: u64 = 1_000_000;
         let mut strikes = Strikes::default();
