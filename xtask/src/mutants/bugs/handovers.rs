@@ -16,11 +16,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a new version does not check large values",
-        edits: &[("engine/src/run/schema_check.rs", "[ENTITY, FIELD, ENTRY];", "[ENTITY, ENTRY, ENTRY];")],
+        edits: &[("engine/src/run/schema_check.rs", "FIELD, ENTRY, OUTBOX];", "ENTRY, ENTRY, OUTBOX];")],
     },
     Mutant {
         bug: "a new version does not check the entries of sorted maps",
-        edits: &[("engine/src/run/schema_check.rs", "[ENTITY, FIELD, ENTRY];", "[ENTITY, FIELD, FIELD];")],
+        edits: &[("engine/src/run/schema_check.rs", "FIELD, ENTRY, OUTBOX];", "FIELD, FIELD, OUTBOX];")],
     },
     Mutant {
         bug: "a new version does not check what it loads during the pause",
