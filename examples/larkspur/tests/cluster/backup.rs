@@ -16,7 +16,7 @@ use crate::client::{Client, eventually};
 use crate::{LARKSPUR, start};
 
 fn spawn(words: &[&str]) -> Child {
-    let mut command = Command::new(LARKSPUR);
+    let mut command = Command::new(*LARKSPUR);
     command.args(words).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
 }
 
@@ -89,7 +89,8 @@ fn restore_after_faults(options: &[&str], number: usize) {
     let (position, number) = (&[first, second][number - 1], number.to_string());
     assert_eq!(&run(&["restore", "--from", &to, "--backup", &number, "--dir", &new]), position);
     cluster.kill_everything().unwrap();
-    let restored = Cluster::start(LARKSPUR, new.as_ref(), &[&["--workers", "2"], options].concat());
+    let restored =
+        Cluster::start(*LARKSPUR, new.as_ref(), &[&["--workers", "2"], options].concat());
     let restored = restored.unwrap();
     let gateways = Options::new(restored.manifest().gateways.clone());
     let checked = check_restored(&history, position, &gateways).unwrap();
@@ -150,7 +151,7 @@ fn a_restored_cluster_runs_beside_its_original_with_its_replies_values_and_timer
     assert_refused(&["restore", "--from", &to, "--dir", &dir], "never overwrites");
     assert_eq!(run(&["restore", "--from", &to, "--dir", &new]), position);
     assert_refused(&["restore", "--from", &to, "--dir", &new], "never overwrites");
-    let mut restored = Cluster::start(LARKSPUR, new.as_ref(), &["--workers", "3"]).unwrap();
+    let mut restored = Cluster::start(*LARKSPUR, new.as_ref(), &["--workers", "3"]).unwrap();
     let client = Client::of(&restored, 1);
     assert_eq!(send(&client), replies);
     assert_eq!(client.get("/v1/requests/later").status, 404);
@@ -213,7 +214,7 @@ fn a_restore_refuses_a_damaged_backup_and_a_used_log_and_takes_an_empty_one() {
     original.kill_everything().unwrap();
     fs::write(identity, old_identity).unwrap();
     fs::rename(dir.path().join("log-0"), format!("{new}/log-0")).unwrap();
-    let restored = Cluster::start(LARKSPUR, new.as_ref(), &[]).unwrap();
+    let restored = Cluster::start(*LARKSPUR, new.as_ref(), &[]).unwrap();
     assert_eq!(deposit(&restored), reply);
     let after = format!("/v1/topics/tickets?after={}", cursor.as_str().unwrap());
     assert_eq!(Client::of(&restored, 0).get(&after).status, 410);

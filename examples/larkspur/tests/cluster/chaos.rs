@@ -9,7 +9,7 @@ use crate::{LARKSPUR, TOOLS};
 fn chaos(options: &str) -> Value {
     let mut command = Command::new(TOOLS);
     command
-        .args(["chaos", "--program", LARKSPUR, "--rate", "500", "--workers", "3"])
+        .args(["chaos", "--program", *LARKSPUR, "--rate", "500", "--workers", "3"])
         .args(options.split(' '));
     let output = command.stderr(Stdio::inherit()).output().unwrap();
     assert!(output.status.success(), "chaos {options} failed");

@@ -13,7 +13,7 @@ use crate::{LARKSPUR, start};
 /// Whether it succeeded, and its standard output.
 fn run(words: &str, cluster: &Cluster) -> (bool, String) {
     let gateways = cluster.manifest().gateways.join(",");
-    let mut command = Command::new(LARKSPUR);
+    let mut command = Command::new(*LARKSPUR);
     let output = command.args(words.split(' ')).env("EPOCHWRIGHT_GATEWAYS", gateways).output();
     let output = output.unwrap();
     (output.status.success(), String::from_utf8(output.stdout).unwrap())
@@ -61,7 +61,7 @@ fn people_and_programs_can_call_a_cluster() -> Result<(), Box<dyn std::error::Er
 
 #[test]
 fn the_openapi_document_has_each_public_function_with_its_types() {
-    let output = Command::new(LARKSPUR).arg("openapi").output().unwrap();
+    let output = Command::new(*LARKSPUR).arg("openapi").output().unwrap();
     let document = parse(str::from_utf8(&output.stdout).unwrap());
     assert!(document["paths"].get("/v1/call/wallet/{key}/debit").is_none());
     assert!(document["paths"].get("/v1/read/wallet/{key}/get").is_some());
@@ -92,7 +92,7 @@ fn events_that_cannot_be_written_are_a_failure() {
     ] {
         assert!(run(&format!("call {call}"), &cluster).0, "{call}");
     }
-    let mut events = Command::new(LARKSPUR);
+    let mut events = Command::new(*LARKSPUR);
     events.args(["events", "tickets", "--no-follow"]);
     events.env("EPOCHWRIGHT_GATEWAYS", cluster.manifest().gateways.join(","));
     let full = std::fs::File::options().write(true).open("/dev/full").unwrap();

@@ -18,7 +18,7 @@ use crate::{LARKSPUR, start};
 type Entities = BTreeMap<String, Value>;
 
 fn command(dir: &Path, options: &str) -> Command {
-    let mut command = Command::new(LARKSPUR);
+    let mut command = Command::new(*LARKSPUR);
     command.args(["export", "--dir"]).arg(dir).args(options.split(' '));
     command
 }
@@ -111,7 +111,7 @@ fn it_lists_the_entities_that_exist_with_all_their_fields() {
     assert_eq!(by_key(&Vec::from_iter(lines.lines().map(|line| line.parse().unwrap()))), wallets);
 
     let worker = cluster.manifest().with_role(Role::Worker).next().unwrap();
-    let mut separate = Command::new(LARKSPUR);
+    let mut separate = Command::new(*LARKSPUR);
     separate.args(["export", "--entity", "hold", "--timers"]);
     for option in ["--log", "--store"] {
         separate.args([option, worker.option(option).unwrap()]);
@@ -187,7 +187,7 @@ fn a_slow_export_has_exactly_the_transactions_up_to_its_position() {
         lines.peek();
 
         // A purge replaces every object of the checkpoint, and its end must wait for the export's.
-        let mut purge = Command::new(LARKSPUR);
+        let mut purge = Command::new(*LARKSPUR);
         let mut purge =
             purge.args(["purge", "--dir"]).arg(dir.path()).stderr(Stdio::piped()).spawn().unwrap();
         cluster.kill("worker-0").unwrap();
@@ -222,7 +222,7 @@ fn a_slow_export_has_exactly_the_transactions_up_to_its_position() {
 #[test]
 fn it_does_not_wait_out_a_long_gap_between_checkpoints() {
     let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "1h")]);
-    let cluster = epochwright_infra::Cluster::start_with(LARKSPUR, dir.path(), &[], &gap).unwrap();
+    let cluster = epochwright_infra::Cluster::start_with(*LARKSPUR, dir.path(), &[], &gap).unwrap();
     Client::of(&cluster, 0).commit("a", "wallet/ada/deposit", r#"{"amount": 5}"#);
     assert_eq!(export(&mut command(dir.path(), "--entity wallet"))["ada"]["fields"]["balance"], 5);
 }
@@ -230,7 +230,7 @@ fn it_does_not_wait_out_a_long_gap_between_checkpoints() {
 #[test]
 fn the_console_gets_a_checkpoint_for_each_search_and_none_in_between() {
     let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "1h")]);
-    let cluster = epochwright_infra::Cluster::start_with(LARKSPUR, dir.path(), &[], &gap).unwrap();
+    let cluster = epochwright_infra::Cluster::start_with(*LARKSPUR, dir.path(), &[], &gap).unwrap();
     let client = Client::of(&cluster, 0);
     let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64().unwrap();
     let mut deposits = 0;

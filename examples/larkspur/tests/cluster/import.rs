@@ -12,7 +12,7 @@ use crate::{LARKSPUR, start};
 const DEPOSITS: &str = "--entity wallet --function deposit --name";
 
 fn command(dir: &Path, file: &str, options: &str) -> Command {
-    let mut command = Command::new(LARKSPUR);
+    let mut command = Command::new(*LARKSPUR);
     command.arg("import").arg(dir.join(file)).arg("--dir").arg(dir).args(options.split(' '));
     command
 }

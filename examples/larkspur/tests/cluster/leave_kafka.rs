@@ -67,7 +67,7 @@ fn a_crashed_folder_opens_whole_although_a_broker_is_damaged_and_the_move_is_kil
     lose_tails(&dir.path().join("log-0"));
 
     let port = cluster.manifest().gateways[0].rsplit(':').next().unwrap().to_owned();
-    let mut up = Command::new(LARKSPUR);
+    let mut up = Command::new(*LARKSPUR);
     let mut up = up.args(["up", "--port", &port, "--dir"]).arg(dir.path()).spawn().unwrap();
     let is_moving = wait_until(Duration::from_secs(180), || dir.path().join("new-log-2").exists());
     up.kill().and_then(|()| up.wait()).unwrap();

@@ -21,14 +21,14 @@ mod slow_disk;
 mod up;
 mod workers;
 
+use std::sync::LazyLock;
+
 use epochwright_infra::Cluster;
 use tempfile::TempDir;
 
 /// `cargo xtask python` runs the same tests on the Python version.
-const LARKSPUR: &str = match option_env!("LARKSPUR_PROGRAM") {
-    Some(program) => program,
-    None => TOOLS,
-};
+static LARKSPUR: LazyLock<&str> =
+    LazyLock::new(|| std::env::var("LARKSPUR_PROGRAM").map_or(TOOLS, |program| program.leak()));
 
 /// The program that has `chaos`, `demo`, `kafka` and `ceph`, whichever version is tested.
 const TOOLS: &str = env!("CARGO_BIN_EXE_larkspur");
@@ -37,6 +37,6 @@ const TOOLS: &str = env!("CARGO_BIN_EXE_larkspur");
 /// first.
 fn start(options: &[&str]) -> (TempDir, Cluster) {
     let dir = tempfile::tempdir().unwrap();
-    let cluster = Cluster::start(LARKSPUR, dir.path(), options).unwrap();
+    let cluster = Cluster::start(*LARKSPUR, dir.path(), options).unwrap();
     (dir, cluster)
 }

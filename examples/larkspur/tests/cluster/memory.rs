@@ -64,7 +64,7 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
 #[test]
 fn a_limit_that_a_worker_cannot_keep_is_refused() {
     let (dir, limit) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_MEMORY_LIMIT", "255")]);
-    let started = Cluster::start_with(LARKSPUR, dir.path(), &["--workers", "1"], &limit);
+    let started = Cluster::start_with(*LARKSPUR, dir.path(), &["--workers", "1"], &limit);
     let error = format!("{:#}", started.err().expect("it started"));
     assert!(error.contains("cannot keep a memory limit of 255 MiB"), "{error}");
 }
@@ -143,7 +143,7 @@ fn values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill
     let dir = tempfile::tempdir().unwrap();
     let up = ["--workers", "2", "--partitions", "16", "--no-restart"];
     let limit = [("EPOCHWRIGHT_MEMORY_LIMIT", &*LIMIT_MIB.to_string())];
-    let cluster = Cluster::start_with(LARKSPUR, dir.path(), &up, &limit).unwrap();
+    let cluster = Cluster::start_with(*LARKSPUR, dir.path(), &up, &limit).unwrap();
     let peak = |name| peak_mib(cluster.pid(name).unwrap());
 
     // Two runs, since the closing reads of one cover every profile only up to a gigabyte.

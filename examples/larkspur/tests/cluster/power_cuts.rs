@@ -80,7 +80,7 @@ fn no_command_is_undone_by_a_power_cut() {
     ] {
         client.commit(command, "wallet/ada/deposit", r#"{"amount": 1}"#);
         let words = command.split(' ').map(|it| if it == "DIR" { dir.path() } else { it.as_ref() });
-        assert!(succeeds(LARKSPUR, &disk.path, words), "{command}");
+        assert!(succeeds(*LARKSPUR, &disk.path, words), "{command}");
         if disk.files_after_a_power_cut() != disk.files() {
             undone.push(command);
         }

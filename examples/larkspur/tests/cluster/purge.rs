@@ -92,7 +92,7 @@ fn await_checkpoint(client: &Client, epoch: i64) {
 fn purge_leaves_no_trace(options: &[&str]) {
     // The set-up waits for eight checkpoints, which would take a quiet cluster minutes.
     let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "500ms")]);
-    let mut cluster = Cluster::start_with(LARKSPUR, dir.path(), options, &gap).unwrap();
+    let mut cluster = Cluster::start_with(*LARKSPUR, dir.path(), options, &gap).unwrap();
     let client = Client::of(&cluster, 0);
     let call = |path: &str, arguments: Value| {
         let reply = client.call(&secret(), &format!("wallet/{path}"), &arguments.to_string());
@@ -163,7 +163,7 @@ fn purge_leaves_no_trace(options: &[&str]) {
     call("written/close", json!({}));
     let doomed = [&doomed[..], &[&*in_output]].concat();
 
-    let mut purge = Command::new(LARKSPUR);
+    let mut purge = Command::new(*LARKSPUR);
     let purge =
         purge.args(["purge", "--dir"]).arg(dir.path()).stdout(Stdio::piped()).spawn().unwrap();
     // The purge needs several checkpoints, and the worker that trims and cleans dies after the first.
@@ -226,7 +226,7 @@ fn a_purge_fails_and_names_a_damaged_object() {
     cluster.kill("worker-0").unwrap();
     client.commit("back", "wallet/bob/deposit", r#"{"amount": 1}"#);
 
-    let mut purge = Command::new(LARKSPUR);
+    let mut purge = Command::new(*LARKSPUR);
     let mut purge =
         purge.args(["purge", "--dir"]).arg(dir.path()).stderr(Stdio::piped()).spawn().unwrap();
     let began = Instant::now();
@@ -246,7 +246,7 @@ fn an_upload_that_arrives_after_a_purge_is_deleted_although_the_cluster_is_idle(
     let (dir, cluster) = start(&["--workers", "1"]);
     let client = Client::of(&cluster, 0);
     client.commit("pay", "wallet/ada/deposit", r#"{"amount": 1}"#);
-    let purge = Command::new(LARKSPUR).args(["purge", "--dir"]).arg(dir.path()).output().unwrap();
+    let purge = Command::new(*LARKSPUR).args(["purge", "--dir"]).arg(dir.path()).output().unwrap();
     assert!(purge.status.success());
 
     let late = dir.path().join("store/v000000-w000-e000000000001.checkpoint");
@@ -276,7 +276,7 @@ fn dropped_events_stay_dropped_after_a_restart_of_all_brokers() {
 fn drop_events_and_restart(options: &[&str]) {
     // The set-up waits for eight checkpoints, which would take a quiet cluster minutes.
     let (dir, gap) = (tempfile::tempdir().unwrap(), [("EPOCHWRIGHT_CHECKPOINT_GAP", "500ms")]);
-    let mut cluster = Cluster::start_with(LARKSPUR, dir.path(), options, &gap).unwrap();
+    let mut cluster = Cluster::start_with(*LARKSPUR, dir.path(), options, &gap).unwrap();
     let (client, fans) = (Client::of(&cluster, 0), [(); 3].map(|()| secret()));
     for (n, fan) in fans.iter().enumerate() {
         client.commit(&secret(), &format!("wallet/{fan}/deposit"), r#"{"amount": 5}"#);
@@ -295,7 +295,7 @@ fn drop_events_and_restart(options: &[&str]) {
     let before = events(&client, "");
     let cursor = |n: usize| before[n]["cursor"].as_str().unwrap();
     let purge = |option: String| {
-        let mut purge = Command::new(LARKSPUR);
+        let mut purge = Command::new(*LARKSPUR);
         purge
             .args(["purge", "--events", &option, "--dir"])
             .arg(dir.path())
@@ -329,7 +329,7 @@ fn drop_events_and_restart(options: &[&str]) {
 fn a_purge_says_what_it_waits_for_and_then_finishes() {
     let (dir, mut cluster) = start(&["--workers", "1", "--partitions", "8", "--no-restart"]);
     let run = |subcommand: &str| {
-        let (mut command, output) = (Command::new(LARKSPUR), dir.path().join(subcommand));
+        let (mut command, output) = (Command::new(*LARKSPUR), dir.path().join(subcommand));
         let file = fs::File::create(&output).unwrap();
         command.args([subcommand, "--dir"]).arg(dir.path());
         let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn().unwrap();

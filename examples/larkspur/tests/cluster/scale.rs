@@ -150,7 +150,7 @@ fn scaling_replaces_a_worker_that_was_left_dead_and_takes_it_back_if_it_returns(
 #[test]
 fn scale_says_so_when_no_cluster_is_running() {
     let dir = tempfile::tempdir().unwrap();
-    let mut scale = std::process::Command::new(LARKSPUR);
+    let mut scale = std::process::Command::new(*LARKSPUR);
     let output = scale.args(["scale", "--workers", "2", "--dir"]).arg(dir.path()).output().unwrap();
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("no cluster is running"));

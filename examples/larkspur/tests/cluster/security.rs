@@ -19,7 +19,7 @@ use crate::{LARKSPUR, TOOLS, start};
 
 fn run(words: &str) -> Output {
     let is_launcher = words.starts_with("kafka ") || words.starts_with("ceph ");
-    let mut command = Command::new(if is_launcher { TOOLS } else { LARKSPUR });
+    let mut command = Command::new(if is_launcher { TOOLS } else { *LARKSPUR });
     command.args(words.split(' ')).env_remove("EPOCHWRIGHT_INSECURE").output().unwrap()
 }
 
@@ -209,7 +209,7 @@ fn sell(cluster: &Cluster, credentials: &Path, transport: Transport) {
 #[test]
 fn a_token_from_the_environment_outlives_it() {
     let dir = tempfile::tempdir().unwrap();
-    let arguments = vec!["EPOCHWRIGHT_TOKEN=sesame".into(), LARKSPUR.into()];
+    let arguments = vec!["EPOCHWRIGHT_TOKEN=sesame".into(), (*LARKSPUR).into()];
     let program = Program { path: "env".into(), arguments };
     let mut cluster =
         Cluster::start(program, dir.path(), &["--gateways", "1", "--no-restart"]).unwrap();

@@ -24,7 +24,7 @@ fn calls_commit_while_one_log_replicas_disk_stalls() {
     assert!(compiled.unwrap().success());
     let (options, environment) =
         (["--replicated", "--workers", "1"], [("LD_PRELOAD", &*library), ("SLOW_DISK", &*flag)]);
-    let cluster = Cluster::start_with(LARKSPUR, &dir.path().join("c"), &options, &environment);
+    let cluster = Cluster::start_with(*LARKSPUR, &dir.path().join("c"), &options, &environment);
     let cluster = cluster.unwrap();
     let client = Client::of(&cluster, 0);
 

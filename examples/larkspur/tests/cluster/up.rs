@@ -28,7 +28,7 @@ fn published(dir: &Path, name: &str) -> Process {
 
 /// Runs an `up` that must fail, and returns its output.
 fn refusal(dir: &Path, options: &[&str]) -> String {
-    let output = Command::new(LARKSPUR).args(["up", "--dir"]).arg(dir).args(options).output();
+    let output = Command::new(*LARKSPUR).args(["up", "--dir"]).arg(dir).args(options).output();
     let output = output.unwrap();
     assert!(!output.status.success());
     String::from_utf8(output.stderr).unwrap()
@@ -92,7 +92,7 @@ fn a_later_run_carries_on_with_any_workers_and_ports() {
     // Its nodes are left running, and its ports are not given out again while it exists.
     cluster.kill_supervisor().unwrap();
     let moved =
-        epochwright_infra::Cluster::start(LARKSPUR, dir.path(), &["--workers", "4"]).unwrap();
+        epochwright_infra::Cluster::start(*LARKSPUR, dir.path(), &["--workers", "4"]).unwrap();
     assert_ne!(moved.manifest().gateways, cluster.manifest().gateways);
     assert!(!cluster.manifest().processes.iter().any(is_running));
     let client = Client::of(&moved, 1);
@@ -106,7 +106,7 @@ fn a_folder_in_which_nothing_runs_does_not_lead_to_another_cluster() {
     let (dir, mut cluster) = start(&["--workers", "1", "--partitions", "8"]);
     let deposit = |dir: &Path| {
         let call = ["call", "wallet", "ada", "deposit", "amount=5", "--dir"];
-        Command::new(LARKSPUR).args(call).arg(dir).output().unwrap()
+        Command::new(*LARKSPUR).args(call).arg(dir).output().unwrap()
     };
     // A crash leaves these behind, and then another cluster can take the ports.
     let crashed = tempfile::tempdir().unwrap();
@@ -154,7 +154,7 @@ fn a_number_of_partitions_that_no_coordinator_takes_is_not_recorded() {
 
 #[test]
 fn the_demo_runs_a_checked_sale() {
-    let demo = ["demo", "--program", LARKSPUR, "--duration", "1s"];
+    let demo = ["demo", "--program", *LARKSPUR, "--duration", "1s"];
     let output = Command::new(TOOLS).args(demo).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert!(String::from_utf8_lossy(&output.stdout).contains("committed"));
@@ -166,7 +166,7 @@ fn limits_from_the_environment_are_in_the_nodes_commands() {
     let settings = [("EPOCHWRIGHT_MEMORY_LIMIT", "2000"), ("EPOCHWRIGHT_ALLOW_ORIGINS", origin)];
     let up = ["--workers", "1", "--partitions", "8"];
     let _cluster =
-        epochwright_infra::Cluster::start_with(LARKSPUR, dir.path(), &up, &settings).unwrap();
+        epochwright_infra::Cluster::start_with(*LARKSPUR, dir.path(), &up, &settings).unwrap();
     let has = |name, word: &str| published(dir.path(), name).command.contains(&word.into());
     assert!(has("worker-0", "--memory-limit=2000"));
     assert!(has("gateway-0", &format!("--allow-origins={origin}")));
