@@ -13,7 +13,7 @@ use crate::View;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
     pub view: View,
-    /// Every member of `view` has standbys of what it gains, so worker 0 may append it.
+    /// Every member of `view` holds what that gives it, so worker 0 may append it.
     pub ready: bool,
 }
 
@@ -21,7 +21,7 @@ impl Intent {
     /// Identifies this intent when a worker reports that it is prepared. It covers named fields, and
     /// not the whole view, so releases that know different fields agree on it.
     pub fn fingerprint(&self) -> u64 {
-        let named = (self.view.fingerprint(), &self.view.placement.owners);
+        let named = (self.view.fingerprint(), &self.view.placement.owners, &self.view.standbys);
         xxh3_64(&postcard::to_stdvec(&named).expect("a vector takes any write"))
     }
 }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::Placement;
+use epochwright_engine::{Placement, WorkerIndex};
 
 use super::heartbeats::ClusterHealth;
 use crate::control::placement::{
@@ -35,16 +35,23 @@ pub(super) struct Balance {
     owners: Vec<u64>,
     /// The owners that have left a view. One that is alive keeps its partitions up to date, and gets them back.
     former_owners: Claims,
+    /// The same two for standbys.
+    standbys: Vec<u64>,
+    former_standbys: Claims,
 }
 
 impl Balance {
     pub(super) fn view_changed(&mut self, view: &View) {
         self.imbalance = None;
         let has_left = |worker: &u64| view.members.iter().all(|it| it.incarnation != *worker);
-        let owners = (0..).map_while(|id| view.owner_of(id)).map(|owner| owner.incarnation);
-        let before = std::mem::replace(&mut self.owners, owners.collect());
-        self.former_owners.retain(|_, worker| has_left(worker));
-        self.former_owners.extend((0..).zip(before).filter(|(_, worker)| has_left(worker)));
+        let note = |holders: &mut Vec<u64>, former: &mut Claims, now: &[WorkerIndex]| {
+            let now = now.iter().map_while(|it| view.members.get(usize::from(*it)));
+            let before = std::mem::replace(holders, now.map(|it| it.incarnation).collect());
+            former.retain(|_, worker| has_left(worker));
+            former.extend((0..).zip(before).filter(|(_, worker)| has_left(worker)));
+        };
+        note(&mut self.owners, &mut self.former_owners, &view.placement.owners);
+        note(&mut self.standbys, &mut self.former_standbys, &view.standbys);
     }
 
     /// The view in which standbys take the place of the members that leave. Partitions move only to their standbys, so it needs
@@ -64,13 +71,13 @@ impl Balance {
         };
         let mut claims = Claims::from_iter((0..view.standbys.len() as u32).filter_map(claim));
         if claims.is_empty() {
-            return keeping_standbys(view, self.deal(view, members, &claims, health));
+            return keeping_standbys(view, self.deal(view, members, &claims, health), &claims);
         }
         if has_equal_counts(&view.placement) || !self.is_busy() {
             even_out(view, &members, &mut claims, |member| health.has_standbys(member));
         }
         let next = next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody);
-        keeping_standbys(view, next)
+        keeping_standbys(view, next, &Claims::new())
     }
 
     pub(super) fn examine(&mut self, now: Duration, view: &View, health: &ClusterHealth<'_>) {
@@ -103,10 +110,17 @@ impl Balance {
         let mut claims = self.former_owners.clone();
         even_out(view, &members, &mut claims, |member| health.has_standbys(member));
         // A swap may have left unequal counts, for which the load gives no reason.
-        if self.diagnose(view) == Some(Imbalance::Counts) {
-            return next_view_by_count(view, members, &claims, |it| health.keeps_standbys(it));
-        }
-        self.deal(view, members, &claims, health)
+        let next = if self.diagnose(view) == Some(Imbalance::Counts) {
+            next_view_by_count(view, members, &claims, |it| health.keeps_standbys(it))
+        } else {
+            self.deal(view, members, &claims, health)
+        };
+        let has_been_here = |member: &Member| {
+            view.members.contains(member)
+                || self.former_owners.values().any(|it| *it == member.incarnation)
+        };
+        let is_return = next.adds_to(&view.members) && next.members.iter().all(has_been_here);
+        if is_return { keeping_standbys(view, next, &self.former_standbys) } else { next }
     }
 
     /// Only new members take partitions from members that stay, apart from `claims`.

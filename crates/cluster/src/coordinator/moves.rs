@@ -4,7 +4,8 @@
 //! whoever proposed it. One that wants all of its changes and more replaces it. Any other waits for
 //! the intent to happen or to expire.
 //!
-//! A worker is *prepared* once it has standbys of all that it gains, and the view is then a swap. Only that
+//! A worker is *prepared* once it holds all that it gains, and the view is then a swap. That includes its new
+//! standbys, as far as they fit, so a failure just after the view needs no load either. Only being prepared
 //! shows that a view fits in memory. So a view that releases a member is never forced before it is ready,
 //! however long that takes. One that only adds workers makes more room, and is forced in the end, since a
 //! standby may never catch up. That does not hold for a newcomer with less memory for each partition than
@@ -20,6 +21,7 @@ use std::time::Duration;
 use epochwright_engine::WorkerIndex;
 
 use super::heartbeats::ClusterHealth;
+use crate::control::placement::farthest;
 use crate::tuning::TUNING;
 use crate::{ControlRecord, Intent, Member, View};
 
@@ -187,6 +189,16 @@ impl SeenIntent {
                     *count += 1;
                     Some(*taker)
                 })?;
+            }
+        }
+        let takers = Vec::from_iter(takers.into_iter().map(|(index, _)| index));
+        for (id, standby) in (0..).zip(&mut view.standbys) {
+            let (member, owner) =
+                (&planned.members[usize::from(*standby)], view.placement.owners[id as usize]);
+            let holds_it = [old.owner_of(id), old.standby_of(id)].contains(&Some(member));
+            let is_lost = late.contains(&(*standby, member)) && is_stuck(member) && !holds_it;
+            if is_lost || *standby == owner {
+                *standby = farthest(&planned.members, owner, &takers, id);
             }
         }
         (view != *planned).then_some(Intent { view, ready: false })

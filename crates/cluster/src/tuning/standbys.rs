@@ -24,7 +24,8 @@ pub(crate) struct Standbys {
     /// A background load takes this fraction of [`Settings::load_bytes`](super::Settings::load_bytes), and
     /// at least one partition. The writes that arrive meanwhile have to be kept.
     pub(crate) batch_divisor: usize,
-    /// The bytes a second at which a worker reads the partitions that a planned view will give it.
+    /// The bytes a second at which a worker reads the partitions that a planned view will give it, as their
+    /// owner or their standby.
     pub(crate) move_rate: f64,
     /// The same for other standbys. After a failure all workers make some at once, beside their calls.
     pub(crate) rate: f64,

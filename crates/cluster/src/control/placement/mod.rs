@@ -21,6 +21,7 @@ use epochwright_engine::{PartitionId, Placement, Secret, WorkerIndex};
 
 pub(crate) use self::by_load::Takers;
 use self::standbys::Keep;
+pub(crate) use self::standbys::farthest;
 pub(crate) use self::swaps::even_out;
 use crate::{Member, View};
 
@@ -78,9 +79,10 @@ pub(crate) fn next_view_by_load(
     })
 }
 
-/// `next`, but with every standby of `previous` that can stay one.
-pub(crate) fn keeping_standbys(previous: &View, next: View) -> View {
-    let standbys = standbys::choose(Some(previous), &next.members, &next.placement, Keep::All);
+/// `next`, but with every standby of `previous` that can stay one, unless another member `claims` it.
+pub(crate) fn keeping_standbys(previous: &View, next: View, claims: &Claims) -> View {
+    let standbys =
+        standbys::choose(Some(previous), &next.members, &next.placement, Keep::All(claims));
     View { standbys, ..next }
 }
 

@@ -8,25 +8,28 @@
 //! A new standby has to be loaded from the store. So a member that already holds a partition keeps it,
 //! as far as those rules allow. After a swap, that is the former owner. A failover keeps every such holder that
 //! is far enough, however uneven that is, since more may be about to fail and the store may be in trouble too.
+//! So does a return, which then needs no load.
 
 use std::cmp::Reverse;
 
-use epochwright_engine::{Placement, WorkerIndex};
+use epochwright_engine::{PartitionId, Placement, WorkerIndex};
 
+use super::Claims;
 use crate::{Member, View};
 
 /// Which holders keep their partitions as standbys.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Keep {
+pub(super) enum Keep<'a> {
     FairShares,
-    All,
+    /// These come first. They are members that return with the standbys that they had.
+    All(&'a Claims),
 }
 
 pub(super) fn choose(
     previous: Option<&View>,
     members: &[Member],
     placement: &Placement,
-    keep: Keep,
+    keep: Keep<'_>,
 ) -> Vec<WorkerIndex> {
     if members.len() < 2 {
         return Vec::new();
@@ -35,15 +38,26 @@ pub(super) fn choose(
     let successors =
         Vec::from_iter(before.iter().map(|old| members.iter().position(|it| it == old)));
     let holders = |partition: usize| {
-        let lists = previous.into_iter().flat_map(|view| [&view.standbys, &view.placement.owners]);
+        let lists = previous.into_iter().flat_map(|view| match keep {
+            Keep::FairShares => [&view.standbys, &view.placement.owners],
+            Keep::All(_) => [&view.placement.owners, &view.standbys],
+        });
+        let claim = if let Keep::All(claims) = keep {
+            claims.get(&(partition as PartitionId))
+        } else {
+            None
+        };
+        let claimant =
+            claim.and_then(|claim| members.iter().position(|it| it.incarnation == *claim));
         let old = lists.filter_map(move |list| list.get(partition));
-        old.filter_map(|old| *successors.get(usize::from(*old))?)
+        claimant.into_iter().chain(old.filter_map(|old| *successors.get(usize::from(*old))?))
     };
     let owners = || placement.owners.iter().map(|owner| usize::from(*owner)).enumerate();
     let mut tally = Tally::new(members, placement);
     let kept = Vec::from_iter(owners().map(|(partition, owner)| {
         let holder = holders(partition).find(|holder| {
-            tally.is_allowed(owner, *holder) && (keep == Keep::All || tally.is_fair(owner, *holder))
+            tally.is_allowed(owner, *holder)
+                && (keep != Keep::FairShares || tally.is_fair(owner, *holder))
         })?;
         Some(tally.add(owner, holder))
     }));
@@ -66,6 +80,24 @@ pub(super) fn choose(
         partitions.into_iter().zip(loaders).for_each(|(it, loader)| standbys[it] = loader);
     }
     standbys
+}
+
+/// One of those `among` the members that are farthest from `owner`, in turns by partition. If there is no other,
+/// it is the owner, which means no standby.
+pub(crate) fn farthest(
+    members: &[Member],
+    owner: WorkerIndex,
+    among: &[WorkerIndex],
+    partition: PartitionId,
+) -> WorkerIndex {
+    let from = &members[usize::from(owner)];
+    let distance = |other: &WorkerIndex| {
+        let other = &members[usize::from(*other)];
+        (other.zone != from.zone, other.machine() != from.machine(), other != from)
+    };
+    let most = among.iter().map(distance).max();
+    let far = Vec::from_iter(among.iter().filter(|it| Some(distance(it)) == most));
+    *far[partition as usize % far.len()]
 }
 
 /// How many standbys each member has so far, and how many it should have.

@@ -4,7 +4,8 @@
 //!
 //! 1. A coordinator appends an [`Intent`]. The old view keeps running, and postpones cleaning the
 //!    store.
-//! 2. Future owners make standbys of the partitions that they gain, unless they have those already.
+//! 2. Future members load all that they will hold, as owners or as standbys, unless they have it already.
+//!    Nobody drops anything before the view, so no partition is ever without a standby because of it.
 //! 3. When all have reported that, the coordinator marks the intent ready. Future members open
 //!    their shards.
 //! 4. Worker 0 appends the view behind one of its cuts.
@@ -30,6 +31,8 @@ pub(crate) struct PlannedView {
     pub(crate) fingerprint: u64,
     /// The partitions that this worker would gain.
     pub(crate) gains: Vec<PartitionId>,
+    /// Those of which it would keep standbys, apart from the ones that it owns now.
+    pub(crate) standbys: Vec<PartitionId>,
     /// The view runs another version than the present one.
     pub(crate) is_upgrade: bool,
     last_read: Duration,
@@ -56,6 +59,9 @@ impl PlannedView {
         }
         let is_draining = same.as_ref().is_some_and(|known| known.is_draining);
         let is_upgrade = cx.history.view().is_some_and(|it| it.version() != intent.view.version());
+        // An upgrade's pause would include the check of every standby.
+        let standbys = intent.view.standbys_of(me).filter(|_| !is_upgrade);
+        let standbys = Vec::from_iter(standbys.filter(|it| held.binary_search(it).is_err()));
         let handed_over = same.as_ref().and_then(|known| known.handed_over);
         let ready_since = same.and_then(|known| known.ready_since).or(intent.ready.then_some(now));
         let view = intent.view;
@@ -69,6 +75,7 @@ impl PlannedView {
             view,
             fingerprint,
             gains,
+            standbys,
             is_upgrade,
             last_read: now,
             ready_since,

@@ -59,8 +59,7 @@ impl Replicas {
         let room = cx.settings.load_bytes / TUNING.standbys.batch_divisor;
         let count = self.usual_bytes(cx).map_or(1, |bytes| (room / bytes.max(1)).max(1));
         let batch = due().filter(|(_, it)| it.role == role).map(|(id, _)| *id).take(count);
-        let rate =
-            if role == Role::Heir { TUNING.standbys.move_rate } else { TUNING.standbys.rate };
+        let rate = if role.is_planned() { TUNING.standbys.move_rate } else { TUNING.standbys.rate };
         self.load(cx, batch.collect(), Some(rate));
     }
 

@@ -46,6 +46,8 @@ pub(super) struct Replicas {
     allowance: Allowance,
     /// It holds all the standbys that the view gives it, or will.
     has_room: bool,
+    /// The planned view gives it standbys for which it has room.
+    has_next_standbys: bool,
     /// How many of its partitions in the newest view were standbys.
     promoted: usize,
     loads: Loads,

@@ -17,7 +17,16 @@ pub(super) enum Role {
     Owner,
     /// The planned view would.
     Heir,
+    /// The planned view would make it the standby.
+    NextStandby,
     Standby,
+}
+
+impl Role {
+    /// Whether a planned view waits for such a replica.
+    pub(super) fn is_planned(self) -> bool {
+        matches!(self, Self::Heir | Self::NextStandby)
+    }
 }
 
 pub(super) enum Contents {
@@ -76,11 +85,11 @@ impl Replica {
         matches!(self.contents, Contents::Loading)
     }
 
-    /// Whether it is an heir whose feed does not work. It is loaded all the same, and kept however far it
+    /// Whether a planned view waits for it, and its feed does not work. It is loaded all the same, and kept however far it
     /// falls behind, to show that the planned view fits. That view then takes as long as a failover
     /// without standbys.
     pub(super) fn is_unfed_heir(&self, now: Duration) -> bool {
-        self.role == Role::Heir
+        self.role.is_planned()
             && self.unfed_since.is_some_and(|since| now - since >= TUNING.standbys.feed_patience)
     }
 

@@ -1,8 +1,9 @@
 //! Which partitions a worker should hold, and what it gives up when they do not fit.
 //!
 //! It must hold those that it owns, and those that a planned view would give it. Standbys get the memory
-//! for state that is left. A worker that is no member keeps what it has as standbys, for as long as it can
-//! follow them. So one that was evicted by mistake, or relieved, gets its partitions back without the store.
+//! for state that is left: first those of this view, then those of the planned one. A worker that is no member
+//! keeps what it has as standbys, for as long as it can follow them. So one that was evicted by mistake, or
+//! relieved, gets its partitions back without the store.
 
 use std::collections::BTreeMap;
 
@@ -99,7 +100,7 @@ impl Replicas {
             BTreeMap::from_iter(owned.filter(|_| !is_promoted).map(|id| (id, Role::Owner)));
         let can_follow = cx.history.can_be_followed();
         let planned = cx.planned_view.iter().filter(|_| self.allowance.heirs && can_follow);
-        roles.extend(planned.flat_map(|it| &it.gains).map(|id| (*id, Role::Heir)));
+        roles.extend(planned.clone().flat_map(|it| &it.gains).map(|id| (*id, Role::Heir)));
 
         let mut standbys = match index {
             Some(_) => Vec::from_iter(view.standbys_of(me)),
@@ -112,13 +113,22 @@ impl Replicas {
         let mut used: usize =
             cx.engine.partitions().map(Partition::fixed_bytes).chain(roles.keys().map(bytes)).sum();
         let mut has_room = cx.settings.keeps_standbys && self.allowance.standbys && can_follow;
-        for id in standbys {
+        let mut fits = |id: PartitionId| {
             let headroom = held(&id).map_or(limit / TUNING.standbys.headroom_divisor, |_| 0);
             used += bytes(&id);
-            has_room &= used < limit - headroom;
+            used < limit - headroom
+        };
+        for id in standbys {
+            has_room &= fits(id);
             roles.extend(has_room.then_some((id, Role::Standby)));
         }
+        for &id in planned.flat_map(|it| &it.standbys) {
+            if roles.contains_key(&id) || (has_room && fits(id)) {
+                roles.insert(id, Role::NextStandby);
+            }
+        }
         self.has_room = has_room;
+        self.has_next_standbys = roles.values().any(|role| *role == Role::NextStandby);
         roles
     }
 

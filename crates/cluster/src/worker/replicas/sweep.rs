@@ -54,7 +54,7 @@ impl Replicas {
     /// The fingerprint of the current intent, if this worker is ready for it.
     pub(crate) fn prepared(&self, cx: &Context) -> Option<u64> {
         let planned = cx.planned_view.as_ref()?;
-        let is_ready = planned.gains.is_empty()
+        let is_ready = (planned.gains.is_empty() && !self.has_next_standbys)
             || self.sweep.prepared == Some(planned.fingerprint)
             || !cx.history.can_be_followed();
         // It could not enter the view before that ends, and all calls would wait.
@@ -124,7 +124,9 @@ impl Replicas {
                 it.is_held() && (it.at >= base.max(it.wanted_reach) || it.is_unfed_heir(now))
             })
         };
-        let prepared = cx.planned_view.as_ref().filter(|it| it.gains.iter().all(is_ready));
+        let next = self.all.iter().filter(|(_, it)| it.role == Role::NextStandby).map(|(id, _)| id);
+        let prepared =
+            cx.planned_view.as_ref().filter(|it| it.gains.iter().chain(next).all(is_ready));
         self.sweep.prepared = prepared.map(|planned| planned.fingerprint);
     }
 
