@@ -66,6 +66,10 @@ mod tests {
 
     /// Strikes a busy cluster of three zones once all its standbys are ready.
     fn with_standbys(strike: impl AsyncFn(&Rc<World>) + Copy + 'static) {
+        with_standbys_for(8, strike);
+    }
+
+    fn with_standbys_for(seconds: u64, strike: impl AsyncFn(&Rc<World>) + Copy + 'static) {
         for seed in 0..4 {
             let configure = |world: &mut World| {
                 world.config = RunConfig {
@@ -88,7 +92,7 @@ mod tests {
                 nemesis::resize(&world, WORKERS);
                 world.start_coordinator(0);
                 scenario::settle(&world).await;
-                let end = world.scheduler.now() + Duration::from_secs(8);
+                let end = world.scheduler.now() + Duration::from_secs(seconds);
                 let faults = async {
                     world.sleep_random(1000..2000).await;
                     for worker in world.workers.borrow().values() {
@@ -138,6 +142,83 @@ mod tests {
             add_trouble(world, NetworkFault::StuckStore);
             [0, 3].into_iter().for_each(|worker| world.kill_worker(worker, true));
             await_swap(world, WORKERS - 2).await;
+        });
+    }
+
+    fn members(world: &World) -> Vec<usize> {
+        world.log.borrow().control.view().unwrap().members.iter().map(machine_of).collect()
+    }
+
+    async fn await_members(world: &World, count: usize) {
+        while members(world).len() != count {
+            world.sleep_random(1..2).await;
+        }
+    }
+
+    /// Checks that cuts resume within two seconds of the loss of these workers.
+    async fn lose(world: &World, lost: &[usize]) {
+        let survivors = members(world).iter().filter(|it| !lost.contains(it)).count();
+        lost.iter().for_each(|worker| world.kill_worker(*worker, false));
+        let limit = world.scheduler.now() + Duration::from_secs(2);
+        let has_resumed = || {
+            let control = &world.log.borrow().control;
+            control.last_cut().unwrap().view == control.view_number()
+        };
+        while members(world).len() != survivors || !has_resumed() {
+            assert!(world.scheduler.now() < limit, "commits wait for the store");
+            world.sleep_random(1..5).await;
+        }
+    }
+
+    /// The store hangs from the moment of the planned view, so nothing is loaded after that.
+    async fn lose_a_zone_after_the_view_of(world: &World, count: usize) {
+        await_members(world, count).await;
+        let troubles = (0..2 * WORKERS).map(Node::Worker).map(NetworkFault::StuckStore);
+        world.network.borrow_mut().troubles.extend(troubles);
+        let latest = if world.one_in(2) { 5 } else { 500 };
+        world.sleep_random(0..latest).await;
+        let zone = world.below(3);
+        lose(world, &Vec::from_iter(members(world).into_iter().filter(|it| it % 3 == zone))).await;
+    }
+
+    #[test]
+    fn a_zone_fails_over_without_the_store_just_after_a_relief() {
+        with_standbys(async |world| {
+            let slow = world.live_worker(2).unwrap();
+            slow.slowdown.set(2);
+            lose_a_zone_after_the_view_of(world, WORKERS - 1).await;
+            slow.slowdown.set(1);
+        });
+    }
+
+    #[test]
+    fn a_zone_fails_over_without_the_store_just_after_a_return() {
+        with_standbys_for(16, async |world| {
+            world.live_worker(2).unwrap().slowdown.set(2);
+            await_members(world, WORKERS - 1).await;
+            world.live_worker(2).unwrap().slowdown.set(1);
+            lose_a_zone_after_the_view_of(world, WORKERS).await;
+        });
+    }
+
+    #[test]
+    fn a_zone_fails_over_without_the_store_just_after_a_resize() {
+        for size in [WORKERS - 2, WORKERS + 3] {
+            with_standbys(async move |world| {
+                (size..WORKERS).for_each(|worker| world.request_shutdown(worker));
+                (WORKERS..size).for_each(|worker| world.start_worker(worker));
+                lose_a_zone_after_the_view_of(world, size).await;
+            });
+        }
+    }
+
+    #[test]
+    fn a_zone_fails_over_in_two_parts_while_nobody_reaches_the_store() {
+        with_standbys(async |world| {
+            add_trouble(world, |worker| NetworkFault::BrokenLink(worker, Node::Store));
+            world.sleep_random(4000..4500).await;
+            lose(world, &[0]).await;
+            lose(world, &[3]).await;
         });
     }
 

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::tuning::TUNING;
-use crate::{Activity, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber};
+use crate::{
+    Activity, EngineState, Heartbeat, Member, Owners, ProbeReport, StoreTest, View, ViewNumber,
+};
 
 #[derive(Debug)]
 pub(super) struct Entry {
@@ -230,8 +232,12 @@ impl<'a> ClusterHealth<'a> {
     }
 
     pub(super) fn has_standbys(&self, member: &Member) -> bool {
+        self.covered_by(member) == Owners::ALL
+    }
+
+    fn covered_by(&self, member: &Member) -> Owners {
         let condition = self.last_heartbeat(member).map(|it| it.condition);
-        condition.is_some_and(|it| it.has_standbys && it.view == self.number)
+        condition.filter(|it| it.view == self.number).map(|it| it.covers).unwrap_or_default()
     }
 
     /// Whether these are members that hold every partition already, as its owner or as a ready standby.
@@ -240,7 +246,9 @@ impl<'a> ClusterHealth<'a> {
         let stays = |member: &&Member| members.contains(member);
         let is_held = |id| {
             view.owner_of(id).filter(stays).is_some()
-                || view.standby_of(id).filter(stays).is_some_and(|it| self.has_standbys(it))
+                || view.standby_of(id).filter(stays).is_some_and(|it| {
+                    self.covered_by(it).contains(view.placement.owners[id as usize])
+                })
         };
         members.iter().all(|member| self.members.contains(member))
             && (0..view.placement.owners.len() as u32).all(is_held)

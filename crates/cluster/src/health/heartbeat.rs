@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, Malformed, PartitionId};
+use epochwright_engine::{Epoch, Malformed, PartitionId, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckpointPart, EngineState, Member, Position, StoreTest, ViewNumber, Wait};
@@ -22,6 +22,23 @@ pub enum Activity {
     NeedsView,
 }
 
+/// A set of a view's members. Those whose places are 128 apart are in it only together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners([u64; 2]);
+
+impl Owners {
+    pub const ALL: Self = Self([u64::MAX; 2]);
+
+    pub(crate) fn without(mut self, owner: WorkerIndex) -> Self {
+        self.0[usize::from(owner / 64 % 2)] &= !(1 << (owner % 64));
+        self
+    }
+
+    pub(crate) fn contains(self, owner: WorkerIndex) -> bool {
+        self.without(owner) != self
+    }
+}
+
 /// What a worker's state machine is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
@@ -37,8 +54,8 @@ pub struct Condition {
     pub prepared: Option<u64>,
     /// It holds all the standbys that the view gives it, or is loading them.
     pub keeps_standbys: bool,
-    /// It could promote any of them without the store.
-    pub has_standbys: bool,
+    /// The owners whose partitions it could take over without the store, as far as it has their standbys.
+    pub covers: Owners,
     /// It has too little memory for what the current intent gives it.
     pub lacks_memory: bool,
     /// Its memory for state.

@@ -38,7 +38,7 @@ use super::checkpoint::history::History;
 use super::{Context, Effect};
 use crate::control::output;
 use crate::tuning::TUNING;
-use crate::{Cut, FedParts, Output, ViewNumber};
+use crate::{Cut, FedParts, Output, Owners, ViewNumber};
 
 #[derive(Default)]
 pub(super) struct Replicas {
@@ -92,7 +92,7 @@ impl Replicas {
             self.all.values_mut().for_each(|replica| replica.roll_back(base));
             self.read_cuts_after(&cx.history, base);
         }
-        (self.promoted, self.sweep.is_complete) = (0, false);
+        (self.promoted, self.sweep.covers) = (0, Owners::default());
         self.assign_roles(cx);
     }
 
@@ -213,8 +213,7 @@ impl Replicas {
     pub(super) fn count(&self, cx: &Context) -> StandbyCount {
         let view = cx.history.view().into_iter();
         let assigned = Vec::from_iter(view.flat_map(|view| view.standbys_of(&cx.identity.member)));
-        let replicas = assigned.iter().filter_map(|id| self.all.get(id));
-        let ready = replicas.filter(|it| it.is_held() && it.stuck_since.is_none()).count();
+        let ready = assigned.iter().filter(|id| self.is_ready(**id)).count();
         StandbyCount { assigned: assigned.len(), ready, bytes: self.bytes() }
     }
 
@@ -225,6 +224,11 @@ impl Replicas {
 
     pub(super) fn partitions(&self) -> impl Iterator<Item = &Partition> {
         self.all.values().filter_map(Replica::standby).map(Standby::partition)
+    }
+
+    /// Whether it could promote this partition without the store.
+    fn is_ready(&self, id: PartitionId) -> bool {
+        self.all.get(&id).is_some_and(|it| it.is_held() && it.stuck_since.is_none())
     }
 
     fn owned(&self) -> impl Iterator<Item = &Replica> {

@@ -12,7 +12,7 @@ use super::Replicas;
 use super::replica::Role;
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
-use crate::{FedParts, Subscription};
+use crate::{FedParts, Owners, Subscription};
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -26,8 +26,8 @@ pub(super) struct Sweep {
     /// The fingerprint of a planned view that needs nothing more from the store.
     prepared: Option<u64>,
     pub(super) bytes: usize,
-    /// All the standbys that the view gives this worker could be promoted without the store.
-    pub(super) is_complete: bool,
+    /// The owners of whose partitions it lacks no standby that the view gives it.
+    pub(super) covers: Owners,
 }
 
 impl Sweep {
@@ -61,8 +61,8 @@ impl Replicas {
         (is_ready && !cx.store.is_listing()).then_some(planned.fingerprint)
     }
 
-    pub(crate) fn are_standbys_ready(&self) -> bool {
-        self.sweep.is_complete
+    pub(crate) fn covers(&self) -> Owners {
+        self.sweep.covers
     }
 
     /// When [`follow`](Self::follow) next has something to do.
@@ -117,8 +117,11 @@ impl Replicas {
         self.subscribe(cx);
         self.load_in_background(cx);
         self.sweep.bytes = self.partitions().map(Partition::fixed_bytes).sum();
-        let standbys = self.count(cx);
-        self.sweep.is_complete = standbys.ready == standbys.assigned;
+        let uncovered = cx.history.view().into_iter().flat_map(|view| {
+            let lacking = view.standbys_of(&cx.identity.member).filter(|id| !self.is_ready(*id));
+            lacking.map(|id| view.placement.owners[id as usize])
+        });
+        self.sweep.covers = uncovered.fold(Owners::ALL, Owners::without);
         let is_ready = |id| {
             self.all.get(id).is_some_and(|it| {
                 it.is_held() && (it.at >= base.max(it.wanted_reach) || it.is_unfed_heir(now))
