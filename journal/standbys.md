@@ -73,7 +73,7 @@ A new version's workers now follow the old version's outputs. They check each ch
 ## Left out
 
 - A promoted standby has no large values in memory, so calls that read them wait for the store.
-- The coordinators know whether a worker keeps its standbys, but not which ones are ready. A view that moves a standby drops the old one before the new one is loaded.
+- The coordinators know whether a worker keeps its standbys, but not which ones are ready. A view that moves a standby drops the old one before the new one is loaded. [Both have changed since](standbys-first.md).
 
 ## An independent check
 

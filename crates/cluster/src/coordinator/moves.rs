@@ -157,7 +157,7 @@ impl SeenIntent {
         room(&self.intent.view, member) < present.reduce(f64::min)
     }
 
-    /// The same change of members, in which those whose loads are stuck gain nothing. There is
+    /// The same change of members, in which those whose loads are stuck have nothing to load. There is
     /// none until the other loads are ready, which shows that the store works.
     fn around_stuck_members(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<Intent> {
         let (old, planned) = (health.view?, &self.intent.view);
@@ -195,7 +195,8 @@ impl SeenIntent {
         for (id, standby) in (0..).zip(&mut view.standbys) {
             let (member, owner) =
                 (&planned.members[usize::from(*standby)], view.placement.owners[id as usize]);
-            let holds_it = [old.owner_of(id), old.standby_of(id)].contains(&Some(member));
+            // Its present standbys may be missing too.
+            let holds_it = old.owner_of(id) == Some(member);
             let is_lost = late.contains(&(*standby, member)) && is_stuck(member) && !holds_it;
             if is_lost || *standby == owner {
                 *standby = farthest(&planned.members, owner, &takers, id);

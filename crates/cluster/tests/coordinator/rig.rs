@@ -299,7 +299,11 @@ impl Rig {
             let me = view.index_of(&worker.member);
             BTreeSet::from_iter(me.into_iter().flat_map(|me| view.placement.owned_by(me)))
         };
-        let gains = |it: &Intent| !owned(&it.view).is_subset(&owned(self.log.view().unwrap()));
+        let gains = |it: &Intent| {
+            let mut held = owned(&it.view);
+            held.extend(it.view.standbys_of(&worker.member).filter(|_| worker.keeps_standbys));
+            !held.is_subset(&owned(self.log.view().unwrap()))
+        };
         let prepared =
             self.intent.as_ref().filter(|it| worker.preloads && !(worker.reads_hang && gains(it)));
         let prepared = prepared.map(Intent::fingerprint);
