@@ -198,7 +198,7 @@ impl SeenIntent {
             // Its present standbys may be missing too.
             let holds_it = old.owner_of(id) == Some(member);
             let is_lost = late.contains(&(*standby, member)) && is_stuck(member) && !holds_it;
-            if is_lost || *standby == owner {
+            if is_lost || owner != planned.placement.owners[id as usize] {
                 *standby = farthest(&planned.members, owner, &takers, id);
             }
         }
