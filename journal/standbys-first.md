@@ -25,6 +25,8 @@ Three things follow from it.
 at 64 MB/s each, and perhaps for one checkpoint. By arithmetic, with one machine of twelve and 1 GB of rows on each worker, that is 180 MB or 3 s. With a small state, the simulator's relief still comes within 3 s.
 Nobody is relieved while the store is stalled.
 
+With only the waiting switched off, the tests of a relief and of a resize fail again. That of a return still passes, since it needs no load.
+
 ## What else makes a failover wait for the store
 
 | path | |
