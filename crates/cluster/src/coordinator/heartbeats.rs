@@ -42,6 +42,15 @@ impl Entry {
     pub(super) fn has_passed_store_test(&self) -> bool {
         self.heartbeat.self_check.store_test == StoreTest::Passed
     }
+
+    pub(super) fn large_test(&self) -> StoreTest {
+        self.heartbeat.self_check.large_test
+    }
+
+    /// The size of its part of the checkpoint in flight, or 0.
+    pub(super) fn part_bytes(&self) -> u64 {
+        self.heartbeat.condition.checkpoint.map_or(0, |part| part.bytes)
+    }
 }
 
 #[derive(Debug, Default)]

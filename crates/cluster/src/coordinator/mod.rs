@@ -184,7 +184,7 @@ impl Coordinator {
                 }
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.has_seen_live_cut |= is_live;
-                self.detector.cut(now);
+                self.detector.cut(now, cut);
                 // A cut needs every member, so they are all alive, even if this coordinator cannot
                 // hear them.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Bootstrap);
@@ -213,7 +213,7 @@ impl Coordinator {
 
     /// The size of the late part for which this worker should test the store, if any.
     pub fn wants_large_test(&self, incarnation: u64) -> Option<u64> {
-        self.detector.saves.large_tests.get(&incarnation).copied()
+        self.detector.large_test(incarnation)
     }
 
     /// The longest recent stall that ended by itself. No timeout is less than a few times this.

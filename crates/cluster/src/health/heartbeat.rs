@@ -97,7 +97,7 @@ pub struct SelfCheck {
     pub has_missed_store_probe: bool,
     pub has_missed_store_test: bool,
     pub store_test: StoreTest,
-    /// The test that a coordinator has asked for during the checkpoint in flight.
+    /// The test that a coordinator has asked for during the checkpoint in flight, or the recovery.
     pub large_test: StoreTest,
     /// No gateway is connected to it.
     pub lacks_gateway: bool,
@@ -172,7 +172,7 @@ impl Heartbeat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatAnswer {
     pub wants_cpu_probe: bool,
-    /// The size of another member's late part, for which this one should test the store.
+    /// The size of a late part, for which this member should test the store.
     pub wants_large_test: Option<u64>,
     /// The cluster's time, if this coordinator [carries](crate::time::CarriedTime) it.
     pub time: Option<u64>,

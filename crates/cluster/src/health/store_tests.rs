@@ -4,8 +4,8 @@
 //! even as a spare. So coordinators can tell an outage of the store from one worker's fault, and do
 //! not admit a worker that still cannot write.
 //!
-//! A coordinator may also ask for a test that is as large as another member's late part. A member runs at
-//! most one of those for each checkpoint.
+//! A coordinator may also ask for a test that is as large as a late part, and writes the same object on every
+//! worker. A member runs at most one of those for each checkpoint or recovery.
 
 use std::time::Duration;
 
@@ -25,8 +25,8 @@ pub(super) struct StoreTests {
     unanswered_since: Option<Duration>,
     /// Whether the last test passed, and when it ended.
     last: Option<(bool, Duration)>,
-    /// The last large test, and the checkpoint during which it began.
-    large: Option<(StoreTest, (ViewNumber, Epoch))>,
+    /// The last large test, and the view and the checkpoint, if any, during which it began.
+    large: Option<(StoreTest, (ViewNumber, Option<Epoch>))>,
     /// When a failure of that test is forgotten, so that a coordinator can ask for another.
     large_failure_expires: Option<Duration>,
     /// The size of the large test that a coordinator has asked for since the last tick.
@@ -65,7 +65,7 @@ impl StoreTests {
 
     /// Returns the size of the large test to begin now, if any.
     pub(super) fn begin_large(&mut self, condition: Condition) -> Option<u64> {
-        let (bytes, checkpoint) = (self.wanted_bytes.take()?, checkpoint_of(condition)?);
+        let (bytes, checkpoint) = (self.wanted_bytes.take()?, checkpoint_of(condition));
         if self.large.is_some_and(|(test, during)| test == StoreTest::Open || during == checkpoint)
         {
             return None;
@@ -90,7 +90,7 @@ impl StoreTests {
     }
 
     pub(super) fn large_result(&self, condition: Condition) -> StoreTest {
-        let current = self.large.filter(|(_, during)| Some(*during) == checkpoint_of(condition));
+        let current = self.large.filter(|(_, during)| *during == checkpoint_of(condition));
         current.map_or(StoreTest::NotNeeded, |(test, _)| test)
     }
 
@@ -105,6 +105,6 @@ impl StoreTests {
     }
 }
 
-fn checkpoint_of(condition: Condition) -> Option<(ViewNumber, Epoch)> {
-    Some((condition.view, condition.checkpoint?.epoch))
+fn checkpoint_of(condition: Condition) -> (ViewNumber, Option<Epoch>) {
+    (condition.view, condition.checkpoint.map(|it| it.epoch))
 }

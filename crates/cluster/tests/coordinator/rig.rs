@@ -56,6 +56,8 @@ pub(crate) struct Worker {
     /// Whether it has saved its part of a checkpoint that is in flight.
     pub(crate) has_saved: Option<bool>,
     pub(crate) part_bytes: u64,
+    /// Its small tests of the store, which write an object of its own, get no answer.
+    pub(crate) small_tests_hang: bool,
     /// Its large tests of the store run out of time.
     pub(crate) fails_large_tests: bool,
     large_test_ends: Option<Duration>,
@@ -197,6 +199,7 @@ impl Rig {
             misses_checkpoint: false,
             has_saved: None,
             part_bytes: 0,
+            small_tests_hang: false,
             fails_large_tests: false,
             large_test_ends: None,
             large_tests: Vec::new(),
@@ -348,7 +351,7 @@ impl Rig {
                 Some(now + if worker.fails_large_tests { timeout } else { ROUND });
             worker.large_tests.push(bytes);
         }
-        if tick.store_test && self.reaches(me, Node::Store) {
+        if tick.store_test && !self.workers[i].small_tests_hang && self.reaches(me, Node::Store) {
             self.workers[i].liveness.store_tested(now, true);
         }
         if tick.ping || is_round {

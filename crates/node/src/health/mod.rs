@@ -247,7 +247,7 @@ impl HealthReporter {
                 tracing::info!(
                     bytes,
                     passed,
-                    "tested the store, since another worker's part is late"
+                    "tested the store, since a save or a load is late"
                 );
                 shared.liveness.lock().large_test_finished(passed);
             }

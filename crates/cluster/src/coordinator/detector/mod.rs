@@ -8,7 +8,8 @@
 //! ```
 //!
 //! At 1 a member is faulty. Those at ½ for the same symptom go with it, since they probably share a
-//! machine. `witnesses` measures that time, so a fault that all workers share evicts nobody.
+//! machine. `witnesses` measures that time, so a fault that all workers share evicts nobody. Nor
+//! does a store in which only some objects hang: `same_object` checks for that.
 //!
 //! The timeout depends on the kind of [`Evidence`], and adapts in three ways.
 //!
@@ -23,6 +24,7 @@
 mod noise;
 mod probes;
 mod recoveries;
+mod same_object;
 mod saves;
 mod slowness;
 mod symptom;
@@ -34,6 +36,7 @@ use std::time::Duration;
 
 use self::noise::Noise;
 use self::recoveries::Recoveries;
+use self::same_object::SameObject;
 use self::saves::Saves;
 pub(super) use self::slowness::{Baseline, median};
 pub use self::symptom::{Cause, Fault};
@@ -42,7 +45,7 @@ use self::waits::Waits;
 use self::witnesses::{Standard, Witnesses};
 use super::heartbeats::ClusterHealth;
 use crate::tuning::TUNING;
-use crate::{Member, View};
+use crate::{Cut, Member, View};
 
 /// A worker's incarnation, and one of its symptoms.
 type Case = (u64, Symptom);
@@ -57,7 +60,8 @@ pub(super) struct Detector {
     recoveries: Recoveries,
     pub(super) noise: Noise,
     pub(super) waits: Waits,
-    pub(super) saves: Saves,
+    saves: Saves,
+    same_object: SameObject,
     /// For how long the stalls that ended in an eviction have stopped commits, since the last cut.
     stalled_for: Duration,
     view_began: Duration,
@@ -102,7 +106,10 @@ impl Detector {
         self.witnesses.observe(now, health, &self.suspects);
         self.recoveries.observe(now, health, &self.suspects, self.waits.last_cut);
 
-        let levels = self.suspects.keys().map(|case| (*case, self.suspicion(now, *case, health)));
+        let is_store_cleared = self.same_object.examine(now, health, &self.since, &self.suspects);
+        let cases =
+            self.suspects.keys().filter(|case| is_store_cleared || !case.1.is_about_own_objects());
+        let levels = cases.map(|case| (*case, self.suspicion(now, *case, health)));
         let levels = Vec::from_iter(levels.filter(|(_, level)| *level >= 0.5));
         let is_due =
             |symptom| levels.iter().any(|(case, level)| case.1 == symptom && *level >= 1.0);
@@ -126,10 +133,19 @@ impl Detector {
         self.stalled_for += longest;
         self.view_began = now;
         self.witnesses.view_changed(now);
+        self.same_object.view_changed(view);
     }
 
-    pub(super) fn cut(&mut self, now: Duration) {
+    pub(super) fn cut(&mut self, now: Duration, cut: &Cut) {
         (self.waits.last_cut, self.stalled_for) = (now, Duration::ZERO);
+        if cut.checkpoint.is_some() {
+            self.same_object.checkpoint_announced();
+        }
+    }
+
+    /// The size of the large test of the store that this worker should make, if any.
+    pub(super) fn large_test(&self, worker: u64) -> Option<u64> {
+        self.saves.large_tests.get(&worker).max(self.same_object.large_tests.get(&worker)).copied()
     }
 
     /// Whether a member may be about to be evicted as unreachable.

@@ -15,9 +15,9 @@ use crate::tuning::TUNING;
 use crate::{CheckpointPart, StoreTest};
 
 #[derive(Debug, Default)]
-pub(crate) struct Saves {
+pub(super) struct Saves {
     /// By incarnation, the members that are asked for a large test of the store, and its size.
-    pub(crate) large_tests: BTreeMap<u64, u64>,
+    pub(super) large_tests: BTreeMap<u64, u64>,
     /// Since when the checkpoint has waited for each member.
     late_since: BTreeMap<u64, Duration>,
     /// When each member was last seen to have failed a large test that most testers passed.
@@ -35,11 +35,12 @@ impl Saves {
         let in_view = heard.filter(|it| it.heartbeat.condition.view == health.number);
         let parts =
             Vec::from_iter(in_view.filter_map(|it| Some((it.heartbeat.condition.checkpoint?, it))));
-        let passed = with_large_test(&parts, StoreTest::Passed).count();
-        let failed = || with_large_test(&parts, StoreTest::Failed);
+        let saved = Vec::from_iter(parts.iter().filter(|it| it.0.is_saved).map(|it| it.1));
+        let passed = with_large_test(&saved, StoreTest::Passed).count();
+        let failed = || with_large_test(&saved, StoreTest::Failed);
         self.outdone.retain(|_, at| now - *at < TUNING.detection.calm);
         if failed().count() <= passed {
-            self.outdone.extend(failed().map(|(_, it)| (it.heartbeat.member.incarnation, now)));
+            self.outdone.extend(failed().map(|it| (it.heartbeat.member.incarnation, now)));
         }
 
         let (mut found, mut in_doubt) = (Vec::new(), None);
@@ -85,27 +86,27 @@ impl Saves {
             found.push(upload);
         }
         self.large_tests =
-            testers(&parts).into_iter().filter_map(|it| Some((it, in_doubt?))).collect();
+            testers(&saved).into_iter().filter_map(|it| Some((it, in_doubt?))).collect();
         found
     }
 }
 
 fn with_large_test<'a>(
-    parts: &'a [(CheckpointPart, &'a Entry)],
+    members: &'a [&'a Entry],
     result: StoreTest,
-) -> impl Iterator<Item = &'a (CheckpointPart, &'a Entry)> {
-    parts.iter().filter(move |(_, it)| it.heartbeat.self_check.large_test == result)
+) -> impl Iterator<Item = &'a Entry> {
+    members.iter().copied().filter(move |it| it.large_test() == result)
 }
 
-/// The incarnations of the members to ask for a large test. One tries first, since tests make a slow store
-/// slower. If it fails, it may have the same fault, and so may any other. So they all try at once.
-fn testers(parts: &[(CheckpointPart, &Entry)]) -> Vec<u64> {
-    let ready = with_large_test(parts, StoreTest::NotNeeded)
-        .filter(|(part, it)| part.is_saved && it.has_passed_store_test())
-        .map(|(part, it)| (part.bytes, it.heartbeat.member.incarnation));
-    if with_large_test(parts, StoreTest::Failed).next().is_some() {
+/// The incarnations of those of `members` to ask for a large test. One tries first, since tests make a slow
+/// store slower. If it fails, it may have the same fault, and so may any other. So they all try at once.
+pub(super) fn testers(members: &[&Entry]) -> Vec<u64> {
+    let ready = with_large_test(members, StoreTest::NotNeeded)
+        .filter(|it| it.has_passed_store_test())
+        .map(|it| (it.part_bytes(), it.heartbeat.member.incarnation));
+    if with_large_test(members, StoreTest::Failed).next().is_some() {
         return ready.map(|(_, tester)| tester).collect();
     }
-    let first = ready.max().filter(|_| with_large_test(parts, StoreTest::Open).next().is_none());
+    let first = ready.max().filter(|_| with_large_test(members, StoreTest::Open).next().is_none());
     Vec::from_iter(first.map(|(_, tester)| tester))
 }

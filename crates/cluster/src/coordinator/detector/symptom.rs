@@ -125,6 +125,15 @@ impl Symptom {
             && matches!(self.evidence, Evidence::Wait | Evidence::LongWork)
     }
 
+    /// Whether it concerns objects that no other worker asks for meanwhile.
+    pub(super) fn is_about_own_objects(self) -> bool {
+        match self.fault {
+            Fault::STORE_READS => self.evidence > Evidence::Wait,
+            Fault::STORE_WRITES => self.evidence >= Evidence::Wait,
+            _ => false,
+        }
+    }
+
     /// Whether a single request to the store, and its retry, can cause it.
     pub(super) fn may_be_one_request(self) -> bool {
         self.fault.is_about_store() && self.evidence >= Evidence::Upload

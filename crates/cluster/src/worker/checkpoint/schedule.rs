@@ -56,7 +56,11 @@ enum Part {
     Saving,
     /// It is stored, but worker 0's part is not to be seen.
     Alone,
-    /// The same, although worker 0 has reported its part.
+    /// Worker 0 has reported its part since. It was only slow, if the next look finds that.
+    Expected,
+    /// One more look has failed, but that may have begun before the report.
+    Missed,
+    /// A look that began after the report has failed too.
     Apart,
     Saved,
     Reported,
@@ -150,8 +154,9 @@ impl CheckpointSchedule {
     }
 
     pub(crate) fn saved(&mut self, epoch: Epoch) {
-        if let Some((taken, part @ (Part::Saving | Part::Alone | Part::Apart))) = &mut self.flight
+        if let Some((taken, part)) = &mut self.flight
             && *taken == epoch
+            && *part != Part::Reported
         {
             *part = Part::Saved;
         }
@@ -163,9 +168,19 @@ impl CheckpointSchedule {
     }
 
     pub(crate) fn first_snapshot_unseen(&mut self) {
-        if let Some((_, part @ Part::Saving)) = &mut self.flight {
-            *part = Part::Alone;
-        }
+        let Some((_, part)) = &mut self.flight else { return };
+        *part = match *part {
+            Part::Saving => Part::Alone,
+            Part::Expected => Part::Missed,
+            Part::Missed => {
+                tracing::error!(
+                    "this worker cannot see the snapshot that the view's first worker has stored, \
+                     so the cluster takes no calls. Give every worker the same store"
+                );
+                Part::Apart
+            }
+            unchanged => unchanged,
+        };
     }
 
     /// Whether this worker's store lacks what worker 0 has stored.
@@ -190,11 +205,7 @@ impl CheckpointSchedule {
     pub(crate) fn completed(&mut self, status: &EpochStatus, workers: u16) -> Option<Epoch> {
         // No other worker reports its first part before it has seen that of worker 0.
         if let Some((_, part @ Part::Alone)) = self.flight.as_mut().filter(|_| status.saved > 0) {
-            *part = Part::Apart;
-            tracing::error!(
-                "this worker cannot see the snapshot that the view's first worker has stored, so \
-                 the cluster takes no calls. Give every worker the same store"
-            );
+            *part = Part::Expected;
         }
         let (epoch, _) = self.flight.take_if(|_| status.saved == workers)?;
         (self.time_in_flight, self.backlog) = (Duration::ZERO, self.time_since);
@@ -220,6 +231,20 @@ mod tests {
             }
         }
         times.windows(2).map(|pair| pair[1] - pair[0]).collect()
+    }
+
+    #[test]
+    fn a_first_worker_that_is_only_slow_is_not_taken_for_another_store() {
+        for (looks_after_report, is_apart) in [(0, false), (1, false), (2, true)] {
+            let mut schedule = CheckpointSchedule::default();
+            schedule.taken(1, Duration::ZERO);
+            (0..5).for_each(|_| schedule.first_snapshot_unseen());
+            schedule.completed(&EpochStatus { saved: 1, ..Default::default() }, 2);
+            (0..looks_after_report).for_each(|_| schedule.first_snapshot_unseen());
+            assert_eq!(schedule.is_apart(), is_apart);
+            schedule.saved(1);
+            assert!(schedule.report_saved());
+        }
     }
 
     #[test]
