@@ -63,7 +63,7 @@ impl SameObject {
         self.unproved.extend(&own);
         let machine = suspects[0].machine();
         let is_alone = suspects.iter().all(|it| it.machine() == machine)
-            && (suspects.len() == 1 || others.iter().any(|it| it.machine() != machine));
+            && (suspects.len() == 1 || health.any_worker(|it| it.member.machine() != machine));
         let lately = now.saturating_sub(TUNING.detection.blocking);
         if is_alone && !self.guessed.iter().any(|it| health.was_heard_after(*it, lately)) {
             return true;
