@@ -37,7 +37,7 @@ pub use control::view::{Member, View, ViewNumber};
 pub use epochwright_engine::version_hash;
 pub use exchange::{Frame, Hop, MessageBatch, Routes, StepId};
 pub use health::heartbeat::{
-    Activity, Condition, Heartbeat, HeartbeatAnswer, Load, Owners, ProbeReport, SelfCheck,
+    Activity, Condition, Heartbeat, HeartbeatAnswer, Load, PartitionSet, ProbeReport, SelfCheck,
 };
 pub use health::liveness::{Liveness, ProgressCounter, Tick};
 pub use health::quarantine::{CrashKind, CrashReport, Quarantine, QuarantineDecisions};

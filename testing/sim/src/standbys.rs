@@ -157,14 +157,20 @@ mod tests {
 
     /// Checks that cuts resume within two seconds of the loss of these workers.
     async fn lose(world: &World, lost: &[usize]) {
-        let survivors = members(world).iter().filter(|it| !lost.contains(it)).count();
+        let mut survivors = members(world);
+        survivors.retain(|it| !lost.contains(it));
         lost.iter().for_each(|worker| world.kill_worker(*worker, false));
         let limit = world.scheduler.now() + Duration::from_secs(2);
         let has_resumed = || {
             let control = &world.log.borrow().control;
             control.last_cut().unwrap().view == control.view_number()
         };
-        while members(world).len() != survivors || !has_resumed() {
+        // A relieved worker may join them.
+        let is_right = |members: Vec<usize>| {
+            survivors.iter().all(|it| members.contains(it))
+                && !lost.iter().any(|it| members.contains(it))
+        };
+        while !is_right(members(world)) || !has_resumed() {
             assert!(world.scheduler.now() < limit, "commits wait for the store");
             world.sleep_random(1..5).await;
         }
@@ -186,6 +192,19 @@ mod tests {
         with_standbys(async |world| {
             let slow = world.live_worker(2).unwrap();
             slow.slowdown.set(2);
+            lose_a_zone_after_the_view_of(world, WORKERS - 1).await;
+            slow.slowdown.set(1);
+        });
+    }
+
+    #[test]
+    fn neither_a_relief_nor_the_failover_after_it_needs_the_store() {
+        with_standbys(async |world| {
+            add_trouble(world, NetworkFault::StuckStore);
+            let (slow, began) = (world.live_worker(2).unwrap(), world.scheduler.now());
+            slow.slowdown.set(2);
+            await_members(world, WORKERS - 1).await;
+            assert!(world.scheduler.now() - began < Duration::from_secs(3));
             lose_a_zone_after_the_view_of(world, WORKERS - 1).await;
             slow.slowdown.set(1);
         });

@@ -38,6 +38,11 @@ impl Member {
         let host = || self.address.rsplit_once(':').map_or(&self.address[..], |(host, _)| host);
         self.machine.as_deref().unwrap_or_else(host)
     }
+
+    /// The greater it is, the less likely the two are to fail together.
+    pub(crate) fn distance_from(&self, other: &Self) -> impl Ord + Copy + use<> {
+        (self.zone != other.zone, self.machine() != other.machine(), self != other)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,9 +5,10 @@
 //! move would help it. Placement returns to equal counts once they would balance the load about as
 //! well.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use epochwright_engine::{Placement, WorkerIndex};
+use epochwright_engine::{PartitionId, Placement, WorkerIndex};
 
 use super::heartbeats::ClusterHealth;
 use crate::control::placement::{
@@ -38,11 +39,18 @@ pub(super) struct Balance {
     /// The same two for standbys.
     standbys: Vec<u64>,
     former_standbys: Claims,
+    /// The partitions that each relieved worker had, in either role, with its incarnation.
+    reserves: BTreeSet<(PartitionId, u64)>,
 }
 
 impl Balance {
-    pub(super) fn view_changed(&mut self, view: &View) {
+    pub(super) fn view_changed(&mut self, view: &View, is_resting: impl Fn(u64) -> bool) {
         self.imbalance = None;
+        let before =
+            [&self.owners, &self.standbys].map(|holders| (0..).zip(holders.iter().copied()));
+        let held =
+            std::mem::take(&mut self.reserves).into_iter().chain(before.into_iter().flatten());
+        self.reserves = held.filter(|(_, worker)| is_resting(*worker)).collect();
         let has_left = |worker: &u64| view.members.iter().all(|it| it.incarnation != *worker);
         let note = |holders: &mut Vec<u64>, former: &mut Claims, now: &[WorkerIndex]| {
             let now = now.iter().map_while(|it| view.members.get(usize::from(*it)));
@@ -54,8 +62,24 @@ impl Balance {
         note(&mut self.standbys, &mut self.former_standbys, &view.standbys);
     }
 
-    /// The view in which standbys take the place of the members that leave. Partitions move only to their standbys, so it needs
-    /// the store only for partitions whose standby is gone too.
+    /// The one `among` these workers that could take this partition over without the store: its standby, or else
+    /// a relieved worker that still has it. Of those, the farthest from the owner is the least likely to be lost too.
+    pub(super) fn heir<'a>(
+        &self,
+        id: PartitionId,
+        among: &'a [Member],
+        health: &ClusterHealth<'_>,
+    ) -> Option<&'a Member> {
+        let holder =
+            |worker| among.iter().find(|it| it.incarnation == worker && health.holds(it, id));
+        let (owner, standby) = (health.view?.owner_of(id)?, health.view?.standby_of(id));
+        let reserves = self.reserves.range((id, 0)..=(id, u64::MAX)).filter_map(|it| holder(it.1));
+        let standby = standby.and_then(|it| holder(it.incarnation));
+        standby.or_else(|| reserves.max_by_key(|it| it.distance_from(owner)))
+    }
+
+    /// The view in which standbys take the place of the members that leave. Partitions move only to workers that
+    /// have them, so it needs the store only for those of which no copy is left.
     pub(super) fn swap(
         &self,
         view: &View,
@@ -63,21 +87,20 @@ impl Balance {
         health: &ClusterHealth<'_>,
     ) -> View {
         let claim = |id| {
-            let (owner, standby) = (view.owner_of(id)?, view.standby_of(id)?);
-            (!members.contains(owner)
-                && members.contains(standby)
-                && health.keeps_standbys(standby))
-            .then_some((id, standby.incarnation))
+            view.owner_of(id).filter(|owner| !members.contains(owner))?;
+            let loading =
+                view.standby_of(id).filter(|it| members.contains(it) && health.keeps_standbys(it));
+            Some((id, self.heir(id, &members, health).or(loading)?.incarnation))
         };
         let mut claims = Claims::from_iter((0..view.standbys.len() as u32).filter_map(claim));
         if claims.is_empty() {
             return keeping_standbys(view, self.deal(view, members, &claims, health), &claims);
         }
         if has_equal_counts(&view.placement) || !self.is_busy() {
-            even_out(view, &members, &mut claims, |member| health.has_standbys(member));
+            even_out(view, &members, &mut claims, |member, id| health.holds(member, id));
         }
         let next = next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody);
-        keeping_standbys(view, next, &Claims::new())
+        keeping_standbys(view, next, &self.former_standbys)
     }
 
     pub(super) fn examine(&mut self, now: Duration, view: &View, health: &ClusterHealth<'_>) {
@@ -108,7 +131,7 @@ impl Balance {
         health: &ClusterHealth<'_>,
     ) -> View {
         let mut claims = self.former_owners.clone();
-        even_out(view, &members, &mut claims, |member| health.has_standbys(member));
+        even_out(view, &members, &mut claims, |member, id| health.holds(member, id));
         // A swap may have left unequal counts, for which the load gives no reason.
         let next = if self.diagnose(view) == Some(Imbalance::Counts) {
             next_view_by_count(view, members, &claims, |it| health.keeps_standbys(it))

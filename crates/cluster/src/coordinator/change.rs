@@ -149,6 +149,30 @@ impl Coordinator {
         members
     }
 
+    /// Adds the relieved workers that hold what the survivors would have to load, since a slow worker is better than
+    /// a pause. Returns whether the new view then needs nothing from the store.
+    fn recall_holders(&self, health: &ClusterHealth<'_>, members: &mut Vec<Member>) -> bool {
+        let Some(view) = health.view else { return false };
+        let resting = self.heartbeats.present().filter(|it| {
+            self.probation.is_resting(it.member.incarnation)
+                && it.member.version == health.version
+                && it.self_check.reaches_log
+                && !it.condition.leaving
+                && members.iter().all(|member| member.name != it.member.name)
+        });
+        let resting = Vec::from_iter(resting.map(|it| it.member.clone()));
+        let mut is_swap = members.iter().all(|member| health.members.contains(member));
+        let lost = (0..).zip(health.members).filter(|(_, member)| !members.contains(member));
+        for id in Vec::from_iter(lost.flat_map(|(owner, _)| view.placement.owned_by(owner))) {
+            if self.balance.heir(id, members, health).is_none() {
+                let holder = self.balance.heir(id, &resting, health);
+                is_swap &= holder.is_some();
+                members.extend(holder.cloned());
+            }
+        }
+        is_swap
+    }
+
     fn eviction(&self, health: &ClusterHealth<'_>, faults: &Faults<'_>) -> Option<Change> {
         let has_store = health.any_worker(|worker| worker.self_check.reaches_store);
         let mut faults = faults.clone();
@@ -156,9 +180,10 @@ impl Coordinator {
         if faults.is_empty() {
             return None;
         }
-        let (members, evicted) = (self.survivors(health, &faults), named(&faults));
+        let (mut members, evicted) = (self.survivors(health, &faults), named(&faults));
+        let is_swap = self.recall_holders(health, &mut members);
         // Without the store only standbys could take over. Otherwise it is best that the member comes back.
-        if !has_store && !health.can_swap_to(&members) {
+        if !has_store && !is_swap {
             return None;
         }
         let alive = evicted.iter().filter(|(_, fault)| *fault != Fault::Dead).count();

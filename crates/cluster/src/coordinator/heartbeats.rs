@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use epochwright_engine::PartitionId;
+
 use crate::tuning::TUNING;
-use crate::{
-    Activity, EngineState, Heartbeat, Member, Owners, ProbeReport, StoreTest, View, ViewNumber,
-};
+use crate::{Activity, EngineState, Heartbeat, Member, ProbeReport, StoreTest, View, ViewNumber};
 
 #[derive(Debug)]
 pub(super) struct Entry {
@@ -240,27 +240,9 @@ impl<'a> ClusterHealth<'a> {
         lately.any(|it| it.heartbeat.condition.misses_checkpoint)
     }
 
-    pub(super) fn has_standbys(&self, member: &Member) -> bool {
-        self.covered_by(member) == Owners::ALL
-    }
-
-    fn covered_by(&self, member: &Member) -> Owners {
-        let condition = self.last_heartbeat(member).map(|it| it.condition);
-        condition.filter(|it| it.view == self.number).map(|it| it.covers).unwrap_or_default()
-    }
-
-    /// Whether these are members that hold every partition already, as its owner or as a ready standby.
-    pub(super) fn can_swap_to(&self, members: &[Member]) -> bool {
-        let Some(view) = self.view else { return false };
-        let stays = |member: &&Member| members.contains(member);
-        let is_held = |id| {
-            view.owner_of(id).filter(stays).is_some()
-                || view.standby_of(id).filter(stays).is_some_and(|it| {
-                    self.covered_by(it).contains(view.placement.owners[id as usize])
-                })
-        };
-        members.iter().all(|member| self.members.contains(member))
-            && (0..view.placement.owners.len() as u32).all(is_held)
+    /// Whether this worker could run that partition without the store. Ask only if it should have it.
+    pub(super) fn holds(&self, worker: &Member, id: PartitionId) -> bool {
+        self.last_heartbeat(worker).is_some_and(|it| it.condition.holds.contains(id))
     }
 
     pub(super) fn keeps_standbys(&self, member: &Member) -> bool {

@@ -169,13 +169,13 @@ impl Coordinator {
             ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.log.view()),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();
-                self.balance.view_changed(view);
                 self.views_since_cut += 1;
                 self.takeovers_since_cut += u32::from(is_takeover);
                 self.pending = None;
                 self.probation.view_changed(now, view, is_live, |worker| {
                     Departure::of(self.relief.is_slow(worker), self.detector.suspected(worker))
                 });
+                self.balance.view_changed(view, |worker| self.probation.is_resting(worker));
                 self.detector.view_changed(now, view);
             }
             ControlRecord::Cut(cut) => {

@@ -11,6 +11,8 @@
 //! standby may never catch up. That does not hold for a newcomer with less memory for each partition than
 //! any member.
 //!
+//! A relief does not wait for the new standbys, since the relieved workers keep what they have.
+//!
 //! No load holds up the other changes for ever. A newcomer that is stuck, or is small and overdue,
 //! drops out and tries again later. A member that is stuck still commits, and the rest may have no room
 //! for its partitions. So it is not evicted. The move is planned again, and gives it nothing new.
@@ -69,8 +71,8 @@ impl Moves {
         (self.current, self.quiet_until) = (Some(seen), now);
     }
 
-    /// What to append now, if anything, on the way to a view with these members. An urgent move
-    /// waits only briefly for worker 0.
+    /// What to append now, if anything, on the way to a view with these members. An urgent move is a relief. It
+    /// waits for no standby, and only briefly for worker 0.
     pub(super) fn next_record(
         &mut self,
         now: Duration,
@@ -132,6 +134,14 @@ impl SeenIntent {
         health.any_worker(|worker| {
             worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
         })
+    }
+
+    fn holds_gains(&self, member: &Member, health: &ClusterHealth<'_>) -> bool {
+        let view = &self.intent.view;
+        let owns = |id| health.view.and_then(|it| it.owner_of(id)) == Some(member);
+        let mut planned =
+            view.index_of(member).into_iter().flat_map(|it| view.placement.owned_by(it));
+        health.is_heard(member) && planned.all(|id| owns(id) || health.holds(member, id))
     }
 
     fn is_stuck_newcomer(
@@ -233,7 +243,9 @@ impl SeenIntent {
         let view = &self.intent.view;
         let has_been_ready = |time| self.ready_since.is_some_and(|since| now - since >= time);
         let is_overdue = has_been_ready(TUNING.views.ready_timeout);
-        let is_prepared = |member| self.is_prepared(member, health);
+        let is_prepared = |member| {
+            self.is_prepared(member, health) || (is_urgent && self.holds_gains(member, health))
+        };
         let has_waited = (is_overdue && view.adds_to(health.members))
             || has_been_ready(if is_urgent {
                 TUNING.views.resize_delay

@@ -124,6 +124,11 @@ impl Probation {
         self.records.get(&member.incarnation).is_some_and(|record| record.was_evicted)
     }
 
+    /// Whether the worker with this incarnation has been relieved, and has not returned.
+    pub(super) fn is_resting(&self, worker: u64) -> bool {
+        self.records.get(&worker).is_some_and(|it| it.was_relieved && it.member_since.is_none())
+    }
+
     /// Returns the spares that may join now.
     pub(super) fn examine<'a>(
         &mut self,

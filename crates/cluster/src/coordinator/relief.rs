@@ -3,7 +3,8 @@
 //! Every step waits for every member, so a machine that keeps its workers from running for part of the
 //! time delays every call. Those workers still commit, so they are not evicted. They leave in a planned
 //! move, and with their partitions go their shards and their places as hub or writer of cuts. They are
-//! spares until `probation` finds that they have recovered.
+//! spares until `probation` finds that they have recovered. Meanwhile they keep their copies up to date,
+//! and a failover takes them back if it would otherwise need the store.
 //!
 //! Relief needs room. The others must have the memory and the CPU time, and at most a third of the
 //! workers are out at once, since there is always a next slowest.

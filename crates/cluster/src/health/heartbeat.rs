@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, Malformed, PartitionId, WorkerIndex};
+use epochwright_engine::{Epoch, Malformed, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckpointPart, EngineState, Member, Position, StoreTest, ViewNumber, Wait};
@@ -22,20 +22,25 @@ pub enum Activity {
     NeedsView,
 }
 
-/// A set of a view's members. Those whose places are 128 apart are in it only together.
+/// A set of partitions. It cannot tell those whose numbers are a multiple of 1,024 apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Owners([u64; 2]);
+pub struct PartitionSet([u64; 16]);
 
-impl Owners {
-    pub const ALL: Self = Self([u64::MAX; 2]);
+impl PartitionSet {
+    pub const ALL: Self = Self([u64::MAX; 16]);
 
-    pub(crate) fn without(mut self, owner: WorkerIndex) -> Self {
-        self.0[usize::from(owner / 64 % 2)] &= !(1 << (owner % 64));
+    pub(crate) fn with(mut self, id: PartitionId) -> Self {
+        self.0[id as usize / 64 % 16] |= 1 << (id % 64);
         self
     }
 
-    pub(crate) fn contains(self, owner: WorkerIndex) -> bool {
-        self.without(owner) != self
+    pub(crate) fn without(mut self, id: PartitionId) -> Self {
+        self.0[id as usize / 64 % 16] &= !(1 << (id % 64));
+        self
+    }
+
+    pub(crate) fn contains(&self, id: PartitionId) -> bool {
+        self.0[id as usize / 64 % 16] & (1 << (id % 64)) != 0
     }
 }
 
@@ -54,8 +59,8 @@ pub struct Condition {
     pub prepared: Option<u64>,
     /// It holds all the standbys that the view gives it, or is loading them.
     pub keeps_standbys: bool,
-    /// The owners whose partitions it could take over without the store, as far as it has their standbys.
-    pub covers: Owners,
+    /// Of the partitions that it should have, those that it could run without the store.
+    pub holds: PartitionSet,
     /// It has too little memory for what the current intent gives it.
     pub lacks_memory: bool,
     /// Its memory for state.

@@ -207,7 +207,7 @@ impl Worker {
             leaving: self.shutdown.is_some(),
             prepared: self.replicas.prepared(&self.context),
             keeps_standbys: self.replicas.has_room(),
-            covers: self.replicas.covers(),
+            holds: self.replicas.holds(),
             lacks_memory: self.memory_guard.is_intent_too_large(&self.context),
             state_bytes: self.context.settings.state_bytes as u64,
             memory_bytes: self.context.settings.memory_bytes as u64,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
     Activity, Checkpoint, CheckpointPart, Condition, ControlLog, ControlRecord, Cut, EngineState,
-    Intent, Liveness, Load, Member, Owners, Service, TUNING, Upgrade, View, Wait,
+    Intent, Liveness, Load, Member, PartitionSet, Service, TUNING, Upgrade, View, Wait,
 };
 use epochwright_engine::Secret;
 
@@ -325,10 +325,10 @@ impl Rig {
         let condition = Condition { wait: worker.wait, memory_bytes: 2 * state_bytes, ..condition };
         let condition = Condition {
             keeps_standbys: worker.keeps_standbys,
-            covers: if worker.keeps_standbys && !worker.is_loading_standbys {
-                Owners::ALL
+            holds: if worker.keeps_standbys && !worker.is_loading_standbys {
+                PartitionSet::ALL
             } else {
-                Owners::default()
+                PartitionSet::default()
             },
             ..condition
         };

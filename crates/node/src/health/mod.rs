@@ -244,11 +244,7 @@ impl HealthReporter {
             while due.changed().await.is_ok() {
                 let (bytes, limit) = TUNING.detection.large_test(*due.borrow_and_update());
                 let passed = timeout(limit, test(bytes)).await == Ok(true);
-                tracing::info!(
-                    bytes,
-                    passed,
-                    "tested the store, since a save or a load is late"
-                );
+                tracing::info!(bytes, passed, "tested the store, since a save or a load is late");
                 shared.liveness.lock().large_test_finished(passed);
             }
         });

@@ -20,6 +20,7 @@ mod security;
 mod slow_disk;
 mod up;
 mod workers;
+mod zones;
 
 use std::sync::LazyLock;
 

@@ -91,10 +91,7 @@ pub(crate) fn farthest(
     partition: PartitionId,
 ) -> WorkerIndex {
     let from = &members[usize::from(owner)];
-    let distance = |other: &WorkerIndex| {
-        let other = &members[usize::from(*other)];
-        (other.zone != from.zone, other.machine() != from.machine(), other != from)
-    };
+    let distance = |other: &WorkerIndex| members[usize::from(*other)].distance_from(from);
     let most = among.iter().map(distance).max();
     let far = Vec::from_iter(among.iter().filter(|it| Some(distance(it)) == most));
     *far[partition as usize % far.len()]

@@ -19,10 +19,9 @@ pub(crate) fn even_out(
     view: &View,
     members: &[Member],
     claims: &mut Claims,
-    is_ready: impl Fn(&Member) -> bool,
+    holds: impl Fn(&Member, PartitionId) -> bool,
 ) {
     let place = |incarnation: u64| members.iter().position(|it| it.incarnation == incarnation);
-    let ready = Vec::from_iter(members.iter().map(is_ready));
     let (mut counts, mut offers) = (vec![0; members.len()], vec![Offers::new(); members.len()]);
     for id in 0..view.placement.owners.len() as PartitionId {
         let claimant = claims.get(&id).and_then(|claim| place(*claim));
@@ -31,8 +30,8 @@ pub(crate) fn even_out(
         };
         counts[holder] += 1;
         let standby = view.standby_of(id).and_then(|standby| place(standby.incarnation));
-        offers[holder]
-            .extend(standby.filter(|it| ready[*it] && claimant.is_none()).map(|it| (id, it)));
+        let taker = standby.filter(|it| claimant.is_none() && holds(&members[*it], id));
+        offers[holder].extend(taker.map(|it| (id, it)));
     }
     let most = counts.iter().copied().max().unwrap_or(0);
     let fewest = counts.iter().copied().min().unwrap_or(0);

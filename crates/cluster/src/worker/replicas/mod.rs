@@ -38,7 +38,7 @@ use super::checkpoint::history::History;
 use super::{Context, Effect};
 use crate::control::output;
 use crate::tuning::TUNING;
-use crate::{Cut, FedParts, Output, Owners, ViewNumber};
+use crate::{Cut, FedParts, Output, ViewNumber};
 
 #[derive(Default)]
 pub(super) struct Replicas {
@@ -92,7 +92,7 @@ impl Replicas {
             self.all.values_mut().for_each(|replica| replica.roll_back(base));
             self.read_cuts_after(&cx.history, base);
         }
-        (self.promoted, self.sweep.covers) = (0, Owners::default());
+        self.promoted = 0;
         self.assign_roles(cx);
     }
 

@@ -12,7 +12,7 @@ use super::Replicas;
 use super::replica::Role;
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
-use crate::{FedParts, Owners, Subscription};
+use crate::{FedParts, PartitionSet, Subscription};
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -26,8 +26,7 @@ pub(super) struct Sweep {
     /// The fingerprint of a planned view that needs nothing more from the store.
     prepared: Option<u64>,
     pub(super) bytes: usize,
-    /// The owners of whose partitions it lacks no standby that the view gives it.
-    pub(super) covers: Owners,
+    holds: PartitionSet,
 }
 
 impl Sweep {
@@ -61,8 +60,8 @@ impl Replicas {
         (is_ready && !cx.store.is_listing()).then_some(planned.fingerprint)
     }
 
-    pub(crate) fn covers(&self) -> Owners {
-        self.sweep.covers
+    pub(crate) fn holds(&self) -> PartitionSet {
+        self.sweep.holds
     }
 
     /// When [`follow`](Self::follow) next has something to do.
@@ -117,11 +116,7 @@ impl Replicas {
         self.subscribe(cx);
         self.load_in_background(cx);
         self.sweep.bytes = self.partitions().map(Partition::fixed_bytes).sum();
-        let uncovered = cx.history.view().into_iter().flat_map(|view| {
-            let lacking = view.standbys_of(&cx.identity.member).filter(|id| !self.is_ready(*id));
-            lacking.map(|id| view.placement.owners[id as usize])
-        });
-        self.sweep.covers = uncovered.fold(Owners::ALL, Owners::without);
+        self.sweep.holds = self.held(cx);
         let is_ready = |id| {
             self.all.get(id).is_some_and(|it| {
                 it.is_held() && (it.at >= base.max(it.wanted_reach) || it.is_unfed_heir(now))
@@ -131,6 +126,17 @@ impl Replicas {
         let prepared =
             cx.planned_view.as_ref().filter(|it| it.gains.iter().chain(next).all(is_ready));
         self.sweep.prepared = prepared.map(|planned| planned.fingerprint);
+    }
+
+    /// Of two partitions that the set cannot tell apart, the one that is missing counts.
+    fn held(&self, cx: &Context) -> PartitionSet {
+        let standbys =
+            cx.history.view().into_iter().flat_map(|it| it.standbys_of(&cx.identity.member));
+        let gains = cx.planned_view.iter().flat_map(|it| &it.gains);
+        let wanted = standbys.chain(gains.chain(self.all.keys()).copied());
+        let present = cx.engine.partitions().map(Partition::id).chain(self.all.keys().copied());
+        let present = present.fold(PartitionSet::default(), PartitionSet::with);
+        wanted.filter(|id| !self.is_ready(*id)).fold(present, PartitionSet::without)
     }
 
     /// Each replica needs its present owner, and the one that wrote the next epoch that it lacks.
