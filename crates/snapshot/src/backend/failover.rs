@@ -8,7 +8,8 @@
 //! agreed, have failed, or are late.
 //!
 //! The hedge delay adapts to the store's recent latency. Otherwise a busy store would get every
-//! request once for each gateway, and would stay busy.
+//! request once for each gateway, and would stay busy. A gateway that has not answered since it was
+//! avoided gets no such allowance, because one in a lost zone stays silent for long.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -21,7 +22,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part};
@@ -51,23 +52,31 @@ pub(super) type Endpoint = (Arc<dyn ObjectStore>, Arc<dyn ListPages>);
 struct Gateway {
     store: Arc<dyn ObjectStore>,
     pages: Arc<dyn ListPages>,
-    avoid_until: Mutex<Instant>,
+    /// It is set until the gateway's first answer after that time.
+    avoid_until: Mutex<Option<Instant>>,
 }
 
 impl Gateway {
     fn is_healthy(&self) -> bool {
-        *self.avoid_until.lock() <= Instant::now()
+        *self.avoid_until.lock() <= Some(Instant::now())
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.avoid_until.lock().is_none()
     }
 
     fn avoid(&self) {
-        *self.avoid_until.lock() = Instant::now() + BACKEND.avoid_for;
+        *self.avoid_until.lock() = Some(Instant::now() + BACKEND.avoid_for);
+    }
+
+    fn answered(&self) {
+        self.avoid_until.lock().take_if(|until| *until <= Instant::now());
     }
 }
 
 impl Failover {
     pub(super) fn new(endpoints: Vec<Endpoint>) -> Self {
-        let gateway =
-            |(store, pages)| Gateway { store, pages, avoid_until: Mutex::new(Instant::now()) };
+        let gateway = |(store, pages)| Gateway { store, pages, avoid_until: Mutex::default() };
         Self {
             gateways: endpoints.into_iter().map(gateway).collect(),
             turn: AtomicUsize::new(0),
@@ -82,7 +91,7 @@ impl Failover {
         let now = Instant::now();
         let mut gateway_order: Vec<_> = self.gateways.iter().collect();
         gateway_order.rotate_left(self.turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len());
-        gateway_order.sort_by_cached_key(|gateway| now.max(*gateway.avoid_until.lock()));
+        gateway_order.sort_by_cached_key(|gateway| Some(now).max(*gateway.avoid_until.lock()));
         gateway_order
     }
 
@@ -92,6 +101,12 @@ impl Failover {
         *slowness = (*slowness * BACKEND.slowness_decay)
             .max(2.0 * lateness)
             .clamp(1.0, BACKEND.timeout_factor.into());
+    }
+
+    /// A denial can only lower the hedge delay, so that a slow one does not also wait longer for the rest.
+    fn denied(&self, lateness: f64) {
+        let usual = *self.slowness.lock() / 2.0;
+        self.answered(lateness.min(usual));
     }
 
     async fn hedged_request<'a, T>(
@@ -114,19 +129,34 @@ impl Failover {
                 (asked, last_sent) = (asked + 1, sent);
             }
             let all_asked = next.is_none() || asked == gateway_order.len();
-            let patience = hedge_delay.mul_f64(*self.slowness.lock());
-            let wait = match (&missing, all_asked) {
-                (_, false) => patience,
-                (None, true) => hedge_delay.mul_f64(BACKEND.timeout_factor.into()),
+            let began = Instant::now();
+            let patience = |is_trusted| {
+                if is_trusted { hedge_delay.mul_f64(*self.slowness.lock()) } else { hedge_delay }
+            };
+            let deadline = || match (&missing, all_asked) {
+                (_, false) => began + patience(gateway_order[asked - 1].is_trusted()),
+                (None, true) => began + hedge_delay.mul_f64(BACKEND.timeout_factor.into()),
                 (Some(_), true) => {
-                    let is_awaited =
-                        |at: usize| !denials.contains(&at) && gateway_order[at].is_healthy();
-                    let is_in_doubt = denials.len() < 2 && (0..asked).any(is_awaited);
-                    let least = hedge_delay * if is_in_doubt { BACKEND.doubt_factor } else { 1 };
-                    patience.max(least).saturating_sub(last_sent.elapsed())
+                    let awaited = || {
+                        (0..asked).filter(|at| !denials.contains(at)).map(|at| gateway_order[at])
+                    };
+                    if denials.len() < 2 && awaited().any(Gateway::is_healthy) {
+                        last_sent + patience(true).max(hedge_delay * BACKEND.doubt_factor)
+                    } else {
+                        last_sent
+                            + patience(denials.len() < 2 || awaited().any(Gateway::is_trusted))
+                    }
                 }
             };
-            match timeout(wait, attempts.next()).await {
+            // What other requests find out meanwhile moves the deadline.
+            let outcome = loop {
+                let next_look = deadline().min(Instant::now() + BACKEND.hedge_delay);
+                match timeout_at(next_look, attempts.next()).await {
+                    Err(_) if Instant::now() < deadline() => {}
+                    outcome => break outcome,
+                }
+            };
+            match outcome {
                 Ok(Some((place, _, Err(error)))) if error.is_transient() => {
                     tracing::debug!(%error, "a gateway of the store failed");
                     gateway_order[place].avoid();
@@ -134,18 +164,24 @@ impl Failover {
                         return Err(missing.unwrap_or(error));
                     }
                 }
-                Ok(Some((place, _, Err(error @ Error::Missing { .. })))) => {
+                Ok(Some((place, sent, Err(error @ Error::Missing { .. })))) => {
+                    self.denied(sent.elapsed().div_duration_f64(hedge_delay));
+                    gateway_order[place].answered();
                     missing = Some(error);
                     denials.push(place);
                 }
                 Ok(Some((place, sent, answer))) => {
                     self.answered(sent.elapsed().div_duration_f64(hedge_delay));
+                    gateway_order[place].answered();
                     gateway_order[..place].iter().for_each(|overtaken| overtaken.avoid());
                     return answer;
                 }
                 _ if all_asked => {
                     let Some(missing) = missing else {
-                        return Err(Error::unavailable(format!("no answer in {wait:.0?}")));
+                        return Err(Error::unavailable(format!(
+                            "no answer in {:.0?}",
+                            began.elapsed()
+                        )));
                     };
                     let late = (0..asked).filter(|place| !denials.contains(place));
                     late.for_each(|place| gateway_order[place].avoid());
@@ -308,6 +344,25 @@ mod tests {
             request.await.unwrap();
         }
         assert_eq!(asked.into_inner(), 3 + 9);
+    }
+
+    /// The rest of the store stalls too, until it has noticed the loss.
+    #[tokio::test(start_paused = true)]
+    async fn the_gateways_of_a_lost_zone_delay_no_request_for_long() {
+        for name in ["missing", "present"] {
+            let store = failover(&[SOUND, SOUND, FROZEN, SOUND, SOUND, FROZEN]);
+            store.put("present", "1".into()).await.unwrap();
+            store.answered(Duration::from_secs(4).div_duration_f64(BACKEND.hedge_delay));
+            let probe = async |number: u32| {
+                tokio::time::sleep(number * Duration::from_millis(500)).await;
+                let start = Instant::now();
+                assert_eq!(store.get(name, Part::Last(1)).await.is_ok(), name == "present");
+                start.elapsed()
+            };
+            let took = futures::future::join_all((0..120).map(&probe)).await;
+            let late = took[20..].iter().filter(|it| it.as_secs() > 0).count();
+            assert_eq!(late, 0, "{name}: {took:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
