@@ -191,3 +191,8 @@ fn no_worker_holds_up_the_others_for_long_and_an_outage_evicts_nobody() {
     let survey = crate::survey_of(stalls, 0..4 * STALLS.len() as u64, usize::MAX);
     assert_eq!(survey.failures, Default::default());
 }
+
+#[test]
+fn a_reader_that_cannot_append_its_screened_batch_is_evicted() {
+    assert_eq!(stalls(881_026, false).failure, None);
+}

@@ -30,6 +30,8 @@ pub enum Wait {
     Cluster,
     /// The attachment of the cut at this offset.
     Attachment(u64),
+    /// It has appended the screened batch with this number, and has not read it back. Cuts go on without its calls.
+    Screening(u32),
 }
 
 /// A worker's part of the checkpoint in flight.

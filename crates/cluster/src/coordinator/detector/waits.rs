@@ -126,7 +126,11 @@ impl Waits {
                 (entry.heartbeat.condition, entry.heartbeat.self_check.reaches_log);
             let waits = matches!(
                 condition.wait,
-                Wait::Append(_) | Wait::Attachment(_) | Wait::Input { .. } | Wait::Output { .. }
+                Wait::Append(_)
+                    | Wait::Screening(_)
+                    | Wait::Attachment(_)
+                    | Wait::Input { .. }
+                    | Wait::Output { .. }
             ) && reaches_log
                 && entry.has_long_waited(now);
             self.doubts_log |= waits && quiet >= timeout / 2;

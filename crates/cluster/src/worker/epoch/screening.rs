@@ -23,7 +23,7 @@ use super::status::EpochStatus;
 use crate::health::strikes::{Strikes, Struck};
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
-use crate::{ControlRecord, ScreenedBatch, ViewNumber};
+use crate::{ControlRecord, ScreenedBatch, ViewNumber, Wait};
 
 /// The shard number that stands for reads.
 const READS: u16 = u16::MAX;
@@ -211,9 +211,7 @@ impl Screening {
             }
             _ => {}
         }
-        if self.screened.number == 0 || self.logged(cx).is_some() {
-            return None;
-        }
+        self.wait(cx)?;
         if self.append_at <= cx.now.elapsed {
             self.append_at = cx.now.elapsed + TUNING.quarantine.append_timeout;
             let record = ControlRecord::ScreenedBatch(self.screened.clone()).encode().into();
@@ -227,6 +225,11 @@ impl Screening {
             });
         }
         Some(self.append_at)
+    }
+
+    pub(crate) fn wait(&self, cx: &Context) -> Option<Wait> {
+        let number = self.screened.number;
+        (number > 0 && self.logged(cx).is_none()).then_some(Wait::Screening(number))
     }
 
     /// Whether an epoch must run, even without input, before the screened batch can be closed.
