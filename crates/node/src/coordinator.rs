@@ -90,7 +90,7 @@ pub(crate) async fn serve(
     tokio::select! {
         result = follow(&shared, &*log, settings.partitions) => result,
         () = accept(&shared, listener) => Ok(()),
-        () = propose(&shared, &*log) => Ok(()),
+        () = propose(&shared, &log) => Ok(()),
     }
 }
 
@@ -174,7 +174,7 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
     }
 }
 
-async fn propose(shared: &Shared, log: &dyn Log) {
+async fn propose(shared: &Shared, log: &Arc<dyn Log>) {
     let mut irreplaceable = Vec::new();
     loop {
         let interval = shared.coordinator.lock().poll_interval();
@@ -192,9 +192,14 @@ async fn propose(shared: &Shared, log: &dyn Log) {
         if let Some(proposal) = proposal {
             let noise_ms = shared.coordinator.lock().noise().as_millis();
             info!(noise_ms, "proposing {proposal}");
-            let append = log.append(Stream::Control, proposal.record.encode().into());
-            tokio::spawn(async {
-                if let Err(error) = append.await {
+            let (log, record) = (Arc::clone(log), Bytes::from(proposal.record.encode()));
+            let (append, sent) = (log.append(Stream::Control, record.clone()), Instant::now());
+            tokio::spawn(async move {
+                let mut outcome = append.await;
+                if outcome.is_err() && proposal.is_worth_repeating(sent.elapsed()) {
+                    outcome = log.append(Stream::Control, record).await;
+                }
+                if let Err(error) = outcome {
                     warn!(%error, "a proposal may not have been appended");
                 }
             });

@@ -1,9 +1,11 @@
 //! What a coordinator asks the control log for, and why.
 
 use std::fmt;
+use std::time::Duration;
 
 use super::{Fault, Imbalance};
 use crate::ControlRecord;
+use crate::tuning::TUNING;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reason {
@@ -51,6 +53,14 @@ impl fmt::Display for Reason {
 pub struct Proposal {
     pub record: ControlRecord,
     pub reason: Reason,
+}
+
+impl Proposal {
+    /// Whether to repeat an append that has failed after this time. An eviction goes to the log's old leader if that
+    /// was lost with the workers, and should not wait for the next proposal.
+    pub fn is_worth_repeating(&self, age: Duration) -> bool {
+        matches!(self.reason, Reason::Eviction(_)) && age < TUNING.views.proposal_timeout
+    }
 }
 
 impl fmt::Display for Proposal {
