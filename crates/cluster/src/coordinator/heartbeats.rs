@@ -163,6 +163,10 @@ pub(super) struct ClusterHealth<'a> {
 }
 
 impl<'a> ClusterHealth<'a> {
+    pub(super) fn present(&self) -> impl Iterator<Item = &'a Heartbeat> + use<'a> {
+        self.heartbeats.present()
+    }
+
     pub(super) fn member(&self, incarnation: u64) -> Option<&'a Member> {
         self.members.iter().find(|member| member.incarnation == incarnation)
     }

@@ -60,7 +60,7 @@ pub(super) struct Probation {
     records: BTreeMap<u64, Record>,
     /// Until then a spare may not have read the newest view, or have reached its members.
     settles_at: Duration,
-    /// How many spares have been relieved.
+    /// How many relieved workers can be heard, even if they miss probes or have yet to read the view.
     pub(super) resting: usize,
     /// Whether one of those must be compared with new CPU probes of the members.
     pub(super) wants_cpu_probes: bool,
@@ -142,11 +142,10 @@ impl Probation {
             .iter()
             .map(|it| it.condition)
             .any(|it| it.leaving || it.lacks_memory || it.activity == Activity::OutOfMemory);
-        self.resting = 0;
+        self.resting = health.present().filter(|it| self.is_resting(it.member.incarnation)).count();
         for spare in &health.spares {
             let record = self.records.entry(spare.member.incarnation).or_default();
             let elapsed = now - std::mem::replace(&mut record.last_seen, now);
-            self.resting += usize::from(record.was_relieved);
             let is_resting = record.was_relieved && !is_short_handed;
             let can_save =
                 !matches!(spare.self_check.store_test, StoreTest::Open | StoreTest::Failed);

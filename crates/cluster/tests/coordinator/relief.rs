@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use epochwright_cluster::Activity;
 
-use crate::rig::Rig;
+use crate::rig::{Node, Rig};
 
 /// These workers run for only this share of the time.
 fn give(rig: &mut Rig, workers: Range<usize>, share: f64) {
@@ -104,6 +104,17 @@ fn nobody_is_relieved_if_many_are_slow_or_one_is_only_busy() {
 #[test]
 fn at_most_a_third_of_the_workers_are_relieved() {
     let mut rig = Rig::running(9).quiet();
+    for worker in 0..5 {
+        give(&mut rig, worker..worker + 1, 0.5);
+        rig.run(10_000);
+    }
+    assert_eq!(rig.members(), Vec::from_iter(3..9));
+}
+
+#[test]
+fn that_limit_holds_while_the_store_is_away() {
+    let mut rig = Rig::running(9).quiet();
+    rig.frozen = vec![Node::Store];
     for worker in 0..5 {
         give(&mut rig, worker..worker + 1, 0.5);
         rig.run(10_000);
