@@ -74,9 +74,8 @@ A relief or a return also came within 8 s before each earlier trial, so we never
 
 ## What is left
 
-- **A planned move should not drop a standby before its successor is ready.** On noisy hosts, relief and returns make a view every few seconds, so some standbys are nearly always missing. Commit 393ccd8a does that, and passes the simulator. It is not in the tree yet, because it has not run on real processes, and it makes relief wait for the store.
-- **A stalled store gets healthy workers evicted.** With a zone gone, two more views evicted workers as `BlockingOnStoreWrites`. Once, with no fault of ours, no new cluster could start for about four minutes, and one shrank from 96 workers to 21. Ceph seems to have stalled; we do not know why. Commit 2a09adfb blames a worker only for an object that works for others. It too has run only in simulations, and leaves some double faults to an operator, so it is not in the tree.
-- A worker that cannot append to the log can rejoin and then stay, so that a checkpoint waits for over 30 s. The simulator shows it with `trace --stalls 881026`.
+- Planned moves dropped standbys before their successors were ready, and our client kept waiting for the lost zone's gateways of the store. [Both are fixed](standbys-first.md).
+- A stalled store got healthy workers evicted. With a zone gone, two more views evicted workers as `BlockingOnStoreWrites`. Once, with no fault of ours, no new cluster could start for about four minutes, and one shrank from 96 workers to 21. Ceph seems to have stalled; we do not know why. The detector now [compares workers at the same object](same-object.md).
+- A worker that could not append to the log rejoined and then stayed, in `trace --stalls 881026`. Cuts and checkpoints went on, but it read a shard while input was being screened, and its screened batch never arrived. So that shard's calls waited for ever. It now reports that wait, and is evicted.
 - `a_worker_that_no_gateway_reaches_still_answers` once saw a healthy worker leave the view, on one overloaded machine. It passed four times on a quiet one. We do not know which rule removed that worker.
-- When worker 0's first write to the store is slow, the others log that they cannot see its snapshot, and blame their settings. The cluster then starts normally.
 - At 1,000,000 calls a second, an epoch's steps took 165 ms and `cut_append` 121, while no machine used half of its cores. We did not trace that.

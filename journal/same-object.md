@@ -39,6 +39,7 @@ And "alone" counted only symptoms that were half way to their timeouts. Those di
 - Faults that no test shows, on two machines or in two workers of the only machine, look like the store's. Those workers stay until someone stops them. So does the second of two such faults with no checkpoint between them.
 - Each late worker writes up to 32 MiB more, once for a checkpoint that several have held up for 6 s beyond their allowance.
 - A flaky store still costs one eviction in up to 4 runs of 100 with two workers. Those come from probes, which all use one name, and from [the 3.3 s that two fault tests demand](one-detector.md#the-independent-check).
+  Another 100 runs each had 1, 2 and 0 evictions with three, four and eight workers, all in the first 6 s. If chance fails one worker for 3 s and spares the others, that is the very input of those tests, so no rule can pass both.
 - The simulator's store has no names that hang, and we did not try a real Ceph.
 
 ## A slow first worker
