@@ -3,7 +3,7 @@
 from datetime import timedelta
 from typing import Annotated, Literal
 
-from epochwright import Abort, Entity, Failure, SortedMap, Value, internal, read_only
+from epochwright import Abort, Entity, Failure, JobResult, SortedMap, Value, internal, read_only
 from msgspec import Meta
 
 from payments import charge, refund
@@ -49,6 +49,9 @@ class Show(Entity):
     revenue: Cents = 0
     #: Each confirmed order, with its total.
     orders: SortedMap[str, Cents]
+    is_called_off: bool = False
+    #: How its refunds went, once they have all been made.
+    refunds: JobResult | None = None
 
     def open(
         self, price: Cents, limit: Number, sections: Number, seats_per_section: Number
@@ -64,14 +67,30 @@ class Show(Entity):
     def set_price(self, price: Cents) -> None:
         self.price = price
 
+    def call_off(self) -> None:
+        """Ends the sale, and refunds every order."""
+        self._check_is_on()
+        self.is_called_off = True
+        self.for_each(self.orders, Order, then=self.called_off).refund()
+
+    @internal
+    def called_off(self, refunds: JobResult) -> None:
+        self.refunds = refunds
+
+    @read_only
+    def refunded(self) -> JobResult | None:
+        return self.refunds
+
     @read_only
     def terms(self) -> Terms:
+        self._check_is_on()
         if not self.on_sale:
             raise Abort("not_on_sale", "this show is not on sale")
         return Terms(self.price, self.limit, self.sections, self.seats_per_section)
 
     @internal
     def record_sale(self, order: str, tickets: int, total: Cents) -> None:
+        self._check_is_on()
         self.tickets += tickets
         self.revenue += total
         self.orders[order] = total
@@ -81,7 +100,7 @@ class Show(Entity):
     def record_refund(self, order: str, tickets: int, total: Cents) -> None:
         self.tickets -= tickets
         self.revenue -= total
-        del self.orders[order]
+        self.orders.discard(order)
 
     @read_only
     def sales(self) -> Sales:
@@ -90,6 +109,10 @@ class Show(Entity):
     @read_only
     def list_orders(self, after: str = "") -> list[tuple[str, Cents]]:
         return self.orders.all().after(after).ascending(PAGE)
+
+    def _check_is_on(self) -> None:
+        if self.is_called_off:
+            raise Abort("called_off", "this show has been called off")
 
 
 class Section(Entity):
@@ -170,12 +193,19 @@ class Order(Entity):
 
     def give_back(self) -> None:
         """Returns the tickets, and refunds the card."""
-        if self.status != "confirmed" or self.receipt is None or self.paid_by is None:
+        if self.status != "confirmed" or self.paid_by is None:
             raise Abort("not_paid", "no card has paid for this order")
+        self.refund()
+
+    @internal
+    def refund(self) -> None:
+        if self.status != "confirmed" or self.receipt is None:
+            raise Abort("not_confirmed", f"this order is {self.status}")
         self.status = "refunded"
         self._release(self.receipt)
         Show(self.receipt.show).record_refund(self.key, len(self.receipt.seats), self.receipt.total)
-        self.pay_back(self.paid_by)
+        if self.paid_by is not None:
+            self.pay_back(self.paid_by)
 
     @internal
     def expire(self) -> None:

@@ -20,6 +20,7 @@
 from ._action import Attempt, Failure, Refused, TryLater, action
 from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
+from ._job import JobResult
 from ._schema import field
 from ._sorted_map import SortedMap
 from .client import AsyncClient, Backlog, Client, Event, Reply
@@ -35,6 +36,7 @@ __all__ = [
     "Entity",
     "Event",
     "Failure",
+    "JobResult",
     "OutcomeUnknown",
     "Refused",
     "Rejected",

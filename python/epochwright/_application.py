@@ -12,6 +12,7 @@ from ._action import Action, Failure, takers
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
 from ._hashing import parts_of
+from ._job import JobResult
 from ._sorted_map import SortedMap
 
 log = logging.getLogger("epochwright")
@@ -67,6 +68,7 @@ def application(
         _report,
         with_takers,
         takers(functions if named else (), Failure),
+        takers(functions, JobResult),
     )
 
 

@@ -17,6 +17,8 @@ from ._schema import FieldOptions, names
 
 if TYPE_CHECKING:
     from ._action import Failure, Start
+    from ._job import JobResult
+    from ._sorted_map import Range, SortedMap
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -177,6 +179,9 @@ class Entity(metaclass=_EntityType):
     _field_schemas: ClassVar[list[dict[str, Any]]]
     _shapes: ClassVar[dict[int, str]]
     _reference: ClassVar[Callable[[str], Any]]
+    if TYPE_CHECKING:
+        # Its module sets this, since that one imports this one.
+        _job: ClassVar[Any]
     # One object is `self` for every key, so a table would mix up the keys.
     __hash__ = None  # type: ignore[assignment]
 
@@ -271,6 +276,27 @@ class Entity(metaclass=_EntityType):
         if not hasattr(action, "_start"):
             raise TypeError("`start` takes a call of an `@action`, such as `charge(card, cents)`")
         return action._start(self, (then, failed, undo))
+
+    def for_each(
+        self,
+        entities: "SortedMap[Any, Any] | Range[Any, Any]",
+        of: type[E],
+        /,
+        *,
+        then: "Callable[[JobResult], object] | Callable[[], object] | None" = None,
+        name: str | None = None,
+    ) -> E:
+        """Starts a job, as in `self.for_each(self.orders, Order, then=self.called_off).refund()`.
+
+        If this call commits, the function runs once on each entity, as a transaction of its own.
+        After the last, `then` gets a `JobResult`. `docs/guide/jobs.md` has the details.
+        """
+        job: E = Entity._job(self, entities, of, then, name)
+        return job
+
+    def cancel_job(self, name: str) -> None:
+        """Cancels this entity's unfinished jobs of that name, if it has any."""
+        _native.cancel_job(name)
 
 
 def _timer(owner: Entity, time: int, name: str | None, on: Any) -> Any:

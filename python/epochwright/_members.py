@@ -172,8 +172,8 @@ def guard_hidden_names(entity: type, fields: set[str]) -> None:
     members = {name: member for _, name, member in written}
     functions = [it for _, _, member in written for it in layers(member) if inspect.isfunction(it)]
     for name in sorted(vars(Entity).keys() & (members.keys() | fields)):
-        # Types had a `start` of their own before every entity had one, and theirs still wins.
-        if name.startswith("_") or name == "start":
+        # Types had these of their own before every entity had them, and theirs still win.
+        if name.startswith("_") or name in ("start", "for_each", "cancel_job"):
             continue
         if isinstance(vars(Entity)[name], property):
             raise TypeError(f"{entity.__name__}.{name}: every entity has this already; rename it")

@@ -134,6 +134,9 @@ class SortedMap(Generic[K, V]):
         """
         return Range(self._storage, *self._storage.prefix_bounds(parts))
 
+    def _job_source(self, entity: object) -> tuple[_native.JobSource, object]:
+        return self.all()._job_source(entity)
+
     def _look_up(self, key: K) -> bytes | None:
         storage = self._storage
         return storage.native.get(storage.proved_key(key) or storage.encode_key(key))
@@ -170,6 +173,12 @@ class Range(Generic[K, V]):
 
     def __iter__(self) -> NoReturn:
         _abort("range_too_large", "a range needs a limit, as in `ascending(100)`")
+
+    def _job_source(self, entity: object) -> tuple[_native.JobSource, object]:
+        storage = self._storage
+        if storage._parts[-1] is not str:
+            raise TypeError(f"a job needs keys that are or end in a `str`, unlike `{storage.name}`")
+        return storage.native.job_source(self._low, self._high), entity
 
     def _read(self, is_descending: bool, limit: int | None) -> list[tuple[K, V]]:
         storage = self._storage

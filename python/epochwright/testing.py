@@ -113,6 +113,29 @@ class Kit:
         if abort := self._cluster.operate("change_action", "give_up", id):
             raise Aborted(*abort)
 
+    def run_jobs(self) -> None:
+        """Advances the time until each job has finished or is stuck."""
+        self._cluster.operate("run_jobs")
+
+    def jobs(self) -> list[dict[str, Any]]:
+        """The jobs that have not finished, as an operator sees them."""
+        return msgspec.json.decode(self._cluster.operate("list_jobs"), type=list[dict[str, Any]])
+
+    def cancel_job(self, id: str) -> None:
+        """Does what an operator's `jobs cancel` does."""
+        if abort := self._cluster.operate("change_job", "cancel", id):
+            raise Aborted(*abort)
+
+    def retry_job(self, id: str) -> None:
+        """Does what an operator's `jobs retry` does."""
+        if abort := self._cluster.operate("change_job", "retry", id):
+            raise Aborted(*abort)
+
+    def give_up_job(self, id: str) -> None:
+        """Does what an operator's `jobs give-up` does."""
+        if abort := self._cluster.operate("change_job", "give_up", id):
+            raise Aborted(*abort)
+
 
 class _Cluster:
     """The cluster in this process, kept in step with its replicas."""
@@ -149,13 +172,13 @@ class _Cluster:
         return finished
 
     def operate(self, method: str, *args: Any) -> Any:
-        """Calls one of the cluster's methods for actions."""
+        """Calls one of the cluster's methods for actions and jobs."""
         __tracebackhide__ = True
         answer = getattr(self._native, method)(*args)
         if self._replicas:
             self._replicas.record(method, *args)
             self._replicas.compare(
-                " or ".join([*sorted({*self._waiting.values()}), "a continuation"])
+                " or ".join([*sorted({*self._waiting.values()}), "a job or a continuation"])
             )
         return answer
 

@@ -52,6 +52,7 @@ pub(crate) struct Functions {
     pub(crate) actions: Vec<(Arc<Py<Action>>, Takers)>,
     action_types: Vec<ActionType>,
     failure_takers: Takers,
+    job_result_takers: Takers,
     /// From an exception to its abort's code and message, and whether it is a mistake.
     explain: Py<PyAny>,
     /// Logs an exception with its traceback.
@@ -74,6 +75,7 @@ impl Application {
         report: Py<PyAny>,
         actions: Vec<(Py<Action>, Takers)>,
         failure_takers: Takers,
+        job_result_takers: Takers,
     ) -> PyResult<Self> {
         let Ok(count) = u16::try_from(functions.len()) else {
             return Err(PyValueError::new_err("the limit is 65,535 functions"));
@@ -93,6 +95,7 @@ impl Application {
             action_types: actions.iter().map(|(it, _)| it.get().declared.clone()).collect(),
             actions: actions.into_iter().map(|(it, takers)| (Arc::new(it), takers)).collect(),
             failure_takers,
+            job_result_takers,
             explain,
             report,
         })))
@@ -256,6 +259,7 @@ impl epochwright_engine::Application for Functions {
     fn continuation_parameter(&self, id: FunctionId, given: Given) -> Result<Option<&str>, String> {
         let takers = match given {
             Given::Result(action) => &self.actions[action].1,
+            Given::JobResult => &self.job_result_takers,
             Given::Failure => &self.failure_takers,
         };
         takers.get(&id.0).map(Option::as_deref).ok_or_else(|| {
@@ -263,6 +267,7 @@ impl epochwright_engine::Application for Functions {
                 Given::Result(action) => {
                     format!("the result of `{}`", self.action_types[action].name)
                 }
+                Given::JobResult => "a `JobResult`".into(),
                 Given::Failure => "a `Failure`".into(),
             };
             let function = &self.identities[usize::from(id.0)];

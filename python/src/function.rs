@@ -145,7 +145,7 @@ impl Function {
 
 impl Function {
     /// Aborts unless the callee can read all of them.
-    fn encode_arguments<'py>(
+    pub(crate) fn encode_arguments<'py>(
         &self,
         args: &Bound<'py, PyTuple>,
         kwargs: &Bound<'py, PyDict>,

@@ -95,6 +95,27 @@ impl MemoryCluster {
         Ok(outcome.map_err(not_deterministic)?.err().map(|it| (it.code, it.message)))
     }
 
+    /// As a JSON array.
+    fn list_jobs(&self, py: Python<'_>) -> PyResult<String> {
+        let listed = py.detach(|| self.0.lock().list_jobs()).map_err(not_deterministic)?;
+        serde_json::to_string(&listed).map_err(bad_json)
+    }
+
+    fn run_jobs(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.0.lock().run_jobs()).map_err(not_deterministic)
+    }
+
+    /// Returns the code and the message, if it aborts.
+    fn change_job(
+        &self,
+        py: Python<'_>,
+        function: &str,
+        id: &str,
+    ) -> PyResult<Option<(String, String)>> {
+        let outcome = py.detach(|| self.0.lock().change_job(function, id));
+        Ok(outcome.map_err(not_deterministic)?.err().map(|it| (it.code, it.message)))
+    }
+
     fn digest(&self, py: Python<'_>) -> u64 {
         py.detach(|| self.0.lock().digest)
     }

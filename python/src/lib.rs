@@ -33,6 +33,7 @@ mod field;
 mod frame;
 mod function;
 mod interpreter;
+mod job;
 mod kit;
 mod output;
 mod proof;
@@ -118,6 +119,7 @@ mod _native {
         },
         function::Function,
         interpreter::set_class_attribute,
+        job::{JobSource, cancel_job},
         kit::MemoryCluster,
         main, memory_file,
         output::{log, write_output},

@@ -3,6 +3,7 @@
 //! `_sorted_map.py` has the types and the methods. Keys are encoded as Rust's are.
 
 use epochwright::glue::{changed_key, decode_part};
+use epochwright_engine::jobs::Source;
 use epochwright_engine::{FieldId, FieldSchema, Scope, Span, Stop};
 use foundationdb_tuple::{Bytes, pack_into};
 use pyo3::IntoPyObjectExt;
@@ -13,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::application::bad_json;
 use crate::frame::Frame;
+use crate::job::JobSource;
 
 type Entry<'py> = (Bound<'py, PyBytes>, Bound<'py, PyBytes>);
 
@@ -68,6 +70,10 @@ impl MapField {
             scope.read_entries(Span { field, low: key, high, is_descending: false, limit: 1 })
         })?;
         Ok(found.iter().next().map(|(_, value)| PyBytes::new(py, value)))
+    }
+
+    fn job_source(&self, low: Vec<u8>, high: Option<Vec<u8>>) -> PyResult<JobSource> {
+        self.with_scope(|_, field| Ok(JobSource(Source::Map { field, low, high })))
     }
 
     fn count(&self) -> PyResult<usize> {

@@ -352,7 +352,11 @@ fn the_reply_to_a_transaction_that_is_too_large_does_not_depend_on_placement() {
         }))
     };
     for workers in [1, 2, 3] {
-        assert_eq!(message(workers), ["a transaction may touch 64 MiB"; 3]);
+        assert_eq!(
+            message(workers),
+            ["a transaction may touch 64 MiB. To call many entities, start a job with `for_each`";
+                3]
+        );
         cluster.replay(workers);
     }
 }

@@ -163,7 +163,7 @@ impl<E: Functions, T> Start<E, T> {
 }
 
 /// Each function has a type of its own, which tells it from the others.
-fn function_id<E: Functions, F: 'static>() -> epochwright_engine::FunctionId {
+pub(crate) fn function_id<E: Functions, F: 'static>() -> epochwright_engine::FunctionId {
     match E::DECLARATIONS.iter().position(|it| (it.method)() == TypeId::of::<F>()) {
         Some(index) => Frame::with(|frame| frame.application.function_id::<E>(index)),
         None => {

@@ -300,6 +300,7 @@ impl epochwright_engine::Application for Application {
         let Declaration { parameters, parameter_types, .. } = self.declarations[usize::from(id.0)];
         let given = match given {
             Given::Result(action) => (self.action_declarations[action].1.result_type)(),
+            Given::JobResult => stored::value::Type::of::<crate::JobResult>(),
             Given::Failure => stored::value::Type::of::<Failure>(),
         };
         match parameter_types()[..] {

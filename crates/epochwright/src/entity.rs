@@ -8,6 +8,7 @@ use crate::action::Start;
 use crate::application::Declaration;
 use crate::export::FieldWriter;
 use crate::frame::{Context, Frame};
+use crate::job::{self, Entities, Job};
 use crate::route::{ResultDropped, ResultUsed};
 use crate::timer::{self, Timer};
 
@@ -93,6 +94,21 @@ pub trait Entity: Sized + 'static {
         Self: Functions,
     {
         action.start()
+    }
+
+    /// Starts a job that calls one function on many entities of the type `E`, as in
+    /// `self.for_each::<Order>(self.orders.all()).then(Self::called_off).refund()`. If this transaction
+    /// commits, each call runs once, as a transaction of its own. `docs/guide/jobs.md` has the details.
+    fn for_each<E: Functions>(&self, entities: impl Entities<E>) -> Job<'_, Self, E>
+    where
+        Self: Functions,
+    {
+        Job::over(entities)
+    }
+
+    /// Cancels this entity's unfinished jobs of that [name](Job::named), if it has any.
+    fn cancel_job(&self, name: &str) {
+        job::cancel(name);
     }
 
     #[doc(hidden)]

@@ -1,4 +1,4 @@
-//! The subcommands that query a running cluster: `call`, `request`, `events`, `status` and `suspects`.
+//! The subcommands that query a running cluster: `call`, `request`, `events`, `status`, `suspects` and `jobs`.
 
 use std::io::Write;
 use std::time::Duration;
@@ -8,6 +8,8 @@ use epochwright_client::{Call, Client, Error, Reply};
 use epochwright_local::GatewayArgs;
 use serde_json::Value;
 use serde_json::value::RawValue;
+
+const STATUS_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum ClientCommand {
@@ -63,6 +65,9 @@ pub(crate) enum ClientCommand {
     /// List or cancel the calls that are slow, or that hang or crash workers
     #[command(subcommand)]
     Suspects(Suspects),
+    /// List, cancel, retry or give up jobs
+    #[command(subcommand)]
+    Jobs(crate::jobs::Command),
 }
 
 #[derive(clap::Subcommand)]
@@ -145,15 +150,30 @@ impl ClientCommand {
                 }
                 Ok(())
             }
+            Self::Jobs(command) => command.ask().await,
             Self::Status { cluster, json } => {
                 let client = cluster.client()?;
                 let mut status = client.status().await?;
                 status["functions"] = client.functions().await?.into();
                 println!("{}", if json { status.to_string() } else { table(&status) });
+                show_background_work(&client, json).await;
                 Ok(())
             }
         }
     }
+}
+
+/// This needs reads, and `status` must also answer while the cluster can make none.
+async fn show_background_work(client: &Client, only_warnings: bool) {
+    let jobs = async {
+        let lines = crate::jobs::summary(client).await.unwrap_or_default();
+        if !only_warnings && !lines.is_empty() {
+            let _ = writeln!(std::io::stdout(), "\n{}", lines.join("\n"));
+        }
+    };
+    // This fails if the application has no actions.
+    let actions = crate::actions::commands::warn_of_neglect(client);
+    let _ = tokio::time::timeout(STATUS_READ_TIMEOUT, async { tokio::join!(jobs, actions) }).await;
 }
 
 impl Cluster {

@@ -18,6 +18,7 @@ mod function_table;
 mod health;
 mod heap;
 mod intake;
+mod jobs;
 mod logging;
 mod move_log;
 mod paced_store;

@@ -132,8 +132,8 @@ impl Cluster {
             println!("The workers already run this version.");
             return Ok(());
         }
-        // The new workers check the newest checkpoint, which may have actions that have finished since.
-        if self.control.borrow().schema().has_actions()
+        // The new workers check the newest checkpoint, which may have actions or jobs that have finished since.
+        if self.control.borrow().schema().has_background_work()
             && let Ok(pinned) = timeout(TUNING.upgrade.stop_timeout, self.pin_checkpoint()).await
         {
             pinned?.lease.release().await;

@@ -97,6 +97,9 @@ struct Kind {
     /// Add actions, with runners that die and freeze. `--mixed` leaves this out too
     #[arg(long)]
     actions: bool,
+    /// Add jobs, of which some are cancelled or get stuck. `--mixed` leaves this out too
+    #[arg(long)]
+    jobs: bool,
     /// Stop all machines, and start one first, often with a wrong clock. `--mixed` leaves this out too
     #[arg(long)]
     full_stops: bool,
@@ -121,6 +124,7 @@ impl Kind {
             Self { fickle: true, .. } => epochwright_sim::fickle,
             Self { bursts: true, .. } => epochwright_sim::bursts,
             Self { actions: true, .. } => epochwright_sim::actions,
+            Self { jobs: true, .. } => epochwright_sim::jobs,
             Self { full_stops: true, .. } => epochwright_sim::full_stops,
             _ => epochwright_sim::run,
         }

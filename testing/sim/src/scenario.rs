@@ -55,7 +55,7 @@ pub(crate) struct RunConfig {
     /// See [`additions`](mod@crate::additions).
     pub(crate) has_additions: bool,
     /// See [`actions`](mod@crate::actions).
-    pub(crate) has_actions: bool,
+    pub(crate) extension: Option<crate::actions::Extension>,
     /// Memory is short only in a fault, so workers keep their [standbys](mod@crate::standbys).
     pub(crate) has_room: bool,
     /// How many zones the hosts are spread over, if they have any.
@@ -120,7 +120,7 @@ impl RunConfig {
             },
             has_cheap_calls: rng.below(2) == 0,
             has_additions: false,
-            has_actions: false,
+            extension: None,
             has_room: false,
             zones: None,
             feed_bytes: usize::MAX,

@@ -307,6 +307,15 @@ fn each_action_has_one_continuation_that_tells_the_truth() {
     }
 }
 
+#[test]
+fn a_job_calls_each_entity_once_and_counts_right() {
+    let epochwright_sim::Survey { counts, failures } = survey_of(epochwright_sim::jobs, 0..12, 5);
+    assert!(failures.is_empty(), "{failures:#?}");
+    for kind in ["completed", "cancelled halfway", "stuck and retried", "without a continuation"] {
+        assert!(counts.contains_key(&*format!("jobs: {kind}")), "none {kind}: {counts:#?}");
+    }
+}
+
 fn go_on_from_a_backup(seeds: Range<u64>) -> Counts {
     let survey = survey_of(epochwright_sim::restores, seeds, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::store::entry;
 use crate::model::action::AWAITED;
 use crate::model::encoding::append;
-use crate::{Application, FunctionId, Invocation, Json, Scope, Stop};
+use crate::{FunctionId, Invocation, Json, Scope, Stop};
 
 /// The code with which a continuation aborts if its entity has been deleted.
 pub(super) const ENTITY_DELETED: &str = "entity_deleted";
@@ -18,8 +18,11 @@ const MARKER: u8 = 1;
 
 /// When the function of a continuation runs.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Runs {
+pub(crate) enum Runs {
+    /// The call aborts if the entity has been deleted.
     UnlessDeleted,
+    /// The call then does nothing.
+    IfNotDeleted,
     Always,
     /// The call only makes the entity forget the ID.
     Never,
@@ -30,7 +33,7 @@ pub(super) fn expect(scope: &mut dyn Scope, id: &str) -> Result<(), Stop> {
     scope.put_entry(AWAITED, id.as_bytes(), Some(&[]))
 }
 
-pub(super) fn call(
+pub(crate) fn call(
     scope: &mut dyn Scope,
     (function, key): (FunctionId, &str),
     (id, runs): (&str, Runs),
@@ -42,24 +45,27 @@ pub(super) fn call(
     scope.call(Invocation { function, key, arguments: &arguments, result_used: false }).map(drop)
 }
 
-/// Runs one of the application's functions, which may have been [called](call) as a continuation.
+/// Runs a function of one of the application's types, which may have been [called](call) as a continuation.
 #[inline]
 pub(super) fn invoke(
-    application: &dyn Application,
     invocation: Invocation<'_>,
     scope: &mut dyn Scope,
+    run: impl FnOnce(Invocation<'_>, &mut dyn Scope) -> Result<Json, Stop>,
 ) -> Result<Json, Stop> {
     let [MARKER, rest @ ..] = invocation.arguments else {
-        return application.invoke(invocation, scope);
+        return run(invocation, scope);
     };
     let ((id, runs), arguments): ((&str, Runs), _) =
         postcard::take_from_bytes(rest).expect("an engine wrote this prefix");
     if runs == Runs::UnlessDeleted && entry(scope, AWAITED, id)?.is_none() {
         return Err(Stop::abort(ENTITY_DELETED, "its entity was deleted after it had begun"));
     }
+    if runs == Runs::IfNotDeleted && entry(scope, AWAITED, id)?.is_none() {
+        return Ok(Json::new());
+    }
     scope.put_entry(AWAITED, id.as_bytes(), None)?;
     match runs {
         Runs::Never => Ok(Json::new()),
-        _ => application.invoke(Invocation { arguments, ..invocation }, scope),
+        _ => run(Invocation { arguments, ..invocation }, scope),
     }
 }

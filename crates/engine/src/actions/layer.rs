@@ -1,6 +1,6 @@
 //! An application with the built-in functions after its own, and how one of its own starts an action.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -12,6 +12,7 @@ use super::{
     ActionType, Attempt, Claim, Ending, Given, Listing, QUEUES, Report, TYPE, Task, continuation,
     queue_key, queues_in_use, store,
 };
+use crate::jobs::{self, JobFunction};
 use crate::model::action::{Record, State, split_queue_key, start_function};
 use crate::model::application::live_types;
 use crate::{
@@ -103,7 +104,7 @@ pub fn start(
     }
     let started = Started { id: &id, entity, key, continuations, arguments };
     scope.call(Invocation {
-        function: FunctionId((application.functions().len() + BUILTINS.len() + action) as u16),
+        function: FunctionId((first_builtin(application) + BUILTINS.len() + action) as u16),
         key: &queue_key(name, low as u32 % queues_in_use(policy)),
         arguments: &postcard::to_stdvec(&started).expect("a vector takes any write"),
         result_used: false,
@@ -117,35 +118,54 @@ fn uuid(high: u64, low: u64) -> String {
     format!("{a:08x}-{b:04x}-4{c:03x}-{:04x}-{:012x}", 0x8000 | low >> 50, low & ((1 << 48) - 1))
 }
 
-/// Adds the functions that keep actions, if the application has any.
+/// The functions of jobs come between the application's own and those of actions.
+fn first_builtin(application: &dyn Application) -> usize {
+    application.functions().len() + jobs::FUNCTIONS.len()
+}
+
+/// Adds the functions that keep jobs, and those that keep actions if the application has any.
 pub fn install(inner: Arc<dyn Application>) -> Arc<dyn Application> {
-    if inner.actions().is_empty() {
-        return inner;
-    }
-    let builtins = BUILTINS.iter().map(|(_, name, internal)| (name.to_string(), *internal));
+    let has_actions = !inner.actions().is_empty();
+    let of_jobs = jobs::FUNCTIONS.map(|(_, name, internal)| Function {
+        entity: jobs::TYPE.into(),
+        name: name.into(),
+        internal,
+    });
+    let builtins = BUILTINS
+        .iter()
+        .filter(|_| has_actions)
+        .map(|(_, name, internal)| (name.to_string(), *internal));
     let starts = inner.actions().iter().map(|action| (start_function(&action.name), true));
     let added = builtins.chain(starts);
     let added = added.map(|(name, internal)| Function { entity: TYPE.into(), name, internal });
-    let functions = Vec::from_iter(inner.functions().iter().cloned().chain(added));
+    let mut functions =
+        Vec::from_iter(inner.functions().iter().cloned().chain(of_jobs).chain(added));
+    let first_reader = functions.len();
+    let types = BTreeSet::from_iter(inner.functions().iter().map(|it| it.entity.clone()));
+    let reader = |entity| Function { entity, name: jobs::READ_KEYS.into(), internal: true };
+    functions.extend(types.into_iter().map(reader));
     assert!(u16::try_from(functions.len()).is_ok(), "the limit is 65,535 functions");
-    let own = TypeSchema { claim: crate::Claim::Implicit, ..TypeSchema::dropped(TYPE) };
+    let own = [jobs::TYPE].into_iter().chain(has_actions.then_some(TYPE));
+    let own = own.map(|it| TypeSchema { claim: crate::Claim::Implicit, ..TypeSchema::dropped(it) });
     let mut by_stored_name = BTreeMap::<String, BTreeMap<_, _>>::new();
-    for (id, Function { entity, name, .. }) in (0..).zip(inner.functions()) {
+    for (id, Function { entity, name, .. }) in (0..).zip(&functions) {
         let of_type = by_stored_name.entry(stored_name(&*inner, entity).into()).or_default();
         of_type.insert(name.clone(), FunctionId(id));
     }
-    let (first, schema) = (inner.functions().len(), [inner.schema(), &[own]].concat());
-    Arc::new(Layer { inner, first, functions, schema, by_stored_name })
+    let (first, schema) =
+        (first_builtin(&*inner), inner.schema().iter().cloned().chain(own).collect());
+    Arc::new(Layer { inner, first, first_reader, functions, schema, by_stored_name })
 }
 
-fn stored_name<'a>(application: &'a dyn Application, entity: &'a str) -> &'a str {
+pub(crate) fn stored_name<'a>(application: &'a dyn Application, entity: &'a str) -> &'a str {
     live_types(application).find(|it| it.name == entity).map_or(entity, |it| &it.stored)
 }
 
-pub(super) struct Layer {
-    pub(super) inner: Arc<dyn Application>,
-    /// The ID of the first built-in function.
+pub(crate) struct Layer {
+    pub(crate) inner: Arc<dyn Application>,
+    /// The ID of the first function of actions, and that of the first type's [`jobs::READ_KEYS`].
     first: usize,
+    first_reader: usize,
     functions: Vec<Function>,
     schema: Vec<TypeSchema>,
     by_stored_name: BTreeMap<String, BTreeMap<String, FunctionId>>,
@@ -153,6 +173,8 @@ pub(super) struct Layer {
 
 enum Kind {
     Own,
+    Job(JobFunction),
+    ReadKeys,
     Builtin(Builtin),
     /// With the action's index.
     Start(usize),
@@ -161,21 +183,28 @@ enum Kind {
 impl Layer {
     #[inline]
     fn kind(&self, function: FunctionId) -> Kind {
-        let Some(index) = usize::from(function.0).checked_sub(self.first) else { return Kind::Own };
+        let id = usize::from(function.0);
+        let Some(index) = id.checked_sub(self.first) else {
+            let of_jobs = (id + jobs::FUNCTIONS.len()).checked_sub(self.first);
+            return of_jobs.map_or(Kind::Own, |index| Kind::Job(jobs::FUNCTIONS[index].0));
+        };
+        if id >= self.first_reader {
+            return Kind::ReadKeys;
+        }
         BUILTINS
             .get(index)
             .map_or_else(|| Kind::Start(index - BUILTINS.len()), |it| Kind::Builtin(it.0))
     }
 
     /// One of the application's, by the stored name of its type.
-    pub(super) fn function(&self, entity: &str, name: &str) -> Result<FunctionId, Stop> {
+    pub(crate) fn function(&self, entity: &str, name: &str) -> Result<FunctionId, Stop> {
         let found = self.by_stored_name.get(entity).and_then(|of_type| of_type.get(name));
         found
             .copied()
             .ok_or_else(|| Stop::abort("unknown_function", format!("{entity}.{name} is gone")))
     }
 
-    pub(super) fn type_name<'a>(&'a self, stored: &'a str) -> &'a str {
+    pub(crate) fn type_name<'a>(&'a self, stored: &'a str) -> &'a str {
         live_types(self).find(|it| it.stored == stored).map_or(stored, |it| &it.name)
     }
 
@@ -270,11 +299,11 @@ impl Layer {
     }
 }
 
-fn json(value: &impl Serialize) -> Json {
+pub(crate) fn json(value: &impl Serialize) -> Json {
     serde_json::to_vec(value).expect("a vector takes any write").into()
 }
 
-fn read<T: DeserializeOwned>(json: &[u8]) -> Result<T, Stop> {
+pub(crate) fn read<T: DeserializeOwned>(json: &[u8]) -> Result<T, Stop> {
     serde_json::from_slice(json).map_err(|it| Stop::abort("unreadable_arguments", it.to_string()))
 }
 
@@ -304,7 +333,13 @@ impl Application for Layer {
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         match self.kind(invocation.function) {
-            Kind::Own => continuation::invoke(&*self.inner, invocation, scope),
+            Kind::Own => {
+                continuation::invoke(invocation, scope, |it, scope| self.inner.invoke(it, scope))
+            }
+            Kind::Job(function) => jobs::run(self, function, invocation, scope),
+            Kind::ReadKeys => continuation::invoke(invocation, scope, |it, scope| {
+                jobs::read_map(it.arguments, scope)
+            }),
             Kind::Builtin(function) => self.run(function, invocation, scope),
             Kind::Start(_) => self.enqueue(invocation.arguments, scope).map(|()| Json::new()),
         }
@@ -313,6 +348,8 @@ impl Application for Layer {
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
         match self.kind(function) {
             Kind::Own => self.inner.check_arguments(function, arguments),
+            Kind::Job(function) => jobs::check(function, arguments).map_err(|it| it.to_string()),
+            Kind::ReadKeys => Ok(()),
             Kind::Builtin(function) => check(function, arguments).map_err(|it| it.to_string()),
             Kind::Start(action) => self.inner.check_action(action, arguments),
         }
@@ -332,7 +369,7 @@ impl Application for Layer {
     fn arguments_shape(&self, function: FunctionId) -> &str {
         match self.kind(function) {
             Kind::Own => self.inner.arguments_shape(function),
-            Kind::Builtin(_) => Shape::PLAIN,
+            Kind::Job(_) | Kind::ReadKeys | Kind::Builtin(_) => Shape::PLAIN,
             Kind::Start(action) => &self.inner.actions()[action].arguments_shape,
         }
     }

@@ -14,12 +14,12 @@
 //!
 //! [`install`] adds these functions to an application.
 
-mod continuation;
-mod layer;
+pub(crate) mod continuation;
+pub(crate) mod layer;
 mod operator;
 mod protocol;
 mod queue;
-mod store;
+pub(crate) mod store;
 
 pub use self::layer::{Continuations, install, start};
 pub use self::protocol::{

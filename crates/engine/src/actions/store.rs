@@ -9,7 +9,7 @@ use crate::{Entries, FieldId, Scope, Span, Stop};
 pub(super) const WAITING: FieldId = FieldId::named("\0waiting actions");
 pub(super) const RUNNING: FieldId = FieldId::named("\0running actions");
 
-pub(super) fn entry(
+pub(crate) fn entry(
     scope: &mut dyn Scope,
     field: FieldId,
     key: &str,
@@ -49,7 +49,7 @@ fn put(scope: &mut dyn Scope, record: &Record, stored: Option<&[u8]>) -> Result<
     scope.put_entry(PENDING, id, stored)
 }
 
-pub(super) fn first(
+pub(crate) fn first(
     scope: &mut dyn Scope,
     field: FieldId,
     low: &[u8],

@@ -261,7 +261,10 @@ fn answer<'a>(epoch: Epoch, attempt: &'a Attempt, cx: &Context) -> Option<Answer
     match &attempt.status {
         Status::Finished(Ok(result)) => Some(Answer::committed(position, result)),
         Status::Finished(Err(abort)) => {
-            Some(Answer::Aborted { position, code: &abort.code, message: &abort.message })
+            let earlier = abort.message.strip_suffix(crate::limits::JOB_ADVICE);
+            let message = earlier.filter(|_| cx.directives.is_from_earlier_release);
+            let message = message.unwrap_or(&abort.message);
+            Some(Answer::Aborted { position, code: &abort.code, message })
         }
         Status::SetAside => {
             Some(Answer::set_aside(position, cx.directives.is_from_earlier_release))

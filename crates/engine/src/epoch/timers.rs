@@ -25,7 +25,9 @@ use super::dispatch;
 use super::timer_quota::{Quotas, Spent};
 use crate::commit::Context;
 use crate::model::encoding::append;
+use crate::model::job;
 use crate::model::key::EntityKey;
+use crate::model::row::Row;
 use crate::model::timer::{
     CANCELLED, DueTimer, QueueId, TIMERS, Timer, TimerId, TimerRef, TimerRun,
 };
@@ -152,7 +154,7 @@ impl Timers {
                 Disposition::Finished(answer) => {
                     spent.finished += 1;
                     count(&timer, answer, runner, stats);
-                    finished.push(timer);
+                    finished.push((timer, answer));
                 }
                 Disposition::Deferred(lane, history) => {
                     let claim = IdClaim::of_timer(order.deferred(lane), history);
@@ -186,8 +188,16 @@ fn count(timer: &Running, answer: &[u8], runner: &Runner, stats: &mut EpochStats
     }
     let abort = ending.err();
     let DueTimer { id, stored } = DueTimer::decode(&timer.bytes);
-    stats.timers.aborted += u64::from(abort.is_some());
-    stats.timers.lateness.push(Duration::from_micros(runner.stamp.time.saturating_sub(id.due())));
+    if timer.root.tag() == job::TAG && Timer::decode(stored).target.is_some() {
+        // A job's call has no deadline, so its lateness must not take time from clients.
+        stats.timers.job_calls[usize::from(abort.is_some())] += 1;
+    } else {
+        stats.timers.aborted += u64::from(abort.is_some());
+        stats
+            .timers
+            .lateness
+            .push(Duration::from_micros(runner.stamp.time.saturating_sub(id.due())));
+    }
     runner.monitor.timer_ran(&|| TimerRun {
         position,
         request: timer.request,
@@ -197,20 +207,34 @@ fn count(timer: &Running, answer: &[u8], runner: &Runner, stats: &mut EpochStats
     });
 }
 
-/// Removes the entries of these timers, except those that the epoch has replaced.
-fn remove(mut timers: Vec<Running>, state: &mut State) {
-    timers.sort_unstable_by_key(|timer| timer.root.hash());
-    for of_entity in timers.chunk_by(|a, b| a.root == b.root) {
-        let key = &of_entity[0].root;
+/// Removes the entries of these timers, except those that the epoch has replaced. Each comes with its answer.
+fn remove(mut timers: Vec<(Running, &[u8])>, state: &mut State) {
+    timers.sort_unstable_by_key(|(timer, _)| (timer.root.hash(), timer.order));
+    for of_entity in timers.chunk_by(|a, b| a.0.root == b.0.root) {
+        let key = &of_entity[0].0.root;
         let old = state.read(key);
         let mut new = old.clone();
-        for DueTimer { id, stored } in of_entity.iter().map(|it| DueTimer::decode(&it.bytes)) {
+        for (timer, answer) in of_entity {
+            let DueTimer { id, stored } = DueTimer::decode(&timer.bytes);
+            if key.tag() == job::TAG {
+                tally(Timer::decode(stored), answer, &mut new);
+            }
             let (name, _) = id.name_and_entity();
             if old.timer(name) == Some(stored) {
                 new.edit_maps(|maps| maps.put(TIMERS, name, None));
             }
         }
         state.write([(key, &old, &new)].into_iter());
+    }
+}
+
+/// Counts a timer of a [job](crate::model::job) on its entity's row.
+fn tally(timer: Timer, answer: &[u8], row: &mut Row) {
+    let (_, ending) = Answer::decode_finished(answer);
+    if ending != Ok(CANCELLED) {
+        let count = |field| row.small_value(field).map_or(0, job::decode_count);
+        let changes = job::tally(timer.target.is_some(), ending.err(), count);
+        changes.into_iter().flatten().for_each(|(field, value)| row.set(field, &value));
     }
 }
 

@@ -16,7 +16,8 @@ pub const TYPE: &str = "$actions";
 /// A queue's records by ID, apart from those that are stuck. No application's field has such a name.
 pub(crate) const PENDING: FieldId = FieldId::named("\0pending actions");
 pub(crate) const STUCK: FieldId = FieldId::named("\0stuck actions");
-/// On any entity, the IDs that it awaits a continuation for. Its deletion removes them.
+/// On any entity, the IDs that it awaits a continuation for. Its deletion removes them. A job's
+/// has the job's name as its value.
 pub(crate) const AWAITED: FieldId = FieldId::named("\0awaited");
 
 /// Whether an entity type belongs to the runtime. Only an administrator may call one, and no list shows it.
@@ -81,6 +82,7 @@ pub enum Given {
     /// The result of the action with this index.
     Result(usize),
     Failure,
+    JobResult,
 }
 
 /// One try of an action.

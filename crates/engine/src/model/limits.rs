@@ -57,9 +57,14 @@ pub const TIMER_NAME_BYTES: usize = u8::MAX as usize;
 pub const TIMER_BYTES: usize = 64 << 10;
 /// An action's arguments as JSON, and its result: `action_too_large`.
 pub const ACTION_BYTES: usize = 64 << 10;
+/// The arguments of a job's call, as JSON: `job_too_large`. Each waiting call has a copy.
+pub const JOB_BYTES: usize = 4 << 10;
 /// An abort's code and its message are each cut to this length.
 pub const MESSAGE_BYTES: usize = 4096;
 /// A log line is cut to this length. Neither this limit nor the next causes an abort.
 pub const LINE_BYTES: usize = 8 << 10;
 /// The log lines and spans of one transaction. Later ones are dropped.
 pub const DIAGNOSTIC_BYTES: usize = 64 << 10;
+
+/// Ends the message of an abort that a job would avoid. Earlier releases gave the same messages without it.
+pub(crate) const JOB_ADVICE: &str = ". To call many entities, start a job with `for_each`";

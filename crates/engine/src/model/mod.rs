@@ -13,6 +13,7 @@ pub(crate) mod fingerprint;
 pub(crate) mod function_stats;
 pub(crate) mod id_checks;
 pub(crate) mod integer;
+pub(crate) mod job;
 pub(crate) mod key;
 pub mod kind;
 pub(crate) mod large;

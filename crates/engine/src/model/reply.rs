@@ -94,7 +94,7 @@ impl<'a> Answer<'a> {
             "this call hung or killed a worker, and did so again when run alone on another"
         } else {
             "this call took too long, crashed a worker, or was cancelled by an operator, and had no \
-             effect. Split long work into short calls, each of which schedules the next, or fix the \
+             effect. Split long work into short calls, with a job (`for_each`) or timers, or fix the \
              function, and send it with a new ID. The workers' logs have the cause"
         };
         Self::Aborted { position, code: SET_ASIDE, message }

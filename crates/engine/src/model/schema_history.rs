@@ -60,9 +60,9 @@ impl SchemaHistory {
         self.versions.last().copied()
     }
 
-    /// Whether the version that took the checkpoint has actions.
-    pub fn has_actions(&self) -> bool {
-        self.types.iter().any(|it| it.stored == super::action::TYPE)
+    /// Whether the version that took the checkpoint can have actions or jobs.
+    pub fn has_background_work(&self) -> bool {
+        self.types.iter().any(|it| super::action::is_reserved(&it.stored))
     }
 
     /// Whether `application` is known to have the stored types of the version that took the checkpoint.

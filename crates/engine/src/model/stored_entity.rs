@@ -21,7 +21,7 @@ impl StoredEntity {
         self.key.name()
     }
 
-    /// False if it has only timers, or only awaits actions.
+    /// False if it has only timers, or only awaits actions and jobs.
     pub fn exists(&self) -> bool {
         !self.row.small.is_empty()
             || !self.row.large_fields().is_empty()

@@ -163,7 +163,10 @@ impl Execution<'_, '_> {
         } else if self.depth >= limits::DEPTH {
             Err(Stop::abort("too_deep", format!("calls may nest {} deep", limits::DEPTH)))
         } else if self.calls >= limits::CALLS {
-            Err(Stop::abort("too_many_calls", format!("the limit is {}", limits::CALLS)))
+            Err(Stop::abort(
+                "too_many_calls",
+                format!("the limit is {}{}", limits::CALLS, limits::JOB_ADVICE),
+            ))
         } else {
             Ok(())
         }

@@ -21,7 +21,11 @@ impl WorkingCopy {
         // A bound may be a key followed by a zero.
         check_key(span.low.len().max(span.high.map_or(0, <[u8]>::len)).saturating_sub(1))?;
         if span.limit > limits::RANGE_ENTRIES {
-            let message = format!("a range needs a limit of at most {}", limits::RANGE_ENTRIES);
+            let message = format!(
+                "a range needs a limit of at most {}{}",
+                limits::RANGE_ENTRIES,
+                limits::JOB_ADVICE
+            );
             return Err(Stop::abort("range_too_large", message));
         }
         let scan = self.row.maps().scan(span, limits::RANGE_BYTES);

@@ -5,6 +5,7 @@
 //! which must take its arguments for what they were.
 
 mod actions;
+mod jobs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -16,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::model::action::{PENDING, STUCK, TYPE};
 use crate::model::application::live_types;
 use crate::model::encoding::read_all;
+use crate::model::job;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, OUTBOX};
 use crate::model::row::small_fields;
@@ -213,6 +215,10 @@ impl SchemaCheck {
         entry: &[u8],
         value: &[u8],
     ) -> Result<(), Unreadable> {
+        if key.tag() == job::TAG {
+            // Its record covers the calls that wait in its lanes.
+            return if id == job::RECORD { self.check_job(key.name(), value) } else { Ok(()) };
+        }
         if key.tag() == Catalog::tag(TYPE) {
             let is_record = [PENDING, STUCK].contains(&id);
             return if is_record { self.check_action(key, value) } else { Ok(()) };

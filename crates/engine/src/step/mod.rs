@@ -221,6 +221,8 @@ pub struct TimerStats {
     /// For each that committed or aborted, how long it had been due at the epoch's time.
     pub lateness: Vec<Duration>,
     pub aborted: u64,
+    /// The calls of jobs that committed, and those that aborted. The two above leave them out.
+    pub job_calls: [u64; 2],
     /// Those that stay due, because they emit to a topic that takes no events now.
     pub topic_blocked: u64,
     /// Those that this worker has deferred until they are [screened](crate::TimerScreen).

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES, SHORT_ENTRY_BYTES, TIMER_KEY_DIVISOR};
+use crate::model::job;
 use crate::model::key::EntityKey;
 use crate::model::timer::{TIMERS, Timer, TimerId};
 use crate::run::schedule::Scheduled;
@@ -36,6 +37,8 @@ pub struct Oracle {
     pub events: Vec<ExpectedEvent>,
     /// Those of the epochs whose time stood still. No final answer is right for a transaction that uses one.
     pub still_stamps: Vec<Stamp>,
+    /// The timers of jobs that have run in the latest epoch, each with whether it called another entity.
+    untallied: Vec<(TimerRun, bool)>,
 }
 
 /// An event with its topic. The JSON is that of its [`EventRecord`](crate::EventRecord).
@@ -51,6 +54,7 @@ impl Oracle {
             fields: Fields::new(),
             events: Vec::new(),
             still_stamps: Vec::new(),
+            untallied: Vec::new(),
         }
     }
 
@@ -62,6 +66,9 @@ impl Oracle {
         stamp: Stamp,
         answer: &Answer,
     ) -> Result<(), String> {
+        if let Answer::Committed { position, .. } | Answer::Aborted { position, .. } = answer {
+            self.tally_before(*position);
+        }
         let (expected, written, emitted) =
             self.run(RequestHash::of(&self.catalog.secret, id), call, stamp);
         compare(id, call, &expected, answer)?;
@@ -70,6 +77,22 @@ impl Oracle {
             self.note_events(*position, emitted);
         }
         Ok(())
+    }
+
+    /// A job's timers are counted when their epoch closes.
+    fn tally_before(&mut self, position: Position) {
+        let is_closed = |(run, _): &mut (TimerRun, bool)| run.position.epoch < position.epoch;
+        for (run, has_target) in self.untallied.extract_if(.., is_closed) {
+            let entity = TimerId(&run.id).name_and_entity().1;
+            let count = |field| match self.fields.get(&(entity.to_vec(), field)) {
+                Some(Some(Value::Plain(count))) => job::decode_count(count),
+                _ => 0,
+            };
+            let abort = run.abort.as_ref().map(|(code, message)| (&code[..], &message[..]));
+            for (field, value) in job::tally(has_target, abort, count).into_iter().flatten() {
+                self.fields.insert((entity.to_vec(), field), Some(Value::Plain(value)));
+            }
+        }
     }
 
     fn note_events(&mut self, position: Position, emitted: Vec<ExpectedEvent>) {
@@ -104,6 +127,7 @@ impl Oracle {
 
     /// The same for a timer, which must be pending and due. It is spent whatever its outcome.
     pub fn check_timer(&mut self, run: &TimerRun, stamp: Stamp) -> Result<(), String> {
+        self.tally_before(run.position);
         let (id, what) = (TimerId(&run.id), format!("the timer at {:?}", run.position));
         let (name, entity) = id.name_and_entity();
         let stored = match self.fields.get_mut(&(entity.to_vec(), TIMERS)) {
@@ -129,6 +153,9 @@ impl Oracle {
             return Err(format!("{what} got {abort:?}, but a serial run gives {expected:?}"));
         }
         self.fields.extend(written.into_iter().filter(|_| expected.is_ok()));
+        if entity.tag() == job::TAG {
+            self.untallied.push((run.clone(), timer.target.is_some()));
+        }
         let failure = run.abort.as_ref().map(|(code, message)| {
             let name = |tag| self.catalog.get(self.catalog.any_of(tag)).map(|it| &it.entity);
             let kind = name(entity.tag());

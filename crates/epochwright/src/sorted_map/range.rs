@@ -1,6 +1,7 @@
 //! A part of a sorted map, which is read from either end up to a limit.
 
 use epochwright_engine::Span;
+use epochwright_engine::jobs::Source;
 
 use super::key::{self, AsKey, Key};
 use super::{SortedMap, Value};
@@ -44,6 +45,24 @@ impl<K: Key, V: Value> Range<'_, K, V> {
         let entries = map.read(Span { field: map.field, low, high, is_descending, limit });
         entries.iter().map(|(key, value)| (map.decode_key(key), map.decode_value(value))).collect()
     }
+}
+
+macro_rules! lists_entities {
+    ($($($part:ident)* => $key:ty;)*) => {$(
+        impl<E, V, $($part),*> crate::Entities<E> for Range<'_, $key, V> {
+            fn source(self) -> Source {
+                Source::Map { field: self.map.field, low: self.low, high: self.high }
+            }
+        }
+    )*};
+}
+
+lists_entities! {
+    => String;
+    A => (A, String);
+    A B => (A, B, String);
+    A B C => (A, B, C, String);
+    A B C D => (A, B, C, D, String);
 }
 
 /// The least bytes that are above these.

@@ -137,8 +137,19 @@ impl Cluster {
         function: &str,
         arguments: impl Serialize,
     ) -> Result<Outcome<T>, Function> {
+        self.ask_type(TYPE, key, function, arguments)
+    }
+
+    /// Calls a function of one of the runtime's own types.
+    pub(super) fn ask_type<T: DeserializeOwned>(
+        &mut self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: impl Serialize,
+    ) -> Result<Outcome<T>, Function> {
         let arguments = &serde_json::to_vec(&arguments).expect("a vector takes any write");
-        let outcome = match self.submit(Call { entity: TYPE, key, function, arguments }) {
+        let outcome = match self.submit(Call { entity, key, function, arguments }) {
             Ok(ticket) => self.finish(ticket)?.outcome,
             Err(refusal) => Err(refusal),
         };

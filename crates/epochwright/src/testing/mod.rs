@@ -33,6 +33,7 @@
 pub(crate) mod actions;
 #[doc(hidden)]
 pub(crate) mod cluster;
+mod jobs;
 mod routes;
 
 use std::cell::RefCell;
@@ -45,6 +46,7 @@ use std::{env, thread};
 pub use epochwright_api::Event;
 pub use epochwright_engine::Position;
 pub use epochwright_engine::actions::Listed as ListedAction;
+pub use epochwright_engine::jobs::ListedJob;
 use epochwright_engine::{Call, Function};
 pub use serde_json::{Value, json};
 

@@ -39,6 +39,7 @@ pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
         "/console/chart.js" => (SCRIPT, include_str!("chart.js")),
         "/console/entities.js" => (SCRIPT, include_str!("entities.js")),
         "/console/suspects.js" => (SCRIPT, include_str!("suspects.js")),
+        "/console/jobs.js" => (SCRIPT, include_str!("jobs.js")),
         "/console/actions.js" => (SCRIPT, include_str!("actions.js")),
         "/console/forms.js" => (SCRIPT, include_str!("forms.js")),
         _ => return None,

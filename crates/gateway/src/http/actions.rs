@@ -1,8 +1,9 @@
-//! The operator's paths for actions. Each is a call of the entity that covers all their queues.
+//! The operator's paths for actions and jobs. Each is a call of a built-in entity.
 
 use std::time::SystemTime;
 
 use epochwright_engine::actions::{Listing, OPERATOR, REPLY_LIFETIME, TYPE};
+use epochwright_engine::jobs;
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 use serde_json::json;
@@ -14,6 +15,10 @@ use super::routes::{decode, parent};
 use crate::caller::Caller;
 use crate::outcome::Refusal;
 use crate::validate::{Unchecked, Validator};
+
+/// Each entity's type and key.
+const ACTIONS: (&str, &str) = (TYPE, OPERATOR);
+const JOBS: (&str, &str) = (jobs::TYPE, jobs::OPERATOR);
 
 impl Frontend {
     pub(super) async fn list_actions(
@@ -32,7 +37,7 @@ impl Frontend {
                 _ => return Err(bad()),
             }
         }
-        self.operate(caller, head, "list", &json!(listing).to_string()).await
+        self.operate(caller, head, ACTIONS, "list", &json!(listing).to_string()).await
     }
 
     /// `path` is the action's ID and what to do.
@@ -52,17 +57,45 @@ impl Frontend {
             }
         };
         let arguments = json!({"id": decode("the action's ID", id)?}).to_string();
-        self.operate(caller, head, function, &arguments).await
+        self.operate(caller, head, ACTIONS, function, &arguments).await
+    }
+
+    pub(super) async fn list_jobs(&self, caller: &Caller, head: &Parts) -> Result<Reply, Refusal> {
+        let mut listing = jobs::Listing::default();
+        for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes())
+        {
+            match &*name {
+                "after" => listing.after = Some(value.into()),
+                _ => return Err(Refusal::bad_request("the query may have after=NEXT")),
+            }
+        }
+        self.operate(caller, head, JOBS, "list", &json!(listing).to_string()).await
+    }
+
+    /// `path` is the job's ID and what to do.
+    pub(super) async fn change_job(
+        &self,
+        caller: &Caller,
+        head: &Parts,
+        path: &str,
+    ) -> Result<Reply, Refusal> {
+        let Some((id, verb @ ("cancel" | "retry" | "give-up"))) = path.split_once('/') else {
+            let message = "the path must end in /{id}/cancel, /{id}/retry or /{id}/give-up";
+            return Err(Refusal::bad_request(message));
+        };
+        let arguments = json!({"id": decode("the job's ID", id)?}).to_string();
+        self.operate(caller, head, JOBS, &verb.replace('-', "_"), &arguments).await
     }
 
     async fn operate(
         &self,
         caller: &Caller,
         head: &Parts,
+        (entity, key): (&str, &str),
         function: &str,
         arguments: &str,
     ) -> Result<Reply, Refusal> {
-        if !self.catalog.has_actions() {
+        if entity == TYPE && !self.catalog.has_actions() {
             let message = "this application has no actions";
             return Err(Refusal::new(StatusCode::NOT_FOUND, "not_found", message));
         }
@@ -75,7 +108,6 @@ impl Frontend {
             id = format!("until:{}:{id}", until.as_secs()).into();
         }
         let id = &id;
-        let (entity, key) = (TYPE, OPERATOR);
         let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments, parent };
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
         let reply = batcher.submit_call(token(&head.headers), |calls| {

@@ -45,6 +45,9 @@ enum Route<'a> {
     Actions,
     /// With the rest of the path.
     Action(&'a str),
+    Jobs,
+    /// With the rest of the path.
+    Job(&'a str),
     Suspects,
     /// With the rest of the path.
     Suspect(&'a str),
@@ -66,6 +69,7 @@ impl<'a> Route<'a> {
             "/v1/requests" => Some(Self::Lookup(None)),
             "/v1/entities" => Some(Self::Types),
             "/v1/actions" => Some(Self::Actions),
+            "/v1/jobs" => Some(Self::Jobs),
             "/v1/suspects" => Some(Self::Suspects),
             "/v1/status" => Some(Self::Status),
             "/v1/openapi.json" => Some(Self::OpenApi),
@@ -81,6 +85,7 @@ impl<'a> Route<'a> {
                 .or_else(|| path.strip_prefix("/v1/topics/").map(Self::Topic))
                 .or_else(|| path.strip_prefix("/v1/entities/").map(Self::Entities))
                 .or_else(|| path.strip_prefix("/v1/actions/").map(Self::Action))
+                .or_else(|| path.strip_prefix("/v1/jobs/").map(Self::Job))
                 .or_else(|| path.strip_prefix("/v1/suspects/").map(Self::Suspect))
                 .or_else(|| console::file(path).map(|(kind, text)| Self::File(kind, text))),
         };
@@ -99,13 +104,17 @@ impl<'a> Route<'a> {
             Self::Events(_) | Self::Topic(_) => Permission::Call,
             Self::Types | Self::Entities(_) => Permission::Administer,
             Self::Actions | Self::Action(_) => Permission::Administer,
+            Self::Jobs | Self::Job(_) => Permission::Administer,
             Self::Suspects | Self::Suspect(_) => Permission::Administer,
             Self::Status | Self::Overview | Self::Latency | Self::Metrics => Permission::Administer,
         }
     }
 
     fn method(self) -> &'static str {
-        if matches!(self, Self::Call(..) | Self::Batch | Self::Action(_) | Self::Suspect(_)) {
+        if matches!(
+            self,
+            Self::Call(..) | Self::Batch | Self::Action(_) | Self::Job(_) | Self::Suspect(_)
+        ) {
             "POST"
         } else {
             "GET"
@@ -215,6 +224,8 @@ impl Frontend {
             }
             Route::Actions => reply(Box::pin(self.list_actions(caller, head)).await?),
             Route::Action(path) => reply(Box::pin(self.change_action(caller, head, path)).await?),
+            Route::Jobs => reply(Box::pin(self.list_jobs(caller, head)).await?),
+            Route::Job(path) => reply(Box::pin(self.change_job(caller, head, path)).await?),
             Route::Suspects => whole(StatusCode::OK, JSON, self.list_suspects(caller)?),
             Route::Suspect(path) => {
                 whole(StatusCode::OK, JSON, Box::pin(self.cancel_suspect(caller, path)).await?)

@@ -91,7 +91,7 @@ impl Command {
 }
 
 /// A runner would have claimed an action that is due while none of its kind is running.
-async fn warn_of_neglect(client: &Client) -> anyhow::Result<()> {
+pub(crate) async fn warn_of_neglect(client: &Client) -> anyhow::Result<()> {
     let page = super::list(client, &Listing { limit: Some(0), ..Listing::default() }).await?;
     for (action, counts) in page.counts {
         if counts.running == 0 && counts.overdue_millis >= NEGLECT_MILLIS {

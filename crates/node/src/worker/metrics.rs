@@ -38,6 +38,7 @@ struct Instruments {
     serial: Counter,
     finished: By<Counter>,
     timers: By<Counter>,
+    job_calls: By<Counter>,
     timers_pending: Gauge,
     timer_lateness_seconds: Histogram,
     timer_overdue_seconds: Gauge<f64, AtomicU64>,
@@ -123,6 +124,7 @@ impl Default for Metrics {
                 "Finished transactions, by the number of epochs that they took",
             ),
             timers: new(r, "timers", "Timers that have run, by outcome"),
+            job_calls: new(r, "job_calls", "Calls that jobs have made, by outcome"),
             timers_pending: new(r, "timers_pending", "Timers that have yet to run"),
             timer_lateness_seconds: add(
                 r,
@@ -348,11 +350,17 @@ impl Metrics {
         histogram.observe(straggler.margin.as_secs_f64());
     }
 
-    fn record_timers(&self, TimerStats { lateness, aborted, pending, overdue, .. }: &TimerStats) {
+    fn record_timers(
+        &self,
+        TimerStats { lateness, aborted, job_calls, pending, overdue, .. }: &TimerStats,
+    ) {
         let m = &self.0;
         let committed = lateness.len() as u64 - aborted;
         for (outcome, count) in [("committed", committed), ("aborted", *aborted)] {
             m.timers.get_or_create(&[("outcome", outcome)]).inc_by(count);
+        }
+        for (outcome, count) in ["committed", "aborted"].into_iter().zip(job_calls) {
+            m.job_calls.get_or_create(&[("outcome", outcome)]).inc_by(*count);
         }
         lateness.iter().for_each(|late| m.timer_lateness_seconds.observe(late.as_secs_f64()));
         m.timers_pending.set(*pending as i64);

@@ -44,12 +44,42 @@ pub fn actions(seed: u64, trace: bool) -> Run {
         let others = join(account.buy(), account.operate());
         join3(scenario::play_and_then(world, account.check()), runners, others).await;
     };
-    crate::simulate(seed, trace, |world| world.config.has_actions = true, play)
+    crate::simulate(seed, trace, |world| world.config.extension = Some(Shop::around), play)
 }
+
+/// Adds functions to the run's application.
+pub(crate) type Extension = fn(Arc<dyn Application>) -> Arc<dyn Application>;
 
 /// The application that workers and the oracle run.
 pub(crate) fn extend(world: &World, application: Arc<dyn Application>) -> Arc<dyn Application> {
-    if world.config.has_actions { Shop::around(application) } else { application }
+    world.config.extension.iter().fold(application, |inner, around| around(inner))
+}
+
+/// Makes one call, with the next ID that `requests` counts.
+pub(crate) async fn call<T: DeserializeOwned>(
+    world: &Rc<World>,
+    requests: &Cell<u64>,
+    [entity, key, function]: [&str; 3],
+    arguments: impl Serialize,
+) -> Result<T, Problem> {
+    let [entity, key, function] = [entity, key, function].map(String::from);
+    let call = OwnedCall { entity, key, function, arguments: json!(arguments).to_string() };
+    // Other clients reuse IDs at random, and may get there first.
+    loop {
+        requests.update(|it| it + 1);
+        let id = format!("action-{}", requests.get());
+        let request = ClientRequest { id: id.clone(), call: Some(call.clone()) };
+        world.send_until_answered(vec![request]).await;
+        match world.checker.borrow().final_answer(&id, &call) {
+            Some(Answer::Committed { result, .. }) => {
+                return Ok(serde_json::from_slice(result).expect("it has this type"));
+            }
+            Some(Answer::Aborted { code, message, .. }) => {
+                return Err(Problem::new(code, message));
+            }
+            _ => {}
+        }
+    }
 }
 
 /// What has really happened to one action.
@@ -100,27 +130,10 @@ impl Account {
 
     async fn call<T: DeserializeOwned>(
         &self,
-        [entity, key, function]: [&str; 3],
+        path: [&str; 3],
         arguments: impl Serialize,
     ) -> Result<T, Problem> {
-        let [entity, key, function] = [entity, key, function].map(String::from);
-        let call = OwnedCall { entity, key, function, arguments: json!(arguments).to_string() };
-        // Other clients reuse IDs at random, and may get there first.
-        loop {
-            self.counters.requests.update(|it| it + 1);
-            let id = format!("action-{}", self.counters.requests.get());
-            let request = ClientRequest { id: id.clone(), call: Some(call.clone()) };
-            self.world.send_until_answered(vec![request]).await;
-            match self.world.checker.borrow().final_answer(&id, &call) {
-                Some(Answer::Committed { result, .. }) => {
-                    return Ok(serde_json::from_slice(result).expect("it has this type"));
-                }
-                Some(Answer::Aborted { code, message, .. }) => {
-                    return Err(Problem::new(code, message));
-                }
-                _ => {}
-            }
-        }
+        call(&self.world, &self.counters.requests, path, arguments).await
     }
 
     async fn buy(&self) {

@@ -9,6 +9,7 @@ mod detection;
 mod escrow;
 mod events;
 mod handovers;
+mod jobs;
 mod large_values;
 mod log_lines;
 mod maps;
@@ -40,6 +41,7 @@ pub(super) const AREAS: &[Area] = &[
     timers::AREA,
     events::AREA,
     actions::AREA,
+    jobs::AREA,
     deletions::AREA,
     restores::AREA,
     handovers::AREA,
