@@ -100,7 +100,7 @@ class Show(Entity):
     def record_refund(self, order: str, tickets: int, total: Cents) -> None:
         self.tickets -= tickets
         self.revenue -= total
-        self.orders.discard(order)
+        del self.orders[order]
 
     @read_only
     def sales(self) -> Sales:

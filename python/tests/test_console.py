@@ -12,6 +12,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, eight_days_ago, run, up, wait_until
 from epochwright import Client
+from test_jobs import ENDLESS, start_an_endless_job
 
 pytestmark = pytest.mark.slow
 expect.set_options(timeout=TIMEOUT * 1000)
@@ -77,6 +78,21 @@ def test_a_stuck_action_can_be_retried_and_given_up(tmp_path: Path) -> None:
                 stuck.get_by_role("button", name="Give up").click()
             assert run("actions", "list", "--dir", cluster.folder).stdout == ""
             expect(stuck).to_be_empty()
+
+
+def test_a_job_shows_its_progress_and_can_be_cancelled(tmp_path: Path) -> None:
+    app = tmp_path / "app" / "mill.py"
+    app.parent.mkdir()
+    app.write_text(ENDLESS)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        for page in open_console(cluster):
+            jobs, mill = page.locator("#jobs"), start_an_endless_job(client)
+            expect(jobs).to_contain_text("mill/msack.grindrunning")
+            expect(jobs.locator("td").nth(5)).not_to_have_text("0")
+            page.on("dialog", lambda dialog: dialog.accept())
+            jobs.get_by_role("button", name="Cancel").click()
+            expect(jobs).to_be_hidden()
+            assert mill.get()[1]["cancelled"]
 
 
 def test_a_function_can_be_called_and_its_request_looked_up(page: Page) -> None:

@@ -29,3 +29,10 @@ def test_the_example_of_deletion_works(tmp_path: Path, monkeypatch: pytest.Monke
     (tmp_path / "deletion_guide.py").write_text(example)
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("deletion_guide").test_a_closed_account_has_no_address()
+
+
+def test_the_example_of_jobs_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    [example] = re.findall(r"```python\n(.*?)```", GUIDE.with_stem("jobs").read_text(), re.DOTALL)
+    (tmp_path / "jobs_guide.py").write_text(example)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("jobs_guide").test_every_order_is_refunded()

@@ -41,6 +41,20 @@ def test_a_charge_after_the_hold_has_lapsed_is_refunded(kit: Kit) -> None:
     assert (kit.entity(Order, "ada/1").get()[0], refunds(kit)) == ("expired", [attempt.id])
 
 
+def test_calling_off_refunds_the_paid_orders_and_those_being_paid(kit: Kit) -> None:
+    [early], show = kit.attempts(), kit.entity(Show, "hamlet")
+    early.succeed(early.id)
+    kit.entity(Fan, "bo").buy("hamlet", 1, (5,))
+    kit.entity(Order, kit.entity(Fan, "cy").reserve("hamlet", 2, (1,)).order).pay("card")
+    [late] = kit.attempts()
+    show.call_off()
+    kit.run_jobs()
+    late.succeed(late.id)
+    assert sorted(refunds(kit)) == sorted([early.id, late.id])
+    assert (result := show.refunded()) and (result.committed, result.aborted) == (2, 0)
+    assert show.sales() == Sales(0, 0)
+
+
 def test_only_a_decline_that_is_in_doubt_is_refunded(kit: Kit) -> None:
     kit.attempts()[0].fail(Refused("declined"))
     assert refunds(kit) == []

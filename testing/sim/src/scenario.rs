@@ -54,7 +54,7 @@ pub(crate) struct RunConfig {
     pub(crate) has_cheap_calls: bool,
     /// See [`additions`](mod@crate::additions).
     pub(crate) has_additions: bool,
-    /// See [`actions`](mod@crate::actions).
+    /// See [`actions`](mod@crate::actions) and [`jobs`](mod@crate::jobs).
     pub(crate) extension: Option<crate::actions::Extension>,
     /// Memory is short only in a fault, so workers keep their [standbys](mod@crate::standbys).
     pub(crate) has_room: bool,

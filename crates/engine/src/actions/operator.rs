@@ -33,6 +33,7 @@ pub(super) fn list(layer: &Layer, scope: &mut dyn Scope, listing: Listing) -> Re
             running: total.running + counts.running,
             stuck: total.stuck + counts.stuck,
             overdue_millis: total.overdue_millis.max(counts.overdue_millis),
+            lapsed_millis: total.lapsed_millis.max(counts.lapsed_millis),
         };
         let count = if listing.stuck { counts.stuck } else { counts.waiting + counts.running };
         if count == 0 || limit == 0 || page.next.is_some() || Some(&*key) < first {

@@ -105,6 +105,8 @@ pub struct Counts {
     pub stuck: usize,
     /// How long the first waiting one has been due.
     pub overdue_millis: u64,
+    /// For how long a lease has been over, without any runner taking its action back.
+    pub lapsed_millis: u64,
 }
 
 /// An action as an operator sees it. Times are in microseconds since 1970.

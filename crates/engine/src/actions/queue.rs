@@ -37,9 +37,10 @@ impl Queue<'_> {
     }
 
     pub(super) fn counts(&mut self) -> Result<Counts, Stop> {
-        let first = store::due(self.scope, WAITING, 1)?.pop();
-        let now = self.scope.now();
+        let [waiting, lapsed] = [WAITING, RUNNING].map(|index| store::due(self.scope, index, 1));
+        let (first, lapsed, now) = (waiting?.pop(), lapsed?.pop(), self.scope.now());
         Ok(Counts {
+            lapsed_millis: lapsed.map_or(0, |(until, _)| now.saturating_sub(until) / 1000),
             waiting: self.scope.count_entries(WAITING)?,
             running: self.scope.count_entries(RUNNING)?,
             stuck: self.scope.count_entries(STUCK)?,

@@ -90,15 +90,18 @@ impl Command {
     }
 }
 
-/// A runner would have claimed an action that is due while none of its kind is running.
+/// A runner would have claimed an action that is due while none of its kind is running, and one whose lease
+/// has run out.
 pub(crate) async fn warn_of_neglect(client: &Client) -> anyhow::Result<()> {
     let page = super::list(client, &Listing { limit: Some(0), ..Listing::default() }).await?;
     for (action, counts) in page.counts {
-        if counts.running == 0 && counts.overdue_millis >= NEGLECT_MILLIS {
+        let due_for =
+            if counts.running == 0 { counts.overdue_millis } else { counts.lapsed_millis };
+        if due_for >= NEGLECT_MILLIS {
             eprintln!(
                 "warning: `{action}` has been due for {} s, and no runner has taken it. Is a \
                  `runner` of this version up?",
-                counts.overdue_millis / 1000
+                due_for / 1000
             );
         }
     }

@@ -68,7 +68,7 @@ impl Metrics {
     }
 
     pub(super) fn set_counts(&self, action: &str, counts: &Counts) {
-        let Counts { waiting, running, stuck, overdue_millis } = *counts;
+        let Counts { waiting, running, stuck, overdue_millis, .. } = *counts;
         for (state, count) in [("waiting", waiting), ("running", running), ("stuck", stuck)] {
             self.actions.get_or_create(&of_both(action, "state", state)).set(count as i64);
         }

@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochwright_engine::Application;
 use epochwright_engine::jobs::{JobResult, Listing, OPERATOR, Page, TYPE};
 use futures::FutureExt;
 use futures::future::{join, join_all};
