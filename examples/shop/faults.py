@@ -68,7 +68,7 @@ async def sell_at_the_box_office(client: AsyncClient, show: str) -> list[str]:
         fan = client.entity("fan", f"{show}-guest-{number}")
         return (await fan.buy(show=show, section=10**6 - number, seats=[1]))["order"]
 
-    return await asyncio.gather(*map(sell, range(BOX_OFFICE)))
+    return [*await asyncio.gather(*map(sell, range(BOX_OFFICE)))]
 
 
 async def call_off(client: AsyncClient, show: str, delay: float) -> Any:

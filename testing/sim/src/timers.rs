@@ -53,7 +53,9 @@ impl World {
     /// Waits until timers have stopped running.
     pub(crate) async fn await_timers(&self) {
         let mut seen = None;
-        while self.application.has_timers() && seen != Some(self.timers.borrow().runs.len()) {
+        // Jobs are made of timers.
+        let has_timers = self.application.has_timers() || self.config.extension.is_some();
+        while has_timers && seen != Some(self.timers.borrow().runs.len()) {
             seen = Some(self.timers.borrow().runs.len());
             self.scheduler.sleep(QUIET).await;
         }

@@ -16,7 +16,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a timer that aborts is not removed",
-        edits: &[("engine/src/epoch/timers.rs", "finished.push(timer);", "if matches!(postcard::from_bytes(answer), Ok(Answer::Committed { .. })) { finished.push(timer); }")],
+        edits: &[("engine/src/epoch/timers.rs", "finished.push((timer, answer));", "if matches!(postcard::from_bytes(answer), Ok(Answer::Committed { .. })) { finished.push((timer, answer)); }")],
     },
     Mutant {
         bug: "a timer that has run removes the one that replaced it",
