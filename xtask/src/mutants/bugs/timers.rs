@@ -44,7 +44,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a timer that is shed is removed",
-        edits: &[("engine/src/epoch/timers.rs", "=> spent.shed += 1,", "=> finished.push(timer),")],
+        edits: &[("engine/src/epoch/timers.rs", "=> spent.shed += 1,", "=> finished.push((timer, &[][..])),")],
     },
     Mutant {
         bug: "a loaded timer is left out of the index",
