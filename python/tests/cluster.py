@@ -1,6 +1,7 @@
 """A real cluster under `epochwright up`, for tests."""
 
 import contextlib
+import functools
 import json
 import os
 import random
@@ -97,10 +98,24 @@ def eight_days_ago() -> Iterator[None]:
         yield
 
 
+@functools.cache
+def own_ports() -> range:
+    """Ports that no other process of tests gets, below those that the system hands out by itself.
+
+    A port is also free while its node is dead, so a block is held by binding its first for good.
+    """
+    for first in range(28_000, 32_000, 250):
+        with socket.socket() as holder, contextlib.suppress(OSError):
+            holder.bind(("127.0.0.1", first))
+            holder.detach()
+            return range(first + 1, first + 250)
+    raise RuntimeError("other tests hold all ports from 28000 to 32000")
+
+
 def free_port() -> int:
-    """One below those that the system hands out by itself. `up` finds free ones after it."""
+    """`up` finds free ones among the hundred after it."""
     while True:
-        port = random.randrange(11_000, 11_900)
+        port = random.choice(own_ports()[:-100])
         with socket.socket() as probe, contextlib.suppress(OSError):
             probe.bind(("127.0.0.1", port))
             return port

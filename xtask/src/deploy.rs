@@ -42,8 +42,6 @@ pub(crate) fn test() -> anyhow::Result<()> {
     let inherited = std::env::var_os("PATH").unwrap_or_default();
     let path = std::env::join_paths(folders.into_iter().chain(std::env::split_paths(&inherited)))?;
 
-    // Builds the applications exactly as the Rust tests do, so only once.
-    crate::cargo("test --workspace --locked --no-run --test cluster --test upgrades")?;
     let mut isolated = Command::new("unshare");
     if !nix::unistd::geteuid().is_root() {
         isolated.arg("--map-root-user");

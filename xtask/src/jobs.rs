@@ -1,76 +1,94 @@
-//! Runs test programs side by side. Cargo would run one at a time, and most of them mainly wait.
+//! Runs commands side by side, and reports on all of them at the end.
+//!
+//! Most tests wait, a few compute, and builds hold cargo's lock. Each kind has a [`Pool`] of its
+//! own, so that the three overlap, and priorities keep the other two out of the way of the tests
+//! that have deadlines. See journal/test-time.md.
 
+use std::ffi::OsStr;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::sync::Mutex;
-use std::time::Instant;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use serde_json::Value;
+use anyhow::ensure;
+
+/// A slow test runs a cluster, often with Kafka and Ceph, and needs about this many cores to keep
+/// its failure detectors from firing.
+const CORES_PER_SLOT: usize = 6;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pool {
+    /// Tests with deadlines. A slot is for one slow test, or for one program of quick ones.
+    Timed,
+    /// Jobs that run cargo, which builds one thing at a time in a folder.
+    Cargo,
+    /// Tests that keep cores busy, and have no deadlines.
+    Compute,
+}
+
+impl Pool {
+    pub(crate) fn slots(self) -> usize {
+        match self {
+            Self::Timed => (cores() / CORES_PER_SLOT).max(1),
+            Self::Cargo => 1,
+            Self::Compute => 2,
+        }
+    }
+
+    fn niceness(self) -> &'static str {
+        match self {
+            Self::Timed => "0",
+            Self::Cargo => "10",
+            Self::Compute => "19",
+        }
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// How many quick tests may run at once in a slot of [`Pool::Timed`].
+pub(crate) fn tests_per_slot() -> String {
+    cores().min(8).to_string()
+}
 
 /// A command whose output is shown when it ends.
 pub(crate) struct Job {
-    name: String,
-    command: Command,
+    pub(crate) name: String,
+    pub(crate) command: Command,
+    pool: Pool,
+    slots: usize,
+    after: Option<&'static str>,
 }
 
-/// These keep every core busy. They have the lowest priority, so that they cannot starve the tests
-/// that have deadlines.
-const CPU_BOUND: [&str; 5] = ["sim", "engine", "fuzz", "doc", "packages"];
-
 impl Job {
-    fn new(name: String, program: impl AsRef<std::ffi::OsStr>) -> Self {
-        let is_cpu_bound = name.split([' ', '/', '-']).any(|word| CPU_BOUND.contains(&word));
+    pub(crate) fn new(name: impl Into<String>, pool: Pool, program: impl AsRef<OsStr>) -> Self {
         let mut command = Command::new("nice");
-        command.args(["-n", if is_cpu_bound { "19" } else { "0" }]).arg(program);
-        Self { name, command }
+        command.args(["-n", pool.niceness()]).arg(program);
+        Self { name: name.into(), command, pool, slots: 1, after: None }
     }
 
-    /// Runs these subcommands of `xtask`, one after another.
-    pub(crate) fn tasks(tasks: &[&str]) -> anyhow::Result<Self> {
-        let mut job = Self::new(format!("xtask {}", tasks[0]), "sh");
-        let script = r#"for task; do "$0" $task; done"#;
-        job.command.args(["-ec", script]).arg(std::env::current_exe()?).args(tasks);
-        Ok(job)
+    /// Adds these words as arguments.
+    pub(crate) fn with(mut self, words: &str) -> Self {
+        self.command.args(words.split(' '));
+        self
     }
 
-    pub(crate) fn doc_tests() -> Self {
-        let mut job = Self::new("doc tests".into(), "cargo");
-        job.command.args(["test", "--workspace", "--locked", "--no-fail-fast", "--doc"]);
-        job
+    pub(crate) fn taking(self, slots: usize) -> Self {
+        Self { slots: slots.min(self.pool.slots()), ..self }
     }
 
-    /// Builds the workspace's test programs. Integration tests come first, since they take longest.
-    pub(crate) fn test_programs() -> anyhow::Result<Vec<Self>> {
-        let mut build = Command::new("cargo");
-        build.args(["test", "--workspace", "--locked", "--no-run"]);
-        build.arg("--message-format=json-render-diagnostics").stderr(Stdio::inherit());
-        let built = crate::without_cargo_variables(&mut build).output()?;
-        ensure!(built.status.success(), "the tests do not build");
-
-        let (root, mut jobs) = (std::env::current_dir()?, Vec::new());
-        for line in String::from_utf8(built.stdout)?.lines() {
-            let message: Value = serde_json::from_str(line)?;
-            let (Some(program), true) =
-                (message["executable"].as_str(), message["profile"]["test"] == true)
-            else {
-                continue;
-            };
-            let path =
-                |value: &Value| value.as_str().map(std::path::PathBuf::from).context("no path");
-            let source = path(&message["target"]["src_path"])?;
-            let mut job = Self::new(source.strip_prefix(&root)?.display().to_string(), program);
-            job.command.current_dir(path(&message["manifest_path"])?.with_file_name(""));
-            jobs.push(job);
-        }
-        jobs.sort_by_key(|job| (!job.name.contains("/tests/"), job.name.clone()));
-        Ok(jobs)
+    /// It starts only when the job with this name has ended, whether or not that passed.
+    pub(crate) fn after(self, name: &'static str) -> Self {
+        Self { after: Some(name), ..self }
     }
 
     fn run(&mut self) -> anyhow::Result<()> {
         let (started, log) = (Instant::now(), tempfile::NamedTempFile::new()?);
         let file = log.as_file();
         self.command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file.try_clone()?);
+        println!("--- {}", self.name);
         let status = crate::without_cargo_variables(&mut self.command).status()?;
         let mut output = std::io::stdout().lock();
         writeln!(output, "\n=== {}: {status} after {:.0?}", self.name, started.elapsed())?;
@@ -80,25 +98,85 @@ impl Job {
     }
 }
 
-/// Runs all the jobs in order, even if some fail.
-pub(crate) fn run(jobs: Vec<Job>, at_once: usize) -> anyhow::Result<()> {
-    let (waiting, failures) = (Mutex::new(jobs.into_iter()), Mutex::new(Vec::new()));
-    let next = || waiting.lock().expect("no job panics").next();
-    std::thread::scope(|threads| {
-        for _ in 0..at_once {
-            threads.spawn(|| {
-                while let Some(mut job) = next() {
-                    if let Err(error) = job.run() {
-                        failures
-                            .lock()
-                            .expect("no job panics")
-                            .push(format!("{}: {error}", job.name));
-                    }
-                }
+/// Keeps the jobs whose names are chosen, and those that they wait for.
+pub(crate) fn keep(jobs: &mut Vec<Job>, is_chosen: impl Fn(&str) -> bool) {
+    let chosen = jobs.iter().filter(|job| is_chosen(&job.name));
+    let awaited = Vec::from_iter(chosen.filter_map(|job| job.after));
+    jobs.retain(|job| is_chosen(&job.name) || awaited.contains(&job.name.as_str()));
+}
+
+struct Ended {
+    job: Job,
+    start: Duration,
+    time: Duration,
+    result: anyhow::Result<()>,
+}
+
+/// Runs all the jobs, even if some fail. In each pool, those that are ready start in order.
+pub(crate) fn run(mut waiting: Vec<Job>) -> anyhow::Result<()> {
+    let (began, (sender, endings)) = (Instant::now(), mpsc::channel());
+    let (mut ended, mut taken) = (Vec::<Ended>::new(), [0; 3]);
+    loop {
+        // A job that does not fit closes its pool, or smaller ones would pass it for ever.
+        let mut is_closed = [false; 3];
+        let can_start = |job: &mut Job| {
+            let pool = job.pool as usize;
+            if job.after.is_some_and(|name| ended.iter().all(|it| it.job.name != name)) {
+                return false;
+            }
+            is_closed[pool] |= taken[pool] + job.slots > job.pool.slots();
+            if !is_closed[pool] {
+                taken[pool] += job.slots;
+            }
+            !is_closed[pool]
+        };
+        for mut job in waiting.extract_if(.., can_start) {
+            let (sender, start) = (sender.clone(), began.elapsed());
+            std::thread::spawn(move || {
+                let result = job.run();
+                let _ = sender.send(Ended { job, start, time: began.elapsed() - start, result });
             });
         }
-    });
-    let failures = failures.into_inner()?;
+        if taken == [0; 3] {
+            break;
+        }
+        let next: Ended = endings.recv()?;
+        taken[next.job.pool as usize] -= next.job.slots;
+        ended.push(next);
+    }
+
+    ended.sort_by_key(|it| it.time);
+    println!("\n  start    time");
+    let mut failures = Vec::from_iter(waiting.iter().map(|it| format!("{}: never ran", it.name)));
+    for Ended { job, start, time, result } in ended {
+        let verdict = if result.is_ok() { "ok" } else { "FAILED" };
+        println!("{:5} s {:5} s  {verdict:6}  {}", start.as_secs(), time.as_secs(), job.name);
+        failures.extend(result.err().map(|error| format!("{}: {error}", job.name)));
+    }
     ensure!(failures.is_empty(), "these failed:\n{}", failures.join("\n"));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_stops_nothing_and_no_job_is_dropped_silently() {
+        let dir = tempfile::tempdir().unwrap();
+        let job = |name: &str, pool, script: &str| {
+            let mut job = Job::new(name, pool, "sh");
+            job.command.args(["-c", script]).current_dir(&dir);
+            job
+        };
+        let jobs = vec![
+            job("last", Pool::Timed, "echo 3 >> order").taking(1000).after("next"),
+            job("meant to fail", Pool::Cargo, "sleep 0.2; echo 1 >> order; exit 7"),
+            job("next", Pool::Cargo, "sleep 0.1; echo 2 >> order"),
+            job("orphan", Pool::Compute, "true").after("nothing"),
+        ];
+        let failures = run(jobs).unwrap_err().to_string();
+        assert_eq!(failures, "these failed:\norphan: never ran\nmeant to fail: exit status: 7");
+        assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "1\n2\n3\n");
+    }
 }

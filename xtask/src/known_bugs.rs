@@ -2,14 +2,15 @@
 
 use std::process::Command;
 
+use crate::jobs::Pool;
+
 /// Above the ports that the other tests lease.
 const FIRST_PORT: &str = "18000";
+/// The scripts are slow tests, so each takes a slot.
+pub(crate) const AT_ONCE: usize = 2;
 
 pub(crate) fn run(bugs: &[String]) -> anyhow::Result<()> {
-    let python = crate::python::install()?.join("bin/python");
-    // Builds `larkspur` exactly as the Rust tests do, so only once.
-    crate::cargo("test --workspace --locked --no-run --test cluster")?;
-    let at_once = crate::slow_tests_at_once()?;
+    let (python, at_once) = (crate::python::tool("python")?, AT_ONCE.min(Pool::Timed.slots()));
     crate::run(
         Command::new(&python)
             .args(["-B", "testing/known-bugs/run.py", FIRST_PORT, &at_once.to_string()])

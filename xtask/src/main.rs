@@ -13,31 +13,34 @@ mod links;
 mod mutants;
 mod packages;
 mod product;
+mod programs;
 mod python;
 mod rescale;
+mod suite;
 mod tls;
 mod tutorial;
 mod typescript;
 
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::process::Command;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use epochwright_infra::{ceph, kafka, tools};
-
-use crate::jobs::Job;
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
+struct Arguments {
+    #[command(subcommand)]
+    task: Task,
+    /// What the task needs is built and installed, so it need not wait for cargo's lock
+    #[arg(long, hide = true)]
+    prepared: bool,
+}
+
+#[derive(clap::Subcommand)]
 enum Task {
     /// Check formatting, run the lints and run all tests, installing what they need
-    Test {
-        /// Leave out the slow tests, and with them Kafka and Ceph
-        #[arg(long)]
-        quick: bool,
-    },
+    Test(suite::Suite),
     /// Run the scripts that show the known issues, which are expected to fail
     KnownBugs {
         /// Numbers such as H30 [default: all]
@@ -86,17 +89,20 @@ enum Task {
 const CORES_PER_SLOW_TEST: usize = 8;
 
 fn main() -> anyhow::Result<()> {
-    let task = Task::parse();
+    let Arguments { task, prepared } = Arguments::parse();
     tracing_subscriber::fmt().with_target(false).without_time().init();
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
+    if !prepared {
+        prepare(&task)?;
+    }
     match task {
-        Task::Test { quick } => test(quick),
+        Task::Test(suite) => suite.run(),
         Task::KnownBugs { bugs } => known_bugs::run(&bugs),
         Task::Product => product::check(),
         Task::Links => links::check(),
         Task::Python { quick } => python::test(quick),
-        Task::Shop => python::install().and_then(|venv| python::shop(&venv)),
-        Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
+        Task::Shop => python::shop(),
+        Task::Tutorial => tutorial::follow(),
         Task::Typescript => typescript::test(),
         Task::Packages => packages::check(),
         Task::Deploy => deploy::test(),
@@ -111,57 +117,16 @@ fn main() -> anyhow::Result<()> {
     }
 }
 
-fn test(quick: bool) -> anyhow::Result<()> {
-    let started = Instant::now();
-
-    require_component("fmt", "rustfmt")?;
-    require_component("clippy", "clippy")?;
-    cargo("fmt --all --check")?;
-    links::check()?;
-    cargo("clippy --workspace --all-targets --locked -- -D warnings")?;
-    product::check()?;
-    let programs = Job::test_programs()?;
-    let mut all = vec![Job::tasks(&[if quick { "python --quick" } else { "python" }])?];
-    if !quick {
-        let tools = tools::default_dir();
-        kafka::install(&tools)?;
-        ceph::install(&tools)?;
-        // Both use the same npm folder.
-        all.push(Job::tasks(&["packages", "typescript"])?);
-        all.push(Job::tasks(&["deploy"])?);
+/// Applications are built exactly as the Rust tests build them, so only once.
+fn prepare(task: &Task) -> anyhow::Result<()> {
+    if matches!(task, Task::KnownBugs { .. } | Task::Shop | Task::Tutorial | Task::Fixture) {
+        python::install()?;
     }
-    all.extend(programs);
-    all.push(Job::doc_tests());
-    let at_once = slow_tests_at_once()?;
-    jobs::run(all, at_once)?;
-    if !quick {
-        tutorial::follow()?;
-        // The slow tests time faults on Kafka and Ceph, so nothing else runs beside them.
-        cargo(&format!(
-            "test --workspace --locked --no-fail-fast --tests -- --ignored --test-threads {at_once}"
-        ))?;
-        known_bugs::run(&[])?;
+    match task {
+        Task::KnownBugs { .. } | Task::Typescript => programs::build("--test cluster").map(drop),
+        Task::Deploy => programs::build("--test cluster --test upgrades").map(drop),
+        _ => Ok(()),
     }
-    println!("All checks passed in {:.0?}.", started.elapsed());
-    Ok(())
-}
-
-fn slow_tests_at_once() -> anyhow::Result<usize> {
-    Ok(std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST))
-}
-
-fn require_component(subcommand: &str, component: &str) -> anyhow::Result<()> {
-    let mut probe = Command::new("cargo");
-    probe.args([subcommand, "--version"]).stdout(Stdio::null()).stderr(Stdio::null());
-    if probe.status()?.success() {
-        return Ok(());
-    }
-    let added = Command::new("rustup").args(["component", "add", component]).status();
-    ensure!(
-        added.is_ok_and(|status| status.success()),
-        "`cargo {subcommand}` is missing and rustup could not add it; install {component}"
-    );
-    Ok(())
 }
 
 /// Where cargo builds, as an absolute path.

@@ -1,65 +1,88 @@
 //! The Python package's checks, on the package as pip installs it.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
 
+use crate::jobs::{self, Job, Pool, tests_per_slot};
+use crate::programs::{self, TestProgram};
 use crate::run;
 
 const SHOP: &str = "examples/shop";
+/// The name of the job that installs the package.
+pub(crate) const INSTALL: &str = "python: pip install";
 
-/// Returns the virtual environment.
-pub(crate) fn install() -> anyhow::Result<PathBuf> {
-    let venv = std::path::absolute(".venv")?;
-    if !venv.join("bin/pip").exists() {
-        run(Command::new("python3").args(["-m", "venv"]).arg(&venv))
+/// A program of the virtual environment.
+pub(crate) fn tool(name: &str) -> anyhow::Result<PathBuf> {
+    Ok(std::path::absolute(".venv/bin")?.join(name))
+}
+
+fn installation() -> anyhow::Result<Job> {
+    if !tool("pip")?.exists() {
+        run(Command::new("python3").args(["-m", "venv", ".venv"]))
             .context("the Python package needs Python 3.11 or later, with its `venv` module")?;
     }
+    let mut job = Job::new(INSTALL, Pool::Cargo, tool("pip")?).with("install --quiet .[dev]");
     // Use the same profile as the Rust tests, so that most of their build is reused.
     let profile = "build-args=--profile=dev --locked";
-    run_from(
-        &venv,
-        "python",
-        &["pip", "install", "--quiet", ".[dev]", "--config-settings", profile],
-    )?;
-    Ok(venv)
+    job.command.args(["--config-settings", profile]).current_dir("python");
+    Ok(job)
 }
 
-fn run_from(venv: &Path, folder: &str, line: &[&str]) -> anyhow::Result<()> {
-    run(Command::new(venv.join("bin").join(line[0])).args(&line[1..]).current_dir(folder))
+pub(crate) fn install() -> anyhow::Result<()> {
+    run(&mut installation()?.command)
 }
 
-pub(crate) fn shop(venv: &Path) -> anyhow::Result<()> {
-    run_from(venv, SHOP, &["python", "faults.py"])
+pub(crate) fn shop() -> anyhow::Result<()> {
+    run(Command::new(tool("python")?).arg("faults.py").current_dir(SHOP))
 }
 
 pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
-    let venv = install()?;
-    let tool = |line: &[&str]| run_from(&venv, "python", line);
-    for folder in ["python", SHOP] {
-        run_from(&venv, folder, &["ruff", "format", "--check"])?;
-        run_from(&venv, folder, &["ruff", "check"])?;
-        run_from(&venv, folder, &["mypy"])?;
+    if !quick {
+        crate::typescript::chromium()?;
     }
-    // Builds `larkspur`, `epochwright-infra` and `epochwright-load` exactly as the Rust tests do,
-    // so only once.
-    crate::cargo(
-        "test --workspace --locked --no-run --test cluster --test ceph --test load_command",
-    )?;
-    run_from(&venv, SHOP, &["pytest"])?;
-    if quick {
-        return tool(&["pytest", "-m", "not slow"]);
-    }
-    if std::env::var_os("CHROMIUM").is_none() {
-        epochwright_infra::tools::program("chromium", "chromium")?;
-    }
-    tool(&["pytest"])?;
-    run(&mut crate::fixture::tests_in_python(&venv))?;
+    // The last two are for the programs `epochwright-infra` and `epochwright-load`.
+    let targets = "--test cluster --test stored_data --test ceph --test load_command";
+    jobs::run(jobs(&programs::build(targets)?, quick)?)
+}
 
-    let path = format!("{}/bin:{}", venv.display(), std::env::var("PATH")?);
-    run(Command::new("cargo")
-        .args(["test", "--workspace", "--locked", "--test", "cluster"])
-        .env("LARKSPUR_PROGRAM", std::path::absolute("python/examples/larkspur.py")?)
-        .env("PATH", path))
+pub(crate) fn jobs(programs: &[TestProgram], quick: bool) -> anyhow::Result<Vec<Job>> {
+    let job = |folder: &str, line: &str| {
+        let mut words = line.split(' ');
+        let program = tool(words.next().unwrap_or_default())?;
+        let mut job = Job::new(format!("python: {line} in {folder}"), Pool::Timed, program);
+        job.command.args(words).current_dir(folder);
+        anyhow::Ok(job.after(INSTALL))
+    };
+    // Tests in Rust, on the Python version of their application.
+    let in_python = |source: &str, variable: &str, value: PathBuf| {
+        let program = programs.iter().find(|program| program.source == source);
+        let mut job = program.with_context(|| format!("{source} was not built"))?.quick_tests();
+        job.name.insert_str(0, "python: ");
+        let venv = std::path::absolute(".venv")?;
+        let path = format!("{}/bin:{}", venv.display(), std::env::var("PATH")?);
+        job.command.env(variable, value).env("PATH", path);
+        anyhow::Ok(job.after(INSTALL))
+    };
+
+    // A file's tests share clusters, so they stay together and in order.
+    let mut pytest = job("python", &format!("pytest -n {} --dist loadfile", tests_per_slot()))?;
+    pytest.command.args(if quick { ["-m", "not slow"] } else { ["--durations", "10"] });
+    let mut all = vec![installation()?, pytest];
+    if !quick {
+        let larkspur = std::path::absolute("python/examples/larkspur.py")?;
+        let stored_data = "testing/apps/fixture/tests/stored_data/main.rs";
+        all.extend([
+            in_python("examples/larkspur/tests/cluster/main.rs", "LARKSPUR_PROGRAM", larkspur)?,
+            in_python(stored_data, "FIXTURE_PYTHON", tool("python")?)?,
+        ]);
+    }
+    all.push(job(SHOP, "pytest")?);
+    for folder in ["python", SHOP] {
+        for line in ["ruff format --check", "ruff check", "mypy"] {
+            all.push(job(folder, line)?);
+        }
+    }
+    Ok(all)
 }

@@ -17,24 +17,21 @@ pub(crate) fn install() -> anyhow::Result<()> {
     run(npm()?.args(["ci", "--loglevel=error"]))
 }
 
-/// Builds `larkspur` exactly as the Rust tests do, so only once.
-fn larkspur() -> anyhow::Result<PathBuf> {
-    crate::cargo("test --workspace --locked --no-run --test cluster")?;
-    Ok(crate::target_dir()?.join("debug/larkspur"))
+pub(crate) fn chromium() -> anyhow::Result<PathBuf> {
+    match std::env::var_os("CHROMIUM") {
+        Some(path) => Ok(path.into()),
+        None => tools::program("chromium", "chromium"),
+    }
 }
 
 pub(crate) fn test() -> anyhow::Result<()> {
     install()?;
     run(npm()?.args(["run", "lint"]))?;
     run(npm()?.args(["run", "build"]))?;
-    let chromium = match std::env::var_os("CHROMIUM") {
-        Some(path) => path.into(),
-        None => tools::program("chromium", "chromium")?,
-    };
-    let (larkspur, ports) = (larkspur()?, Lease::acquire()?);
+    let ports = Lease::acquire()?;
     run(npm()?
         .arg("test")
-        .env("LARKSPUR", larkspur)
-        .env("CHROMIUM", chromium)
+        .env("LARKSPUR", crate::target_dir()?.join("debug/larkspur"))
+        .env("CHROMIUM", chromium()?)
         .env("PORT", ports.first.to_string()))
 }

@@ -2,9 +2,11 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Context;
 use epochwright_local::ports::is_free;
+use epochwright_local::wait_until;
 
 /// A range of ports that no other test or demo on this machine gets while the lease is held.
 ///
@@ -18,6 +20,8 @@ impl Lease {
     /// Below the ports that Linux picks for outgoing connections.
     const POOL: Range<u16> = 13_000..18_000;
     const SIZE: u16 = 100;
+    /// How long to wait while other tests hold the whole pool.
+    const TIMEOUT: Duration = Duration::from_secs(120);
 
     pub fn acquire() -> anyhow::Result<Self> {
         Self::acquire_in(Self::POOL)
@@ -30,7 +34,11 @@ impl Lease {
             lock.try_lock().ok()?;
             (first..first + Self::SIZE).all(is_free).then_some(Self { first, _lock: lock })
         };
-        let lease = pool.clone().step_by(Self::SIZE.into()).find_map(try_lease);
+        let mut lease = None;
+        wait_until(Self::TIMEOUT, || {
+            lease = pool.clone().step_by(Self::SIZE.into()).find_map(try_lease);
+            lease.is_some()
+        });
         lease.with_context(|| format!("no {} ports in a row are free in {pool:?}", Self::SIZE))
     }
 }
