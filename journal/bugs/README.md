@@ -198,6 +198,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [B20](B20.md) | A timer was late while the log did not take its events | open |
 | [B21](B21.md) | A deep value blocked `export` and every upgrade | fixed |
 | [B22](B22.md) | Python as teams run it | fixed |
+| [B27](B27.md) | Four faults with a Kafka of one's own | fixed |
 
 ## Suspicions that had not been confirmed
 
@@ -213,6 +214,7 @@ A bug is *open* or *partly fixed* if its file has a paragraph **Still open**, an
 | [U8](U8.md) | Long waits after an outage of the store, on a starved machine | not reproduced |
 | [U9](U9.md) | Four doubts about the tests | partly fixed |
 | [U10](U10.md) | Commits stop for seconds after the store returns | fixed; one slow run is not explained |
+| [U11](U11.md) | Nothing committed after a second crash | not reproduced on the log that replaced Kafka |
 
 ## What the fixes cost
 

@@ -1,8 +1,9 @@
-//! Topics of events on Kafka, while their leaders and their partitions change.
+//! Topics on Kafka: what they cost, and how they behave while their brokers and partitions change.
 
 use std::time::Duration;
 
-use epochwright_log::{Offset, Topics, connect};
+use epochwright_log::{Offset, Stream, Topics, connect};
+use futures::future::join_all;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rdkafka::admin::{AdminOptions, NewPartitions};
 use tokio::time::{sleep, timeout};
@@ -71,4 +72,58 @@ async fn an_entity_keeps_its_partition_when_partitions_are_added() {
         timeout(LONG, added).await.unwrap();
         assert_eq!(used_by_a_new_worker().await, before, "{topic}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn many_topics_share_a_few_producers() {
+    const ADDRESS: &str = "MANY_TOPICS_LOG";
+    // Threads are counted in a process that runs no other test.
+    let Ok(address) = std::env::var(ADDRESS) else {
+        let cluster = KafkaCluster::start_steady().await;
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        alone.args(["--ignored", "--nocapture", "many_topics_share_a_few_producers"]);
+        alone.env(ADDRESS, cluster.address("test").to_string());
+        return assert!(alone.status().unwrap().success());
+    };
+    let names = Vec::from_iter((0..24).map(|number| format!("topic-{number}")));
+    let (log, event) = (connect(&address.parse().unwrap()).await.unwrap(), [message(0, 1)]);
+    let (topics, before) = (log.topics(), kafka_clients());
+    join_all(names.iter().map(|name| publish(&*topics, name, &event))).await;
+    assert!(kafka_clients() > before, "the producers are not counted");
+    // A producer whose first append failed is closed in the background.
+    let shared = async {
+        while kafka_clients() > before + names.len() / 3 {
+            join_all(names.iter().map(|name| publish(&*topics, name, &event))).await;
+        }
+    };
+    timeout(LONG, shared).await.expect("the topics keep too many clients");
+}
+
+/// Each of librdkafka's clients has one thread of this name.
+fn kafka_clients() -> usize {
+    let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+    let names = threads.flat_map(|thread| std::fs::read_to_string(thread.path().join("comm")));
+    names.filter(|name| name.trim() == "rdk:main").count()
+}
+
+/// A broker that does not answer looks like one whose settings are secret, and so may be the defaults.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_frozen_broker_does_not_make_a_purge_wait_for_five_minutes() {
+    let cluster = KafkaCluster::start_steady().await;
+    let log = connect(&cluster.address("test")).await.unwrap();
+    let usual = log.roll(Stream::Control).await.unwrap().deleted_after;
+    cluster.signal(2, SIGSTOP);
+    let rolled = async {
+        loop {
+            match log.roll(Stream::Control).await {
+                Ok(roll) => return roll.deleted_after,
+                Err(_) => sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    let rolled = timeout(LONG, rolled).await;
+    cluster.signal(2, SIGCONT);
+    assert_eq!(rolled, Ok(usual));
 }
