@@ -1,10 +1,14 @@
-"""A real cluster under `epochwright up`, for tests."""
+"""A real cluster under `epochwright up`, for tests.
+
+If NGINX_PROGRAM names that program, clients reach the gateways through it, unless they use TLS.
+"""
 
 import contextlib
 import functools
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -80,12 +84,33 @@ def up(app: Path, folder: Path, *more: str) -> Iterator[Cluster]:
         cluster = None
         try:
             wait_until(lambda: (folder / "cluster.json").exists() or supervisor.poll() is not None)
-            yield (cluster := Cluster(folder))
+            cluster = Cluster(folder)
+            is_proxied = "NGINX_PROGRAM" in os.environ and cluster.gateways[0].startswith("http:")
+            with behind_nginx(cluster) if is_proxied else contextlib.nullcontext():
+                yield cluster
         finally:
             supervisor.terminate()
             supervisor.wait()
             for node in cluster.revived if cluster else []:
                 node.wait(TIMEOUT)
+
+
+@contextlib.contextmanager
+def behind_nginx(cluster: Cluster) -> Iterator[None]:
+    root, address = LARKSPUR.parents[2], f"127.0.0.1:{free_port()}"
+    servers = (root / "deploy/nginx.conf").read_text().replace("8080", address)
+    for number, url in enumerate(cluster.gateways):
+        servers = servers.replace(f"gateway-{number}:7400", url.removeprefix("http://"))
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "servers.conf").write_text(servers)
+        settings = shutil.copy(root / "testing/nginx.conf", folder)
+        with subprocess.Popen([os.environ["NGINX_PROGRAM"], "-p", folder, "-c", settings]) as nginx:
+            try:
+                wait_until(Path(folder, "nginx.pid").exists)
+                cluster.gateways = [f"http://{address}"]
+                yield
+            finally:
+                nginx.kill()
 
 
 @contextlib.contextmanager

@@ -84,10 +84,6 @@ enum Task {
     Mutants(mutants::Mutants),
 }
 
-/// A slow test runs a cluster, often with Kafka and Ceph, and needs about this many cores to keep
-/// its failure detectors from firing.
-const CORES_PER_SLOW_TEST: usize = 8;
-
 fn main() -> anyhow::Result<()> {
     let Arguments { task, prepared } = Arguments::parse();
     tracing_subscriber::fmt().with_target(false).without_time().init();

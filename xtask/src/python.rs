@@ -73,7 +73,12 @@ pub(crate) fn jobs(programs: &[TestProgram], quick: bool) -> anyhow::Result<Vec<
     if !quick {
         let larkspur = std::path::absolute("python/examples/larkspur.py")?;
         let stored_data = "testing/apps/fixture/tests/stored_data/main.rs";
+        let clients = "tests/test_clients.py tests/test_client_processes.py tests/test_events.py";
+        let mut proxied = job("python", "pytest")?.with(clients);
+        proxied.name += ", through nginx";
+        proxied.command.env("NGINX_PROGRAM", epochwright_infra::tools::nginx()?);
         all.extend([
+            proxied,
             in_python("examples/larkspur/tests/cluster/main.rs", "LARKSPUR_PROGRAM", larkspur)?,
             in_python(stored_data, "FIXTURE_PYTHON", tool("python")?)?,
         ]);

@@ -94,6 +94,7 @@ impl Suite {
 fn install_tools() -> anyhow::Result<()> {
     kafka::install(&tools::default_dir())?;
     ceph::install(&tools::default_dir())?;
+    tools::nginx()?;
     tools::program("npm", "npm")?;
     typescript::chromium().map(drop)
 }

@@ -1,9 +1,16 @@
 // A real Larkspur cluster with two gateways. `cargo xtask typescript` sets LARKSPUR and PORT.
-// If NGINX names that program, each gateway is behind a proxy with the settings that we document.
+// If NGINX_PROGRAM names that program, each gateway is behind a proxy with the settings that we document.
 
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  copyFileSync,
+  existsSync,
+  mkdtempSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -38,7 +45,7 @@ export class Cluster {
         if (cluster.#up.exitCode !== null) throw new Error("the cluster did not start");
         await setTimeout(50);
       }
-      if (process.env.NGINX) await cluster.#startProxies(process.env.NGINX);
+      if (process.env.NGINX_PROGRAM) await cluster.#startProxies(process.env.NGINX_PROGRAM);
       await body(cluster);
     } finally {
       for (const { nginx } of cluster.#proxies) nginx.kill();
@@ -50,20 +57,19 @@ export class Cluster {
 
   async #startProxies(program: string): Promise<void> {
     const documented = readFileSync("../../deploy/nginx.conf", "utf8");
-    const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     for (const [index, gateway] of this.#manifest.gateways.entries()) {
       const address = `127.0.0.1:${Number(process.env.PORT) + 90 + index}`;
       const servers = documented
         .replace("gateway-0:7400", new URL(gateway).host)
         .replace("server gateway-1:7400;", "")
         .replace("8080", address);
-      const file = join(this.#dir, `nginx-${index}.conf`);
-      const paths = folders.map((name) => `${name}_temp_path ${name};`).join("");
-      const alone = `daemon off; master_process off; pid ${file}.pid; error_log ${file}.log;`;
-      writeFileSync(file, `${alone} events {} http { access_log off; ${paths}\n${servers} }`);
-      const nginx = spawn(program, ["-p", this.#dir, "-c", file], { stdio: "inherit" });
+      const folder = mkdtempSync(join(this.#dir, "nginx-"));
+      const file = join(folder, "nginx.conf");
+      copyFileSync("../../testing/nginx.conf", file);
+      writeFileSync(join(folder, "servers.conf"), servers);
+      const nginx = spawn(program, ["-p", folder, "-c", file], { stdio: "inherit" });
       this.#proxies.push({ url: `http://${address}`, nginx });
-      while (!existsSync(`${file}.pid`)) {
+      while (!existsSync(join(folder, "nginx.pid"))) {
         if (nginx.exitCode !== null) throw new Error("nginx did not start");
         await setTimeout(20);
       }
@@ -75,7 +81,9 @@ export class Cluster {
   }
 
   get gateways(): string[] {
-    return process.env.NGINX ? this.#proxies.map(({ url }) => url) : this.#manifest.gateways;
+    return process.env.NGINX_PROGRAM
+      ? this.#proxies.map(({ url }) => url)
+      : this.#manifest.gateways;
   }
 
   signalGateway(index: number, signal: NodeJS.Signals): void {

@@ -85,6 +85,11 @@ pub fn unpack(tools: &Path, name: &str, packages: &[&str]) -> anyhow::Result<Pat
     })
 }
 
+/// The program `nginx`, for tests of clients behind a proxy.
+pub fn nginx() -> anyhow::Result<PathBuf> {
+    Ok(unpack(&default_dir(), "nginx", &["nginx"])?.join("usr/sbin/nginx"))
+}
+
 /// An `apt-get` that keeps its lists and downloads in `state`, so it changes nothing on the machine.
 fn apt_get(state: &Path) -> Command {
     let mut command = Command::new("apt-get");

@@ -10,6 +10,7 @@ mod holds;
 mod import;
 mod leave_kafka;
 mod memory;
+mod nginx;
 mod power_cuts;
 mod profiles;
 mod purge;
