@@ -100,6 +100,13 @@ services:
     stop_grace_period: 1m
     command: [runner, "--gateways=http://gateway:7400", *metrics]
 
+  # `restore --until` can go back to any moment of the last hour.
+  backup:
+    <<: *node
+    depends_on: [gateway]
+    command: [backup, --follow, --to=/data/backups, --keep-for=1h, *metrics, *store, *log]
+    volumes: ["backups:/data"]
+
   store:
     image: versity/versitygw:v1.8.0
     restart: unless-stopped
@@ -112,6 +119,7 @@ services:
     volumes: ["store:/data"]
 
 volumes:
+  backups:
   store:
   log-0:
   log-1:

@@ -92,8 +92,12 @@ def _fix_environment() -> None:
     is_seed_ignored = sys.flags.hash_randomization and os.environ.get("PYTHONHASHSEED") == "0"
     if sys.flags.ignore_environment or is_seed_ignored:
         sys.exit("error: run python without -E, -I and -R, so that PYTHONHASHSEED can take effect")
-    if not WORKER_ENVIRONMENT.items() <= os.environ.items():
-        os.execve(sys.executable, sys.orig_argv, os.environ | WORKER_ENVIRONMENT)
+    wanted = dict(WORKER_ENVIRONMENT)
+    if {"backup", "restore"} & {*sys.argv[1:3]}:
+        # They run no function, and `--until` is a time on the operator's clock.
+        del wanted["TZ"]
+    if not wanted.items() <= os.environ.items():
+        os.execve(sys.executable, sys.orig_argv, os.environ | wanted)
 
 
 def _find_bundle(main: str, given: str) -> Bundle:

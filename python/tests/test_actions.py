@@ -6,6 +6,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 import time
 import urllib.request
 from datetime import timedelta
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import run, up, wait_until
+from cluster import COMMAND, run, up, wait_until
 from epochwright import (
     Abort,
     Aborted,
@@ -234,6 +235,43 @@ def test_a_refusal_after_a_restore_is_unknown(tmp_path: Path) -> None:
     with up(app, new, "--runners=1") as cluster, Client(cluster.gateways) as client:
         wait_until(client.entity("job", "1").get)
         assert client.entity("job", "1").get() == ["False no"]
+
+
+def test_a_restore_keeps_the_ids_of_actions_and_never_gives_one_to_another(tmp_path: Path) -> None:
+    app, old, backups = tmp_path / "app" / "jobs.py", tmp_path / "old", tmp_path / "backups"
+    app.parent.mkdir()
+    app.write_text(WITH_ACTIONS)
+
+    def start(gateway: str, request: int, how: str) -> str:
+        url, body = f"{gateway}/v1/call/job/1/run", json.dumps({"how": how}).encode()
+        call = urllib.request.Request(url, body, {"Idempotency-Key": f"request-{request}"})
+        with urllib.request.urlopen(call) as reply:
+            return str(json.load(reply)["result"])
+
+    def finished() -> int:
+        return len([*backups.glob("finished-*")])
+
+    with up(app, old, "--runners=0") as cluster:
+        pending = start(cluster.gateways[0], 0, "old")
+        follower = subprocess.Popen([COMMAND, "backup", "--follow", "--dir", old, "--to", backups])
+        try:
+            wait_until(lambda: finished() > 1)
+            moment, before = time.time(), finished()
+            given = {start(cluster.gateways[0], request, "old") for request in range(1, 21)}
+            wait_until(lambda: finished() > before + 1)
+        finally:
+            follower.terminate()
+        assert follower.wait() == 0
+    # The same request IDs, on the same entity and the same state, twice over.
+    for new in (tmp_path / "first", tmp_path / "second"):
+        done = run("restore", app, "--from", backups, "--until", moment, "--dir", new)
+        assert done.returncode == 0, done.stderr
+        with up(app, new, "--runners=0") as cluster:
+            listed = run("actions", "list", "--dir", new).stdout.splitlines()
+            assert [json.loads(line)["id"] for line in listed] == [pending]
+            assert start(cluster.gateways[0], 0, "old") == pending
+            given |= {start(cluster.gateways[0], request, "new") for request in range(1, 21)}
+    assert len(given - {pending}) == 60
 
 
 def test_on_a_cluster_through_upgrades(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

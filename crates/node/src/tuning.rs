@@ -372,6 +372,17 @@ pub(crate) struct BackupTuning {
     pub(crate) attempts: u32,
     /// How many objects `up --replicated` moves into its store at a time.
     pub(crate) parallel_moves: usize,
+    /// How far a follower may be behind, and how much older than its `--until` a restore may be.
+    pub(crate) max_lag: Duration,
+    /// From the start of one of a follower's backups to the next. The lag peaks at this plus the time
+    /// that one takes. A busy cluster takes checkpoints about as often anyway.
+    pub(crate) interval: Duration,
+    /// How often a follower logs its newest backup.
+    pub(crate) report_interval: Duration,
+    /// The longest pause before a follower lists the files, and removes old backups.
+    pub(crate) upkeep_interval: Duration,
+    /// How often a follower reads every byte of its newest backup.
+    pub(crate) verify_interval: Duration,
 }
 
 /// Upgrades, and draining.
@@ -605,7 +616,16 @@ pub(crate) const TUNING: Tuning = Tuning {
         erasure_pause: Duration::from_millis(10),
         export_bytes: 128 << 20,
     },
-    backup: BackupTuning { megabytes_per_second: 40, attempts: 3, parallel_moves: 16 },
+    backup: BackupTuning {
+        megabytes_per_second: 40,
+        attempts: 3,
+        parallel_moves: 16,
+        max_lag: Duration::from_secs(10),
+        interval: Duration::from_secs(3),
+        report_interval: Duration::from_secs(60),
+        upkeep_interval: Duration::from_secs(600),
+        verify_interval: Duration::from_secs(24 * 3600),
+    },
     upgrade: UpgradeTuning {
         timeout: Duration::from_secs(15),
         stop_timeout: Duration::from_secs(3),

@@ -78,6 +78,19 @@ runners:
   tolerations: []
   affinity: {}
 
+# One pod that runs `backup --follow`, if `to` is set. See docs/operations/backup.md.
+backups:
+  # A bucket in another region, such as s3://sales-backups?credentials=/run/secrets/files/backups.
+  to: ""
+  # How far back `restore --until` can go. All older backups in `to` are removed. Empty removes none.
+  keepFor: 24h
+  resources:
+    requests: { cpu: 500m, memory: 1Gi }
+    limits: { memory: 4Gi }
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+
 coordinators:
   replicas: 2
   resources:

@@ -57,6 +57,10 @@ impl ClusterArgs {
         self.log.is_none().then(|| self.dir.clone())
     }
 
+    pub(crate) fn credentials(&self) -> Option<PathBuf> {
+        self.credentials.clone()
+    }
+
     /// Connects to the cluster, and runs a command on it.
     pub(crate) fn run<T>(
         self,
@@ -196,7 +200,10 @@ impl Cluster {
 
     /// Pins a [fresh checkpoint](Self::fresh_checkpoint).
     pub(crate) async fn pin_checkpoint(&self) -> anyhow::Result<Pinned> {
-        let (_, lease) = self.fresh_checkpoint().await?;
+        let (fresh, asking) = self.fresh_checkpoint().await?;
+        // Otherwise the workers would go on taking two checkpoints a second.
+        asking.release().await;
+        let lease = HeldLease::new(Arc::clone(&self.log), Purpose::Pin(fresh));
         let pinning = async {
             loop {
                 let checkpoint = self.checkpoint_from(0).await;

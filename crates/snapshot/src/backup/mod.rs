@@ -9,6 +9,7 @@
 //! finished-backup-000006-e812-CLUSTER-NONCE       its receipt, without which a lost index would go unnoticed
 //! backup-000007-e9050-CLUSTER-NONCE.partial       that of a backup that is running, or has died
 //! v000003-w001-j00000031-0004.merged.CHECKSUM     an object, which any number of them may name
+//! followed                                        the last backup of a follower, which spares it listings
 //! ```
 //!
 //! Invariants:
@@ -24,10 +25,12 @@
 
 mod copy;
 mod error;
+mod follow;
 mod index;
 mod prune;
 mod restore;
 mod take;
+mod until;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,9 +39,11 @@ use parking_lot::Mutex;
 
 pub use self::copy::Progress;
 pub use self::error::BackupError;
+pub use self::follow::Trust;
 use self::index::stored_name;
 pub use self::index::{Backup, BackupName};
-pub use self::prune::Pruned;
+use self::prune::Uses;
+pub use self::prune::{Keep, Pruned};
 use crate::{Error, ObjectStore, Spawner, Tuning};
 
 /// The backups of one cluster, in one folder or under one prefix of a bucket.
@@ -47,6 +52,7 @@ pub struct Backups {
     spawner: Arc<dyn Spawner>,
     tuning: Tuning,
     progress: Mutex<Progress>,
+    uses: Mutex<Uses>,
 }
 
 /// The size of each object in a store, by name.
@@ -66,7 +72,7 @@ fn backup_names(sizes: &Sizes) -> Vec<BackupName> {
 
 impl Backups {
     pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
-        Self { store, spawner, tuning, progress: Mutex::default() }
+        Self { store, spawner, tuning, progress: Mutex::default(), uses: Mutex::default() }
     }
 
     /// Reads the index of the backup with this number, or else of the newest complete one, and checks
@@ -83,7 +89,14 @@ impl Backups {
             return Err(BackupError::Partial(name));
         }
         let backup = self.read_index(name, &sizes).await?;
-        backup.check_sizes(&sizes)?;
+        self.if_whole(backup, &sizes).await
+    }
+
+    /// A listing may show a backup that ended meanwhile, and yet miss some of its objects.
+    async fn if_whole(&self, backup: Backup, sizes: &Sizes) -> Result<Backup, BackupError> {
+        if backup.check_sizes(sizes).is_err() {
+            backup.check_sizes(&self.sizes().await?)?;
+        }
         Ok(backup)
     }
 

@@ -9,8 +9,9 @@
 //! indexes again. A backup stores its partial index, and then reads the notices. At least one of the two
 //! sees the other: either the prune spares the object, or the backup fails.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,17 +28,55 @@ pub struct Pruned {
     pub bytes: u64,
 }
 
+/// Which complete backups a prune keeps.
+#[derive(Clone, Copy, Debug)]
+pub enum Keep {
+    Newest(NonZeroUsize),
+    /// Those that a restore needs, to any moment up to this long before the newest.
+    For(Duration),
+}
+
+impl From<NonZeroUsize> for Keep {
+    fn from(count: NonZeroUsize) -> Self {
+        Self::Newest(count)
+    }
+}
+
+/// What earlier prunes have read, so that a follower reads each index only once.
+#[derive(Default)]
+pub(super) struct Uses {
+    read: BTreeSet<BackupName>,
+    /// For each file, the last of those backups that names it.
+    last_user: BTreeMap<String, BackupName>,
+}
+
 impl Backups {
-    /// Keeps the newest `keep` complete backups, and any that began after the last of them.
-    pub async fn prune(&self, keep: NonZeroUsize) -> Result<Pruned, BackupError> {
+    /// Keeps the complete backups that `keep` names, and any that began after the last of them.
+    pub async fn prune(&self, keep: impl Into<Keep>) -> Result<Pruned, BackupError> {
         let before = self.sizes().await?;
         let names = backup_names(&before);
         let has_index = |name: &&BackupName| before.contains_key(&name.completed().to_string());
         let complete = Vec::from_iter(names.iter().filter(has_index));
         let Some(&newest) = complete.last() else { return Ok(Pruned::default()) };
-        let oldest_kept = complete[complete.len().saturating_sub(keep.get())];
         // An index is there for a moment even if its backup fails, so it is not proof enough.
-        self.read_index(*newest, &before).await?.check_sizes(&self.sizes().await?)?;
+        let last = self.read_index(*newest, &before).await?;
+        last.check_sizes(&self.sizes().await?)?;
+        let mut oldest_kept = complete[0];
+        match keep.into() {
+            Keep::Newest(count) => {
+                oldest_kept = complete[complete.len().saturating_sub(count.get())]
+            }
+            Keep::For(time) => {
+                let age = |it: &Backup| last.point.time.saturating_sub(it.point.time);
+                for &name in &complete {
+                    match self.read_if_intact(*name, &before).await? {
+                        Some(backup) if Duration::from_micros(age(&backup)) < time => break,
+                        Some(_) => oldest_kept = name,
+                        None => {}
+                    }
+                }
+            }
+        }
         let is_old = |name: &BackupName| name < if name.is_complete { oldest_kept } else { newest };
         let old = Vec::from_iter(names.iter().filter(|name| is_old(name)));
         for name in &old {
@@ -74,8 +113,16 @@ impl Backups {
     /// Takes the objects of every backup, complete or not, out of `files`.
     async fn spare_what_is_used(&self, files: &mut Sizes) -> Result<(), BackupError> {
         let sizes = self.sizes_listed_twice().await?;
-        let mut used = BTreeSet::new();
-        for name in backup_names(&sizes) {
+        let (names, mut used) = (backup_names(&sizes), BTreeSet::new());
+        let mut uses = std::mem::take(&mut *self.uses.lock());
+        // Backups are removed oldest first, so a file has no user left once its last one has gone.
+        let remains = |name: &BackupName| names.first().is_some_and(|oldest| name >= oldest);
+        uses.read.retain(remains);
+        uses.last_user.retain(|_, name| remains(name));
+        for &name in &names {
+            if uses.read.contains(&name) {
+                continue;
+            }
             let backup = match self.read_index(name, &sizes).await {
                 Ok(backup) => backup,
                 // It may have been completed or removed since the listing.
@@ -90,9 +137,20 @@ impl Backups {
                     }
                 }
             };
-            used.extend(backup.objects().map(|(object, contents)| stored_name(object, contents)));
+            let files = backup.objects().map(|(object, contents)| stored_name(object, contents));
+            if name.is_complete {
+                uses.read.insert(name);
+                for file in files {
+                    let user = uses.last_user.entry(file).or_insert(name);
+                    *user = name.max(*user);
+                }
+            } else {
+                used.extend(files);
+            }
         }
-        files.retain(|file, _| !used.contains(without_put_number(file)));
+        let is_used = |file: &str| used.contains(file) || uses.last_user.contains_key(file);
+        files.retain(|file, _| !is_used(without_put_number(file)));
+        *self.uses.lock() = uses;
         Ok(())
     }
 

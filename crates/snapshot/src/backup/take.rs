@@ -7,6 +7,7 @@ use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{PartitionId, kind};
 use parking_lot::Mutex;
 
+use super::follow::{FOLLOWED, Trust};
 use super::index::stored_name;
 use super::{Backup, BackupError, BackupName, Backups, backup_names, error};
 use crate::manifest::{Contents, Manifest};
@@ -23,8 +24,30 @@ impl Backups {
         point: RestorePoint,
         nonce: u32,
     ) -> Result<(Backup, u64), BackupError> {
+        self.take_trusting(Trust::Nothing, source, checkpoint, point, nonce).await
+    }
+
+    /// The same for a [follower](super::follow), which cannot read every file each time.
+    pub async fn take_trusting(
+        &self,
+        mut trust: Trust<'_>,
+        source: &Snapshots,
+        checkpoint: &Checkpoint,
+        point: RestorePoint,
+        nonce: u32,
+    ) -> Result<(Backup, u64), BackupError> {
         assert_eq!(checkpoint.epoch, point.epoch, "the point is the checkpoint's");
-        let mut partial = self.next_name(&point, nonce).await?;
+        if let Trust::Previous(previous) = trust
+            && (previous.point.secret != point.secret || !self.is_last(previous).await?)
+        {
+            trust = Trust::Sizes;
+        }
+        let mut partial = match trust {
+            Trust::Previous(Backup { name, .. }) => {
+                BackupName { number: name.number + 1, epoch: point.epoch, nonce, ..name.partial() }
+            }
+            _ => self.next_name(&point, nonce).await?,
+        };
         let partitions = Vec::from_iter(0..point.placement.owners.len() as PartitionId);
         let mut manifest = source.inherit(checkpoint, &partitions).await?;
         // Unfinished calls are dropped. A timer among them still has its entry, and is due again.
@@ -33,7 +56,7 @@ impl Backups {
         let mut examined = BTreeSet::new();
         loop {
             let backup = Backup { name: partial.completed(), point: point.clone(), manifest };
-            let damaged = match self.store_backup(source, &backup).await {
+            let damaged = match self.store_backup(source, &backup, trust).await {
                 Err(BackupError::Store(Error::Corrupt { object, problem })) => {
                     ObjectName::parse(&object)
                         .filter(|name| examined.insert(*name))
@@ -81,22 +104,41 @@ impl Backups {
     }
 
     /// Returns how many bytes were new.
-    async fn store_backup(&self, source: &Snapshots, backup: &Backup) -> Result<u64, BackupError> {
+    async fn store_backup(
+        &self,
+        source: &Snapshots,
+        backup: &Backup,
+        trust: Trust<'_>,
+    ) -> Result<u64, BackupError> {
         // From here on, a prune keeps the objects that this backup needs.
         let (partial, index) = (backup.name.partial(), backup.encode());
         self.put(&partial.to_string(), index.clone()).await?;
-        let new_bytes = self.copy_objects(source, backup).await?;
+        let unlisted = match trust {
+            Trust::Previous(previous) => self.copy_after(previous, source, backup).await?,
+            _ => None,
+        };
+        let new_bytes = match unlisted {
+            Some(new_bytes) => new_bytes,
+            None => self.copy_objects(source, backup, trust).await?,
+        };
         self.put(&backup.name.to_string(), index).await?;
 
         // A prune deletes an index before it looks for unused objects. So if the partial index is still
         // there, any prune that deletes it will find the complete one.
-        let sizes = self.sizes().await?;
-        let is_kept = sizes.contains_key(&partial.to_string());
-        let outcome =
-            if is_kept { backup.check_sizes(&sizes) } else { Err(BackupError::Overtaken(partial)) };
+        let overtaken = Err(BackupError::Overtaken(partial));
+        let outcome = if unlisted.is_some() {
+            if self.has(&partial.to_string()).await? { Ok(()) } else { overtaken }
+        } else {
+            let sizes = self.sizes().await?;
+            let is_kept = sizes.contains_key(&partial.to_string());
+            if is_kept { backup.check_sizes(&sizes) } else { overtaken }
+        };
         self.delete(&if outcome.is_ok() { partial } else { backup.name }.to_string()).await?;
         outcome?;
         self.put(&backup.name.receipt(), Default::default()).await?;
+        if !matches!(trust, Trust::Nothing) {
+            self.put(FOLLOWED, backup.name.to_string().into()).await?;
+        }
         Ok(new_bytes)
     }
 
@@ -110,16 +152,27 @@ impl Backups {
         if let Some(foreign) = earlier.iter().find(|name| name.cluster != cluster) {
             return Err(BackupError::OtherCluster(*foreign));
         }
+        if sizes.contains_key(FOLLOWED) {
+            self.delete(FOLLOWED).await?;
+        }
         let number = earlier.last().map_or(1, |last| last.number + 1);
         Ok(BackupName { number, epoch: point.epoch, cluster, nonce, is_complete: false })
     }
 
-    async fn copy_objects(&self, source: &Snapshots, backup: &Backup) -> Result<u64, BackupError> {
+    async fn copy_objects(
+        &self,
+        source: &Snapshots,
+        backup: &Backup,
+        trust: Trust<'_>,
+    ) -> Result<u64, BackupError> {
         let (sizes, new_bytes) = (self.sizes_listed_twice().await?, Mutex::new(0));
         self.check_notices(backup, &sizes).await?;
         let copy = async |object, contents| {
             let name = stored_name(object, contents);
             if sizes.get(&name) == Some(&contents.bytes) {
+                if !matches!(trust, Trust::Nothing) {
+                    return Ok(());
+                }
                 match self.read_object(&*self.store, &name, contents).await {
                     Ok(_) => return Ok(()),
                     Err(error) => {
@@ -128,19 +181,27 @@ impl Backups {
                     }
                 }
             }
-            let bytes = match self.read_object(&*source.store, &object.to_string(), contents).await
-            {
-                Err(damage @ Error::Corrupt { .. }) => {
-                    let data = source.repaired_data(object, contents).await?.ok_or(damage)?;
-                    Bytes::from(data).split_to(contents.bytes as usize)
-                }
-                bytes => bytes?,
-            };
             *new_bytes.lock() += contents.bytes;
-            self.put(&name, bytes).await
+            self.copy_object(source, object, contents).await
         };
         self.for_each_object(backup.objects(), copy).await?;
         Ok(new_bytes.into_inner())
+    }
+
+    pub(super) async fn copy_object(
+        &self,
+        source: &Snapshots,
+        object: ObjectName,
+        contents: Contents,
+    ) -> Result<(), BackupError> {
+        let bytes = match self.read_object(&*source.store, &object.to_string(), contents).await {
+            Err(damage @ Error::Corrupt { .. }) => {
+                let data = source.repaired_data(object, contents).await?.ok_or(damage)?;
+                Bytes::from(data).split_to(contents.bytes as usize)
+            }
+            bytes => bytes?,
+        };
+        self.put(&stored_name(object, contents), bytes).await
     }
 
     pub(super) async fn put(&self, name: &str, bytes: Bytes) -> Result<(), BackupError> {

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::iter::repeat_n;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{Placement, Secret, kind};
-use epochwright_snapshot::backup::{Backup, BackupError, Backups};
+use epochwright_snapshot::backup::{Backup, BackupError, Backups, Keep, Trust};
 use epochwright_snapshot::{InlineSpawner, ObjectStore, Part, Snapshots, Tuning};
 use futures::channel::oneshot;
 use futures::executor::block_on;
@@ -44,6 +45,20 @@ impl Place {
         let checkpoint = cluster.announced.last().unwrap();
         let (backups, nonce) = (self.backups(), rand::random());
         block_on(backups.take(&cluster.snapshots, checkpoint, point(checkpoint), nonce))
+    }
+
+    fn follow(
+        &self,
+        cluster: &Cluster,
+        previous: Option<&Backup>,
+        time: u64,
+    ) -> Result<Backup, BackupError> {
+        let (backups, checkpoint) = (self.backups(), cluster.announced.last().unwrap());
+        let point = RestorePoint::new(checkpoint, time, Default::default());
+        let trust = previous.map_or(Trust::Sizes, Trust::Previous);
+        let taking =
+            backups.take_trusting(trust, &cluster.snapshots, checkpoint, point, rand::random());
+        block_on(taking).map(|(backup, _)| backup)
     }
 
     fn restore_into(&self, number: Option<u64>, target: &Self) -> Result<Vec<Map>, BackupError> {
@@ -372,4 +387,60 @@ fn a_lost_index_does_not_make_an_older_backup_the_newest() {
     assert_eq!(place.prune(2), Ok(0));
     assert_eq!(place.restore(Some(1)).unwrap(), clusters[0].state);
     assert_eq!(place.prune(1), Ok(2));
+}
+
+#[test]
+fn a_moment_finds_the_last_backup_before_it_for_as_long_as_the_retention() {
+    let (mut cluster, place) = (cluster_with(1, 0), Place::default());
+    let (backups, mut previous, mut states) = (place.backups(), None, Vec::new());
+    for round in 1..=60 {
+        write_round(&mut cluster, round, round);
+        states.push(cluster.state.clone());
+        previous = Some(place.follow(&cluster, previous.as_ref(), u64::from(round) * 10).unwrap());
+        block_on(backups.prune(Keep::For(Duration::from_micros(395)))).unwrap();
+    }
+    for time in (0..620).step_by(5) {
+        let number = block_on(backups.open_near(time)).unwrap().name.number;
+        assert_eq!(number, (time / 10).clamp(20, 60));
+        assert_eq!(place.restore(Some(number)).unwrap(), states[number as usize - 1]);
+    }
+    let left = place.names();
+    assert_eq!((place.prune(41), place.names()), (Ok(0), left), "no unused file is left");
+}
+
+#[test]
+fn a_follower_that_fails_anywhere_leaves_the_last_backup_whole_and_goes_on() {
+    let (earlier, later) = (cluster_with(4, 0), cluster_with(9, 0));
+    for calls in 0.. {
+        let place = Place::default();
+        let previous = place.follow(&earlier, None, 1).unwrap();
+        place.fail_after(calls);
+        let outcome = place.follow(&later, Some(&previous), 2);
+        place.0.outcomes.lock().clear();
+        assert!([&earlier.state, &later.state].contains(&&place.restore(None).unwrap()));
+        place.follow(&later, Some(&previous), 3).unwrap();
+        place.prune(1).unwrap();
+        assert_eq!(place.restore(None).unwrap(), later.state);
+        if outcome.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_follower_notices_that_another_command_has_removed_its_files() {
+    let (cluster, place) = (cluster_with(5, 1), Place::default());
+    let previous = place.follow(&cluster, None, 1).unwrap();
+    place.take(&cluster_with(5, 2)).unwrap();
+    place.prune(1).unwrap();
+    let previous = place.follow(&cluster, Some(&previous), 2).unwrap();
+    assert_eq!(place.restore(Some(3)).unwrap(), cluster.state);
+
+    // The follower's mark lands late, after all that the other command did.
+    place.take(&cluster_with(5, 2)).unwrap();
+    place.take(&cluster_with(5, 2)).unwrap();
+    place.prune(1).unwrap();
+    block_on(place.0.put("followed", previous.name.to_string().into())).unwrap();
+    place.follow(&cluster, Some(&previous), 3).unwrap();
+    assert_eq!(place.restore(None).unwrap(), cluster.state);
 }

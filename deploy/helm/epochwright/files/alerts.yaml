@@ -142,6 +142,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Actions wait for their turn, usually because their provider is slow or down."
+      - alert: EpochwrightBackupBehind
+        expr: >-
+          min by (cluster) (epochwright_backup_lag_seconds{cluster!=""}) > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A restore would lose over 10 s of calls. The log of `backup --follow` says why."
+      - alert: EpochwrightBackupFailing
+        expr: >-
+          sum by (cluster) (increase(epochwright_backup_failures_total{cluster!=""}[15m])) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "`backup --follow` keeps failing to take, check or remove backups. Its log says which."
       - alert: EpochwrightStoreDamaged
         expr: >-
           sum by (cluster) (rate(epochwright_worker_store_damage_total{cluster!=""}[2m])) > 0

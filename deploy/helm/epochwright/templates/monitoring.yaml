@@ -40,6 +40,14 @@ spec:
           labels: { severity: critical }
           annotations:
             summary: No coordinator is running, so the next failure of a worker would stop all commits.
+        {{- if .Values.backups.to }}
+        - alert: EpochwrightNoBackup
+          expr: absent(epochwright_backup_finished_total{cluster="{{ .Release.Name }}"} > 0)
+          for: 2m
+          labels: { severity: critical }
+          annotations:
+            summary: The backup pod is not running, or has not finished a backup yet.
+        {{- end }}
         {{- if .Values.runners.replicas }}
         - alert: EpochwrightNoRunner
           expr: kube_deployment_status_replicas_available{namespace="{{ .Release.Namespace }}",deployment="{{ .Release.Name }}-runner"} == 0

@@ -42,22 +42,11 @@ fn text(path: &Path) -> String {
     path.to_str().unwrap().to_owned()
 }
 
-/// Takes two backups under load, each through a fault, and checks what is restored from one of them.
-fn restore_after_faults(options: &[&str], number: usize) {
-    let (dir, mut cluster) = start(&[&["--workers", "3", "--partitions", "16"], options].concat());
-    let scratch = tempfile::tempdir().unwrap();
-    let [dir, folder, new] =
-        [dir.path(), &scratch.path().join("backups"), &scratch.path().join("new")].map(text);
-    let store = cluster.manifest().with_role(Role::Worker).next().unwrap().option("--store");
-    let to = match store.unwrap().split_once('?') {
-        Some((bucket, query)) => format!("{bucket}/backups?{query}"),
-        None => folder,
-    };
-
+/// Returns once the load is under way. What it returns ends the load, 300 calls later, and checks it.
+fn start_load(cluster: &Cluster, history: &Path) -> impl FnOnce() + use<> {
     let mut load = Options::new(cluster.manifest().gateways.clone());
     (load.rate, load.duration) = (1000, Duration::from_secs(300));
-    load.history = Some(scratch.path().join("history"));
-    let history = load.history.clone().unwrap();
+    load.history = Some(history.to_owned());
     let ((under_way, reached), (finish, finished)) = (mpsc::sync_channel(1), mpsc::channel());
     let load = std::thread::spawn(move || {
         let mut last = None;
@@ -75,6 +64,27 @@ fn restore_after_faults(options: &[&str], number: usize) {
         })
     });
     reached.recv().unwrap();
+    move || {
+        finish.send(()).unwrap();
+        let report = load.join().unwrap().unwrap();
+        assert!(report.passed(), "{report}");
+    }
+}
+
+/// Takes two backups under load, each through a fault, and checks what is restored from one of them.
+fn restore_after_faults(options: &[&str], number: usize) {
+    let (dir, mut cluster) = start(&[&["--workers", "3", "--partitions", "16"], options].concat());
+    let scratch = tempfile::tempdir().unwrap();
+    let [dir, folder, new] =
+        [dir.path(), &scratch.path().join("backups"), &scratch.path().join("new")].map(text);
+    let store = cluster.manifest().with_role(Role::Worker).next().unwrap().option("--store");
+    let to = match store.unwrap().split_once('?') {
+        Some((bucket, query)) => format!("{bucket}/backups?{query}"),
+        None => folder,
+    };
+
+    let history = scratch.path().join("history");
+    let finish_load = start_load(&cluster, &history);
     let backup = ["backup", "--dir", &dir, "--to", &to];
     let first = spawn(&backup);
     cluster.kill("worker-0").unwrap();
@@ -82,9 +92,7 @@ fn restore_after_faults(options: &[&str], number: usize) {
     cluster.kill("log-0").unwrap();
     let second = run(&backup);
     assert!(first < second);
-    finish.send(()).unwrap();
-    let report = load.join().unwrap().unwrap();
-    assert!(report.passed(), "{report}");
+    finish_load();
 
     let (position, number) = (&[first, second][number - 1], number.to_string());
     assert_eq!(&run(&["restore", "--from", &to, "--backup", &number, "--dir", &new]), position);
@@ -113,6 +121,60 @@ fn a_backup_in_a_bucket_is_restored_into_replicas_and_ceph() {
 #[ignore = "slow: runs Kafka and Ceph twice"]
 fn a_backup_in_a_bucket_is_restored_into_kafka_and_ceph() {
     restore_after_faults(&["--replicated", "--on-kafka"], 2);
+}
+
+struct Follower(Child);
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+#[test]
+fn followers_that_overlap_and_die_leave_a_lost_site_restorable_to_a_moment() {
+    let (site, mut cluster) = start(&["--workers", "3", "--partitions", "16"]);
+    let scratch = tempfile::tempdir().unwrap();
+    let [to, new] = ["backups", "new"].map(|name| text(&scratch.path().join(name)));
+    let (dir, history) = (text(site.path()), scratch.path().join("history"));
+    let follow = || Follower(spawn(&["backup", "--follow", "--dir", &dir, "--to", &to]));
+    let finish_load = start_load(&cluster, &history);
+    let is_followed = |cluster: &Cluster, id: &str| {
+        let call = Client::of(cluster, 0).call(id, "wallet/mark/set_profile", r#"{"profile": ""}"#);
+        eventually("a backup with the call", || {
+            let newest = spawn(&["backup", "verify", "--from", &to]).wait_with_output().unwrap();
+            let newest: Value = serde_json::from_slice(&newest.stdout).ok()?;
+            (newest["position"][0].as_i64()? >= call.position()[0]).then(|| call.position())
+        })
+    };
+    let first = follow();
+    is_followed(&cluster, "alone");
+    let second = follow();
+    cluster.kill("worker-0").unwrap();
+    is_followed(&cluster, "together");
+    drop((first, second));
+    let third = follow();
+    cluster.kill("log-0").unwrap();
+    let good = is_followed(&cluster, "good");
+    let moment = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64().to_string();
+    let bad = is_followed(&cluster, "bad");
+    finish_load();
+    let last = is_followed(&cluster, "last");
+    cluster.kill_everything().unwrap();
+    drop((third, cluster, site));
+
+    assert!(run(&["backup", "verify", "--from", &to]) >= last);
+    let until = |time| ["restore", "--from", &to, "--until", time, "--dir", &new];
+    assert_refused(&until("1 hour ago"), "the oldest is backup");
+    assert_refused(&until("2999-01-01 00:00"), "in the future");
+    let position = run(&until(&moment));
+    assert!(good <= position && position < bad);
+    let restored = Cluster::start(LARKSPUR, new.as_ref(), &["--workers", "2"]).unwrap();
+    let gateways = Options::new(restored.manifest().gateways.clone());
+    let checked = check_restored(&history, &position, &gateways).unwrap();
+    assert!(checked.verdict.passed, "{}", checked.verdict);
+    assert!(checked.kept > 300 && checked.lost > 300);
 }
 
 #[test]
