@@ -40,7 +40,8 @@ Titles above the header, UTF-16 and lines that end in CR stop the import with th
 
 ## Parquet
 
-The `parquet` crate is used without Arrow, and with only Snappy. The recorded shapes describe stored bytes, not JSON, so column types come from a first pass over the values. A column's type can therefore differ between two exports.
+The `parquet` crate is used without Arrow, and with only Snappy. The recorded shapes describe stored bytes, not JSON, so column types at first came from a pass over the values, and could differ between two exports.
+Now an application describes each field as one of six types. JSON Schemas would say more, but a field's type need not have one. The pass remains for types with their own encoding.
 PyArrow 27 read 432,254 wallets back, and every balance equalled the sum of the imported rows.
 
 ## Speed
@@ -86,4 +87,4 @@ These remain:
 - A spreadsheet that turns the key `007` into `7`, or rewrites a date that is passed as text, makes a new row. So does renaming a parameter. Only `--id` helps.
 - A topic that becomes compacted while a feeder runs is noticed only when that connects again.
 - Two stray quotes are valid CSV.
-- Parquet's types still come from the values. One integer beyond 64 bits turns its column into JSON, and an empty type has only `key`. The application would have to describe its fields as it does its parameters.
+- One Python integer beyond 64 bits turns its Parquet column into JSON.

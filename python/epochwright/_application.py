@@ -52,7 +52,8 @@ def application(
         )
         for name, entity in by_name.items()
     }
-    description = to_json(_describe(functions))
+    field_types = {name: entity._field_types for name, entity in by_name.items()}
+    description = to_json(_describe(functions) | {"fields": field_types})
     schema = to_json(
         _schema_of([by_name[name] for name in sorted(by_name)], _schema.names(dropped))
     )

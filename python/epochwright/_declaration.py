@@ -14,6 +14,7 @@ from . import _constraints, _hints, _members, _native, _pydantic, _schema, _stor
 from ._additions import additions
 from ._declared import Declared
 from ._entity import Entity
+from ._field_type import field_type
 from ._function import Function as Function
 from ._function import declare_function
 from ._hashing import all_parts, check_sets, class_of, type_info
@@ -68,7 +69,7 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
                 "stored, and all keys share it. If it is a constant, give it the hint `ClassVar`"
             )
     entity._field_schemas = _schema.dropped_entries(dropped)
-    entity._shapes = {}
+    entity._shapes, entity._field_types = {}, {}
     names_by_id: dict[int, str] = {}
     for name, hint in hints.items():
         if _hints.qualifier(hint) is not ClassVar:
@@ -79,6 +80,7 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
             if SortedMap in (hint, typing.get_origin(hint)):
                 field = _sorted_map(instance, schema, hint, own.convert)
                 ids, shapes = field._storage.native.ids, field._storage.shapes
+                entity._field_types[name] = "Json"
             else:
                 field, shapes = _field(entity, schema, hint, own.convert)
                 ids = field.ids
@@ -153,7 +155,8 @@ def _field(
     # A record with a `__dict__` may keep something mutable there, so runs must not share it.
     has_dict = any(record.__struct_config__.dict for record in records)
     has_dict |= any(isinstance(kind, kinds.DataclassType) for kind in all_parts(hint))
-    is_immutable = _is_immutable(type_info(hint)) and not has_dict
+    is_immutable = _is_immutable(info := type_info(hint)) and not has_dict
+    entity._field_types[name] = field_type(info)
     field = _native.Field(
         schema=to_json(schema),
         default=default,

@@ -177,6 +177,7 @@ class Entity(metaclass=_EntityType):
     _own_options: ClassVar[dict[str, FieldOptions]]
     _own_dropped: ClassVar[tuple[str, ...]]
     _field_schemas: ClassVar[list[dict[str, Any]]]
+    _field_types: ClassVar[dict[str, str]]
     _shapes: ClassVar[dict[int, str]]
     _reference: ClassVar[Callable[[str], Any]]
     if TYPE_CHECKING:

@@ -57,6 +57,7 @@ pub struct Application {
     arithmetic: Vec<Arithmetic>,
     schema: Vec<TypeSchema>,
     shapes: BTreeMap<&'static str, BTreeMap<FieldId, String>>,
+    field_types: BTreeMap<String, BTreeMap<String, crate::glue::FieldType>>,
     separators: BTreeMap<&'static str, u8>,
     same_types_as: Vec<String>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
@@ -81,6 +82,7 @@ impl Application {
             arithmetic: Vec::new(),
             schema: Vec::new(),
             shapes: BTreeMap::new(),
+            field_types: BTreeMap::new(),
             separators: BTreeMap::new(),
             same_types_as: Vec::new(),
             field_checks: Vec::new(),
@@ -106,6 +108,8 @@ impl Application {
         self.separators.extend(E::PLACE_BY_PREFIX.map(|separator| (E::NAME, separator)));
         self.shapes.insert(E::NAME, E::shapes().into_iter().collect());
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
+        let types = E::field_types().into_iter().map(|(name, ty)| (name.into(), ty));
+        self.field_types.insert(E::NAME.into(), types.collect());
         self.exports.push((E::NAME, E::export_fields));
         self.including(TypeId::of::<E>())
     }
@@ -239,7 +243,11 @@ impl epochwright_engine::Application for Application {
         let describe =
             |f: &&Declaration| Signature { read_only: f.read_only, ..(f.describe)(&mut generator) };
         let functions = self.declarations.iter().map(describe).collect();
-        Description { functions, schemas: generator.take_definitions(true) }
+        Description {
+            functions,
+            schemas: generator.take_definitions(true),
+            fields: self.field_types.clone(),
+        }
     }
 
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {

@@ -130,6 +130,9 @@ pub trait Entity: Sized + 'static {
     fn shapes() -> Vec<(FieldId, String)>;
 
     #[doc(hidden)]
+    fn field_types() -> Vec<(&'static str, crate::glue::FieldType)>;
+
+    #[doc(hidden)]
     fn check_field(id: FieldId, value: &[u8]) -> Result<(), String>;
 
     #[doc(hidden)]

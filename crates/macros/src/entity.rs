@@ -32,6 +32,8 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let field_checks = fields.iter().map(|field| &field.field_check);
     let entry_checks = fields.iter().map(|field| &field.entry_check);
     let exports = fields.iter().map(|field| &field.export);
+    let field_types =
+        fields.iter().map(|Field { name, field_type, .. }| quote!((#name, #field_type)));
     let definitions = fields.iter().map(|field| &field.layout);
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
     let types = fields.iter().flat_map(|field| &field.types);
@@ -85,6 +87,10 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
 
             fn shapes() -> ::std::vec::Vec<(::epochwright::glue::FieldId, ::std::string::String)> {
                 ::std::vec![#((#all_ids, ::epochwright::glue::shape(#types))),*]
+            }
+
+            fn field_types() -> ::std::vec::Vec<(&'static str, ::epochwright::glue::FieldType)> {
+                ::std::vec![#(#field_types),*]
             }
 
             #[allow(unused_variables)]
@@ -144,6 +150,7 @@ struct Field {
     entry_check: TokenStream,
     /// Its part of `Entity::export_fields`.
     export: TokenStream,
+    field_type: TokenStream,
 }
 
 impl Field {
@@ -192,6 +199,10 @@ impl Field {
         let current =
             quote_spanned!(ty.span()=> ::epochwright::glue::value::Type::of::<#value_type>());
         let types = earlier_types.chain([current.clone()]).collect();
+        let field_type = match is_map {
+            true => quote!(::epochwright::glue::FieldType::Json),
+            false => quote!(::epochwright::glue::field_type(#current)),
+        };
         let layout = quote! {
             const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {
                 name: #name,
@@ -217,6 +228,7 @@ impl Field {
             field_check,
             entry_check,
             export,
+            field_type,
         })
     }
 }

@@ -105,8 +105,10 @@ pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Resu
         written.map(|()| position_line(&pinned.checkpoint))
     });
     let finished = position.and_then(|position| {
-        for (table, lines) in &mut tables {
-            parquet::write(lines, &position, &mut table.writer).context("cannot write Parquet")?;
+        for ((table, lines), entity) in tables.iter_mut().zip(&args.entity) {
+            let declared = application.describe().fields.remove(entity).unwrap_or_default();
+            parquet::write(lines, &declared, &position, &mut table.writer)
+                .context("cannot write Parquet")?;
         }
         tables.iter_mut().try_for_each(|(table, _)| table.finish())?;
         output.finish()?;

@@ -1,13 +1,15 @@
 //! Turns an export's lines into a Parquet file, with the columns `key` and `fields.NAME`.
 //!
-//! Only an application knows how its stored types look as JSON. So the lines are read twice: first to find
-//! each field's type, which is the narrowest that holds all its values exactly, and then to write them.
+//! A column has its field's declared type. That says nothing if the type has its own encoding, and a Python
+//! integer may outgrow any column. So the lines are read twice: first to find a type that holds all of such
+//! a field's values exactly, and then to write them.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, Write};
 use std::sync::Arc;
 
+use epochwright_engine::FieldType;
 use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, Type as Physical};
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DoubleType, Int64Type};
 use parquet::file::metadata::KeyValue;
@@ -32,6 +34,7 @@ enum Kind {
     Null,
     Boolean,
     Integer,
+    Unsigned,
     Float,
     /// One of the texts that stand for a float that JSON lacks.
     TextOrFloat,
@@ -40,6 +43,28 @@ enum Kind {
 }
 
 impl Kind {
+    fn declared(ty: FieldType) -> Self {
+        match ty {
+            FieldType::Boolean => Self::Boolean,
+            FieldType::Integer => Self::Integer,
+            FieldType::Unsigned => Self::Unsigned,
+            FieldType::Float => Self::Float,
+            FieldType::Text => Self::Text,
+            FieldType::Json => Self::Json,
+            FieldType::Unknown => Self::Null,
+        }
+    }
+
+    /// The narrowest kind that also holds this value.
+    fn with(self, json: &str) -> Self {
+        let is_exact_float = |it: i64| it.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS;
+        match self {
+            Self::Unsigned if json.parse::<u64>().is_ok() => self,
+            Self::Float if json.parse().is_ok_and(is_exact_float) => self,
+            _ => self.or(Self::of(json)),
+        }
+    }
+
     fn of(json: &str) -> Self {
         match json {
             "null" => Self::Null,
@@ -66,6 +91,7 @@ impl Kind {
         let (physical, meaning) = match self {
             Self::Boolean => (Physical::BOOLEAN, ConvertedType::NONE),
             Self::Integer => (Physical::INT64, ConvertedType::NONE),
+            Self::Unsigned => (Physical::INT64, ConvertedType::UINT_64),
             Self::Float => (Physical::DOUBLE, ConvertedType::NONE),
             Self::Json => (Physical::BYTE_ARRAY, ConvertedType::JSON),
             Self::TextOrFloat | Self::Text => (Physical::BYTE_ARRAY, ConvertedType::UTF8),
@@ -97,15 +123,26 @@ fn read_groups(
     }
 }
 
-pub(super) fn write(lines: &File, position: &str, out: impl Write + Send) -> anyhow::Result<()> {
-    let mut kinds = BTreeMap::<String, Kind>::new();
+pub(super) fn write(
+    lines: &File,
+    declared: &BTreeMap<String, FieldType>,
+    position: &str,
+    out: impl Write + Send,
+) -> anyhow::Result<()> {
+    let mut kinds =
+        BTreeMap::from_iter(declared.iter().map(|(name, ty)| (name.clone(), Kind::declared(*ty))));
     read_groups(lines, |rows| {
         for (name, value) in rows.iter().flat_map(|row| &row.fields) {
             let kind = kinds.entry(name.clone()).or_insert(Kind::Null);
-            *kind = kind.or(Kind::of(value.get()));
+            *kind = kind.with(value.get());
         }
         Ok(())
     })?;
+    for (name, &ty) in declared {
+        if ty != FieldType::Unknown && kinds[name] != Kind::declared(ty) {
+            eprintln!("The column `{name}` is JSON, because a value does not fit its usual type.");
+        }
+    }
     let mut columns = vec![Kind::Text.column("key")?];
     // Parquet has no empty groups.
     if !kinds.is_empty() {
@@ -138,6 +175,11 @@ pub(super) fn write(lines: &File, position: &str, out: impl Write + Send) -> any
                 }
                 Kind::Integer => {
                     let values = values.map(str::parse).collect::<Result<Vec<_>, _>>()?;
+                    column.typed::<Int64Type>().write_batch(&values, levels, None)
+                }
+                Kind::Unsigned => {
+                    let values = values.map(|it| it.parse().map(u64::cast_signed));
+                    let values = values.collect::<Result<Vec<_>, _>>()?;
                     column.typed::<Int64Type>().write_batch(&values, levels, None)
                 }
                 Kind::Float => {
@@ -173,13 +215,35 @@ mod tests {
     use super::*;
 
     #[test]
+    fn declared_types_give_every_export_the_same_columns() {
+        let types = r#"{"b":"Boolean","f":"Float","j":"Json","t":"Text","u":"Unsigned"}"#;
+        let export = |text: &str| {
+            let (mut lines, mut file) = (tempfile::tempfile().unwrap(), Vec::new());
+            lines.write_all(text.as_bytes()).unwrap();
+            write(&lines, &serde_json::from_str(types).unwrap(), "{}", &mut file).unwrap();
+            SerializedFileReader::new(bytes::Bytes::from(file)).unwrap()
+        };
+        let line =
+            r#"{"key":"a","fields":{"b":null,"f":2,"j":1,"t":null,"u":18446744073709551615}}"#;
+        let (empty, full) = (export(""), export(line));
+        assert_eq!(
+            empty.metadata().file_metadata().schema(),
+            full.metadata().file_metadata().schema()
+        );
+        let row = full.get_row_iter(None).unwrap().next().unwrap().unwrap().to_string();
+        let expected =
+            r#"{key: "a", fields: {b: null, f: 2.0, j: "1", t: null, u: 18446744073709551615}}"#;
+        assert_eq!(row, expected);
+    }
+
+    #[test]
     fn each_field_gets_a_type_that_holds_all_its_values() {
         let mut lines = tempfile::tempfile().unwrap();
         let text = r#"{"key":"007","fields":{"b":true,"f":"NaN","i":null,"j":1,"n":null,"t":"NaN"}}
             {"key":"x","fields":{"b":null,"f":0.5,"i":-3,"j":18446744073709551616,"t":"\u00e9"}}"#;
         lines.write_all(text.as_bytes()).unwrap();
         let mut file = Vec::new();
-        write(&lines, "{}", &mut file).unwrap();
+        write(&lines, &BTreeMap::new(), "{}", &mut file).unwrap();
         let reader = SerializedFileReader::new(bytes::Bytes::from(file)).unwrap();
         let always_null = reader.metadata().file_metadata().schema_descr().column(5);
         assert_eq!(always_null.logical_type_ref(), Some(&LogicalType::Unknown));
