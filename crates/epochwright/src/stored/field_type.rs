@@ -4,6 +4,7 @@ use epochwright_engine::FieldType;
 
 use super::value::{Body, Kind, Style, Tagging, Type, Variant};
 
+/// An option, a pointer or a newtype has the type of its content.
 pub fn field_type(ty: Type) -> FieldType {
     let is_name = |it: &Variant| it.tagging == Tagging::External && it.body.style == Style::Unit;
     let (mut ty, mut wrappers) = (ty, Vec::new());

@@ -4,25 +4,25 @@
 //! for its number, to learn what is there, and to see a prune. The previous backup answers all that,
 //! unless another command has been at work:
 //!
-//! - Another backup replaces or removes the file [`FOLLOWED`], which names the previous backup.
+//! - A follower's backup leaves a [mark], which the next backup removes, whoever takes it.
 //! - A prune removes an index before that index's objects. So if the previous index is still there once
 //!   the new partial index is, the objects that they share are safe.
 //! - A prune deletes only files that it has listed. So it cannot delete an object that is not there yet.
 //!
 //! If any of these checks fails, the backup is taken with listings, like a single one.
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::index::stored_name;
-use super::{Backup, BackupError, Backups};
+use super::{Backup, BackupError, BackupName, Backups};
 use crate::{Error, Part, Snapshots};
 
-/// The file that names a follower's last backup, until another backup begins.
-pub(super) const FOLLOWED: &str = "followed";
+pub(super) const FOLLOWED: &str = "followed-";
 
-/// More than any backup's name takes.
-const NAME_BYTES: u64 = 256;
+/// A file that shows that no backup has begun since this one ended.
+pub(super) fn mark(backup: BackupName) -> String {
+    format!("{FOLLOWED}{backup}")
+}
 
 /// What a backup takes on trust of the files that earlier backups have left.
 #[derive(Clone, Copy)]
@@ -36,10 +36,11 @@ pub enum Trust<'a> {
 }
 
 impl Backups {
-    /// Whether no backup has begun since `previous` ended.
-    pub(super) async fn is_last(&self, previous: &Backup) -> Result<bool, BackupError> {
-        let index = previous.name.to_string();
-        Ok(self.tail(FOLLOWED).await?.is_some_and(|name| name == index) && self.has(&index).await?)
+    /// Whether no backup has begun since `previous` ended. It says so only once.
+    pub(super) async fn take_mark(&self, previous: &Backup) -> Result<bool, BackupError> {
+        let mark = mark(previous.name);
+        let is_last = self.has(&mark).await? && self.has(&previous.name.to_string()).await?;
+        self.delete(&mark).await.map(|()| is_last)
     }
 
     /// Copies what `previous` lacks, and returns its size, or `None` if that is not safe without a
@@ -64,14 +65,11 @@ impl Backups {
         Ok(Some(new.map(|(_, contents)| contents.bytes).sum()))
     }
 
+    /// For a file that is not empty.
     pub(super) async fn has(&self, file: &str) -> Result<bool, BackupError> {
-        Ok(self.tail(file).await?.is_some())
-    }
-
-    async fn tail(&self, file: &str) -> Result<Option<Bytes>, BackupError> {
-        match self.store.get(file, Part::Last(NAME_BYTES)).await {
-            Err(Error::Missing { .. }) => Ok(None),
-            bytes => bytes.map(Some).map_err(BackupError::unavailable),
+        match self.store.get(file, Part::Last(1)).await {
+            Err(Error::Missing { .. }) => Ok(false),
+            bytes => bytes.map(|_| true).map_err(BackupError::unavailable),
         }
     }
 }

@@ -9,7 +9,7 @@
 //! finished-backup-000006-e812-CLUSTER-NONCE       its receipt, without which a lost index would go unnoticed
 //! backup-000007-e9050-CLUSTER-NONCE.partial       that of a backup that is running, or has died
 //! v000003-w001-j00000031-0004.merged.CHECKSUM     an object, which any number of them may name
-//! followed                                        the last backup of a follower, which spares it listings
+//! followed-backup-000006-e812-CLUSTER-NONCE.index marks a follower's last backup, which spares it listings
 //! ```
 //!
 //! Invariants:

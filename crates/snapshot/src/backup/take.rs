@@ -7,7 +7,7 @@ use epochwright_cluster::{Checkpoint, RestorePoint};
 use epochwright_engine::{PartitionId, kind};
 use parking_lot::Mutex;
 
-use super::follow::{FOLLOWED, Trust};
+use super::follow::{FOLLOWED, Trust, mark};
 use super::index::stored_name;
 use super::{Backup, BackupError, BackupName, Backups, backup_names, error};
 use crate::manifest::{Contents, Manifest};
@@ -38,7 +38,7 @@ impl Backups {
     ) -> Result<(Backup, u64), BackupError> {
         assert_eq!(checkpoint.epoch, point.epoch, "the point is the checkpoint's");
         if let Trust::Previous(previous) = trust
-            && (previous.point.secret != point.secret || !self.is_last(previous).await?)
+            && (previous.point.secret != point.secret || !self.take_mark(previous).await?)
         {
             trust = Trust::Sizes;
         }
@@ -137,7 +137,7 @@ impl Backups {
         outcome?;
         self.put(&backup.name.receipt(), Default::default()).await?;
         if !matches!(trust, Trust::Nothing) {
-            self.put(FOLLOWED, backup.name.to_string().into()).await?;
+            self.put(&mark(backup.name), Bytes::from_static(b"\n")).await?;
         }
         Ok(new_bytes)
     }
@@ -152,8 +152,10 @@ impl Backups {
         if let Some(foreign) = earlier.iter().find(|name| name.cluster != cluster) {
             return Err(BackupError::OtherCluster(*foreign));
         }
-        if sizes.contains_key(FOLLOWED) {
-            self.delete(FOLLOWED).await?;
+        let is_mark =
+            |file: &&String| file.strip_prefix(FOLLOWED).and_then(BackupName::parse).is_some();
+        for mark in sizes.keys().filter(is_mark) {
+            self.delete(mark).await?;
         }
         let number = earlier.last().map_or(1, |last| last.number + 1);
         Ok(BackupName { number, epoch: point.epoch, cluster, nonce, is_complete: false })

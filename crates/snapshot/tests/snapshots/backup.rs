@@ -440,7 +440,7 @@ fn a_follower_notices_that_another_command_has_removed_its_files() {
     place.take(&cluster_with(5, 2)).unwrap();
     place.take(&cluster_with(5, 2)).unwrap();
     place.prune(1).unwrap();
-    block_on(place.0.put("followed", previous.name.to_string().into())).unwrap();
+    block_on(place.0.put(&format!("followed-{}", previous.name), "\n".into())).unwrap();
     place.follow(&cluster, Some(&previous), 3).unwrap();
     assert_eq!(place.restore(None).unwrap(), cluster.state);
 }

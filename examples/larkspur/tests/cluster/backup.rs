@@ -170,7 +170,7 @@ fn followers_that_overlap_and_die_leave_a_lost_site_restorable_to_a_moment() {
     assert_refused(&until("2999-01-01 00:00"), "in the future");
     let position = run(&until(&moment));
     assert!(good <= position && position < bad);
-    let restored = Cluster::start(LARKSPUR, new.as_ref(), &["--workers", "2"]).unwrap();
+    let restored = Cluster::start(*LARKSPUR, new.as_ref(), &["--workers", "2"]).unwrap();
     let gateways = Options::new(restored.manifest().gateways.clone());
     let checked = check_restored(&history, &position, &gateways).unwrap();
     assert!(checked.verdict.passed, "{}", checked.verdict);
