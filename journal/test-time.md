@@ -25,3 +25,7 @@ Larkspur's cluster tests ran beside it, in 216 s.
 
 **Ports.** Python's tests took a random free port, but a dead node's port is free too. Each process now holds a block of its own.
 The Rust tests' leases would not do: they pass from cluster to cluster, and a folder that is opened again looks for its nodes at their old addresses.
+
+**Installing from git.** The packages' job now makes its wheel from a git URL, which compiles our crates again, in 11 minutes of CPU time, but not the libraries. The Rust project from git is built without its server.
+npm 11 ignored `#path:` in a git URL, so the root has a `package.json`. The pip of Python 3.11 refuses `NAME @ git+file:///...`, so the guide gives the bare URL.
+Stripped, the release library takes 55.8 MB, and the Python files 0.9 MB, where the package took 233 MB. With symbols but no line tables, the library takes 73.8 MB. No feature was dropped.

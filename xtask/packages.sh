@@ -2,7 +2,7 @@
 # Run by `cargo xtask packages`, from the repository's root: packages.sh EMPTY_FOLDER PORT
 set -euxo pipefail
 clone=$PWD home=$1 port=$2
-export EPOCHWRIGHT_GATEWAYS=http://127.0.0.1:$port
+export CARGO_INCREMENTAL=0 EPOCHWRIGHT_GATEWAYS=http://127.0.0.1:$port
 trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 
 start() {
@@ -33,14 +33,24 @@ cargo test --quiet --no-default-features
 start cargo run --quiet -- up
 [ "$(cargo run --quiet -- call wallet ada deposit amount=100)" = 100 ]
 
-# The npm package, against that cluster.
-(cd "$clone/clients/typescript" && npm pack --loglevel=error --pack-destination "$home")
-mkdir "$home/caller"
-cd "$home/caller"
-echo '{"type": "module"}' > package.json
-npm install --loglevel=error --no-audit --no-fund "$home"/epochwright-*.tgz
-npx --no -- epochwright-types "$EPOCHWRIGHT_GATEWAYS" > app.ts
-cat > pay.ts <<END
+# A repository with the present files, whether or not they are committed.
+git init --quiet "$home/repository"
+(cd "$clone" && git ls-files -z --cached --others --exclude-standard |
+    tar --create --null --ignore-failed-read --files-from -) | tar --extract -C "$home/repository"
+git -C "$home/repository" add --all
+git -C "$home/repository" -c user.name=test -c user.email=test@example.com -c commit.gpgsign=false \
+    commit --quiet --message 'The present files'
+url=file://$home/repository
+
+# The npm package, as a file and from git, against that cluster.
+sources=$home/repository/clients/typescript
+(cd "$sources" && npm ci --loglevel=error && npm pack --loglevel=error --pack-destination "$home")
+for package in "$home"/epochwright-*.tgz "git+$url"; do
+    cd "$(mktemp -d -p "$home")"
+    echo '{"type": "module"}' > package.json
+    npm install --loglevel=error --no-audit --no-fund "$package"
+    npx --no -- epochwright-types "$EPOCHWRIGHT_GATEWAYS" > app.ts
+    cat > pay.ts <<END
 import { Client } from "epochwright";
 import { application } from "./app.js";
 
@@ -48,15 +58,28 @@ const client = new Client({ application, gateways: "$EPOCHWRIGHT_GATEWAYS" });
 const left: number = await client.entity("wallet", "ada").transfer({ to: "bo", amount: 30 });
 console.log(String(left));
 END
-"$clone/clients/typescript/node_modules/.bin/tsc" --strict --module nodenext --target es2022 pay.ts
-[ "$(node pay.js)" = 70 ]
+    "$sources/node_modules/.bin/tsc" --strict --module nodenext --target es2022 pay.ts
+    left=$((${left:-100} - 30))
+    [ "$(node pay.js)" = $left ]
+done
 stop
 
-# The wheel.
+# The crates from git. The server has just been built from the same files.
+cd "$home"
+cargo install --debug --locked --quiet --root from-git --git "$url" epochwright-new
+from-git/bin/epochwright-new git-bank --git "$url"
+cd git-bank
+cp "$clone/Cargo.lock" .
+cargo test --quiet --no-default-features
+[[ $(cargo pkgid epochwright-node) = "git+$url"* ]]
+
+# The wheel, from git. With a wrapper, cargo keeps the crates of pip's clone apart from the
+# checkout's, and still shares the libraries.
 cd "$home"
 python3 -m venv venv
 source venv/bin/activate
-pip wheel --quiet --no-deps "$clone/python" --config-settings 'build-args=--profile=dev --locked'
+RUSTC_WORKSPACE_WRAPPER=env pip wheel --quiet --no-deps "git+$url#subdirectory=python" \
+    --config-settings 'build-args=--profile=dev --locked'
 pip install --quiet ./epochwright-*.whl
 epochwright new pybank
 cd pybank

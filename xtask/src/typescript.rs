@@ -13,10 +13,6 @@ fn npm() -> anyhow::Result<Command> {
     Ok(npm)
 }
 
-pub(crate) fn install() -> anyhow::Result<()> {
-    run(npm()?.args(["ci", "--loglevel=error"]))
-}
-
 pub(crate) fn chromium() -> anyhow::Result<PathBuf> {
     match std::env::var_os("CHROMIUM") {
         Some(path) => Ok(path.into()),
@@ -25,13 +21,16 @@ pub(crate) fn chromium() -> anyhow::Result<PathBuf> {
 }
 
 pub(crate) fn test() -> anyhow::Result<()> {
-    install()?;
+    run(npm()?.args(["ci", "--loglevel=error"]))?;
     run(npm()?.args(["run", "lint"]))?;
     run(npm()?.args(["run", "build"]))?;
     let ports = Lease::acquire()?;
-    run(npm()?
+    let mut tests = npm()?;
+    tests
         .arg("test")
         .env("LARKSPUR", crate::target_dir()?.join("debug/larkspur"))
         .env("CHROMIUM", chromium()?)
-        .env("PORT", ports.first.to_string()))
+        .env("PORT", ports.first.to_string());
+    run(&mut tests)?;
+    run(tests.env("NGINX_PROGRAM", tools::nginx()?))
 }

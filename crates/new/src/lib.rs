@@ -52,6 +52,9 @@ pub struct NewProject {
     /// [default: rust for `epochwright-new`, python for `epochwright new`]
     #[arg(long)]
     language: Option<Language>,
+    /// Have a Rust project take Epochwright from this git repository
+    #[arg(long, value_name = "URL")]
+    git: Option<String>,
 }
 
 impl NewProject {
@@ -69,7 +72,7 @@ impl NewProject {
             let text = (template.replace("@NAME@", name))
                 .replace("@CRATE@", &name.replace('-', "_"))
                 .replace("@VERSION@", env!("CARGO_PKG_VERSION"))
-                .replace("@SOURCE@", &source());
+                .replace("@SOURCE@", &source(self.git.as_deref()));
             fs::create_dir_all(path.parent().unwrap_or(&self.folder))
                 .and_then(|()| fs::write(&path, text))
                 .with_context(|| format!("cannot write {}", path.display()))?;
@@ -91,8 +94,11 @@ impl NewProject {
     }
 }
 
-/// A program that was built in a clone of the repository makes projects that use that clone.
-fn source() -> String {
+/// By default, a program that was built in a clone makes projects that use that clone.
+fn source(git: Option<&str>) -> String {
+    if let Some(url) = git {
+        return format!("git = {url:?}");
+    }
     let clone = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("epochwright");
     match clone.join("Cargo.toml").exists() {
         true => format!("path = {:?}", clone.to_string_lossy()),
@@ -106,7 +112,7 @@ mod tests {
     use super::*;
 
     fn create(folder: PathBuf) -> anyhow::Result<()> {
-        NewProject { folder, language: None }.create(Language::Rust)
+        NewProject { folder, language: None, git: None }.create(Language::Rust)
     }
 
     #[test]
