@@ -45,6 +45,8 @@ These are debug builds on 32 cores at a load average of 100 to 350. Every check 
 | settled | 475 | 280 | 266 | 0 |
 | just after a relief | 427 | 383 | 1,006 | 0 |
 
+The build before these changes, d1724f35, fails the second test at its first zone. That was one run, at a load average of over 300.
+
 We also ran `xtask/many-machines.sh` in network namespaces, with six hosts of Ceph and 3,000 calls a second, and cut one zone off for 35 s. The busy machine caused reliefs throughout, once 0.3 s before the cut. Every check passed.
 
 | workers | the store's links | at the cut | elsewhere in the run |
@@ -57,7 +59,7 @@ We also ran `xtask/many-machines.sh` in network namespaces, with six hosts of Ce
 In the second run, the eviction went to the log's old leader and was lost, and the next proposal came 500 ms later. A coordinator now repeats such an append at once.
 
 **We have not explained the two gaps at the zone's return.** Each time the log elected another leader, although the old one had not been cut off. The machine was overloaded, and in the third run it was also running out of memory.
-But the returning nodes all read what they missed from the leader, and nothing limits that. The other two returns cost no such gap.
+But the returning nodes all read what they missed from the leader, on the one thread that also sends its heartbeats, and nothing limits that. The other two returns cost no such gap.
 
 ## Why the store seemed to be gone too
 

@@ -107,6 +107,11 @@ fn lose_each_zone(prepare: impl Fn(&Cluster, usize)) {
         wait_until(timeout, || committed.load(Relaxed) >= goal)
     };
 
+    // The set-up takes as long as the machine needs, and gives up by itself.
+    while committed.load(Relaxed) == 0 && !sale.is_finished() {
+        sleep(Duration::from_millis(50));
+    }
+
     let outages = [0, 1, 2].map(|zone| {
         assert!(sells(RATE, 6 * PATIENCE), "the sale is not under way");
         eventually("all replicas", || cluster.replicas_caught_up().then_some(()));
