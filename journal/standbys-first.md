@@ -46,6 +46,8 @@ These are debug builds on 32 cores at a load average of 100 to 350. Every check 
 | just after a relief | 427 | 383 | 1,006 | 0 |
 
 The build before these changes, d1724f35, fails the second test at its first zone. That was one run, at a load average of over 300.
+A second run of our own build failed it too. The zone went in two views. The first took the relieved workers back, which made them drop the partitions that they had once owned, and the second needed those.
+A failover now names as each partition's standby a worker that really holds it.
 
 We also ran `xtask/many-machines.sh` in network namespaces, with six hosts of Ceph and 3,000 calls a second, and cut one zone off for 35 s. The busy machine caused reliefs throughout, once 0.3 s before the cut. Every check passed.
 

@@ -242,6 +242,19 @@ mod tests {
     }
 
     #[test]
+    fn a_zone_fails_over_in_two_parts_without_the_store_just_after_a_relief() {
+        with_standbys(async |world| {
+            add_trouble(world, NetworkFault::StuckStore);
+            let slow = world.live_worker(2).unwrap();
+            slow.slowdown.set(2);
+            await_members(world, WORKERS - 1).await;
+            lose(world, &[1]).await;
+            lose(world, &[4]).await;
+            slow.slowdown.set(1);
+        });
+    }
+
+    #[test]
     fn standbys_that_are_behind_catch_up_from_the_log() {
         with_standbys(async |world| {
             add_trouble(world, NetworkFault::StuckStore);

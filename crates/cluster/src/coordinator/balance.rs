@@ -100,7 +100,10 @@ impl Balance {
             even_out(view, &members, &mut claims, |member, id| health.holds(member, id));
         }
         let next = next_view_by_load(view, members, &claims, &self.weights(view), Takers::Nobody);
-        keeping_standbys(view, next, &self.former_standbys)
+        // A worker that is taken back must keep its other copies too, since the rest of a zone may follow.
+        let copy = |id| Some((id, self.heir(id, &next.members, health)?.incarnation));
+        let copies = Claims::from_iter((0..view.standbys.len() as u32).filter_map(copy));
+        keeping_standbys(view, next, &copies)
     }
 
     pub(super) fn examine(&mut self, now: Duration, view: &View, health: &ClusterHealth<'_>) {
