@@ -43,7 +43,9 @@ These are debug builds on 32 cores at a load average of 100 to 350. Every check 
 | longest gap between commits, ms | zone 0 | zone 1 | zone 2 | refused |
 |---|--:|--:|--:|--:|
 | settled | 475 | 280 | 266 | 0 |
+| settled, at a load average of 300 | 377 | 798 | 466 | 0 |
 | just after a relief | 427 | 383 | 1,006 | 0 |
+| just after a relief, at a load average of 300 | 1,141 | 1,517 | 1,002 | 483 |
 
 The build before these changes, d1724f35, fails the second test at its first zone. That was one run, at a load average of over 300.
 A second run of our own build failed it too. The zone went in two views. The first took the relieved workers back, which made them drop the partitions that they had once owned, and the second needed those.
