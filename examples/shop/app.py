@@ -1,9 +1,20 @@
 """A ticket shop, written as the guides suggest. It is never changed to suit the runtime."""
 
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Annotated, Literal
 
-from epochwright import Abort, Entity, Failure, JobResult, SortedMap, Value, internal, read_only
+from epochwright import (
+    Abort,
+    Entity,
+    Failure,
+    Index,
+    JobResult,
+    SortedMap,
+    Value,
+    gather,
+    internal,
+    read_only,
+)
 from msgspec import Meta
 
 from payments import charge, refund
@@ -11,6 +22,7 @@ from payments import charge, refund
 Cents = Annotated[int, Meta(ge=0)]
 Number = Annotated[int, Meta(ge=1)]
 Seats = Annotated[tuple[Number, ...], Meta(min_length=1, max_length=20)]
+Email = Annotated[str, Meta(pattern="^[!-~]+@[!-~]+$", max_length=254)]
 Status = Literal["unknown", "held", "confirmed", "expired", "refunded"]
 
 HOLD = timedelta(minutes=10)
@@ -39,7 +51,7 @@ class Sales(Value):
     revenue: Cents
 
 
-class Show(Entity):
+class Show(Entity, dropped=["orders"]):
     on_sale: bool = False
     price: Cents = 0
     limit: Number = 1
@@ -47,8 +59,6 @@ class Show(Entity):
     seats_per_section: Number = 1
     tickets: int = 0
     revenue: Cents = 0
-    #: Each confirmed order, with its total.
-    orders: SortedMap[str, Cents]
     is_called_off: bool = False
     #: How its refunds went, once they have all been made.
     refunds: JobResult | None = None
@@ -71,7 +81,7 @@ class Show(Entity):
         """Ends the sale, and refunds every order."""
         self._check_is_on()
         self.is_called_off = True
-        self.for_each(self.orders, Order, then=self.called_off).refund()
+        self.for_each(Order.by_show.prefix(self.key, "confirmed"), then=self.called_off).refund()
 
     @internal
     def called_off(self, refunds: JobResult) -> None:
@@ -93,22 +103,20 @@ class Show(Entity):
         self._check_is_on()
         self.tickets += tickets
         self.revenue += total
-        self.orders[order] = total
         self.emit("sales", {"order": order, "total": total})
 
     @internal
-    def record_refund(self, order: str, tickets: int, total: Cents) -> None:
+    def record_refund(self, tickets: int, total: Cents) -> None:
         self.tickets -= tickets
         self.revenue -= total
-        del self.orders[order]
 
     @read_only
     def sales(self) -> Sales:
         return Sales(self.tickets, self.revenue)
 
     @read_only
-    def list_orders(self, after: str = "") -> list[tuple[str, Cents]]:
-        return self.orders.all().after(after).ascending(PAGE)
+    def latest_orders(self) -> list[str]:
+        return Order.by_show.prefix(self.key, "confirmed").descending(20).keys()
 
     def _check_is_on(self) -> None:
         if self.is_called_off:
@@ -146,12 +154,19 @@ class Order(Entity):
     is_paying: bool = False
     #: The charge that has paid for it, if a card has.
     paid_by: str | None = None
+    fan: str = ""
+    show: str = ""
+    placed_at: datetime | None = None
+
+    by_show = Index("show", "status", "placed_at")
+    by_fan = Index("fan", "placed_at")
 
     @internal
     def hold(self, receipt: Receipt) -> None:
         Section(f"{receipt.show}/{receipt.section}").take(self.key, receipt.seats)
         self.status = "held"
         self.receipt = receipt
+        self.fan, self.show, self.placed_at = receipt.fan, receipt.show, self.now()
         self.after(HOLD, name="expire").expire()
         self.emit("holds", receipt)
 
@@ -203,7 +218,7 @@ class Order(Entity):
             raise Abort("not_confirmed", f"this order is {self.status}")
         self.status = "refunded"
         self._release(self.receipt)
-        Show(self.receipt.show).record_refund(self.key, len(self.receipt.seats), self.receipt.total)
+        Show(self.receipt.show).record_refund(len(self.receipt.seats), self.receipt.total)
         if self.paid_by is not None:
             self.pay_back(self.paid_by)
 
@@ -234,6 +249,19 @@ class Fan(Entity):
     orders_made: int = 0
     #: For each show, how many tickets this fan holds or has bought.
     tickets: SortedMap[str, int]
+    email: str = ""
+
+    by_email = Index("email", unique=True)
+
+    def register(self, email: Email) -> None:
+        self.email = email.lower()
+
+    @read_only
+    def my_tickets(self) -> list[Receipt]:
+        """The confirmed orders, newest first."""
+        keys = Order.by_fan.prefix(self.key).descending(PAGE).keys()
+        orders = gather(lambda key: Order(key).get(), keys)
+        return [receipt for status, receipt in orders if receipt and status == "confirmed"]
 
     def reserve(self, show: str, section: Number, seats: Seats) -> Receipt:
         """Holds the seats for ten minutes, in which the order can be confirmed."""

@@ -9,12 +9,14 @@ import itertools
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from epochwright import Client
+from epochwright import Client, Query
 
+import local
 from app import PAGE
 from model import Model, Refused
 
@@ -22,6 +24,12 @@ from model import Model, Refused
 Events = dict[str, dict[tuple[tuple[int, ...], int], tuple[str, Any]]]
 #: An entity type, a key, a function, its arguments, and the result that it must have.
 Question = tuple[str, str, str, dict[str, Any], Any]
+#: The fields of each index.
+INDEXES = {
+    "fan.by_email": ["email"],
+    "order.by_fan": ["fan", "placed_at"],
+    "order.by_show": ["show", "status", "placed_at"],
+}
 
 
 class Wrong(Exception):
@@ -68,6 +76,39 @@ def check_state(client: Client, model: Model) -> None:
         for (entity, key, function, args, expected), answer in zip(batch, answers, strict=True):
             if (found := answer.result()) != expected:
                 raise Wrong(f"{entity} {key}: {function}({args}) is {found}, not {expected}")
+    for key, show in model.shows.items():
+        listed = entries(client.index("order.by_show").prefix(key, "confirmed"))
+        if sorted(it[-1] for it in listed) != sorted(show.orders):
+            raise Wrong(f"the index has other orders for {key} than {sorted(show.orders)}")
+
+
+def entries(query: Query) -> list[tuple[Any, ...]]:
+    """The values and the key of each entry, from all pages."""
+    pages = [query.ascending(PAGE)]
+    while pages[-1].next:
+        pages.append(query.after(pages[-1].next).ascending(PAGE))
+    return [(*it.values, it.key) for page in pages for it in page.entries]
+
+
+def check_indexes(client: Client, folder: Path) -> None:
+    """Compares every index with an export of its type. No calls may be changing them."""
+
+    def typed(names: list[str], entry: tuple[Any, ...]) -> tuple[Any, ...]:
+        parts = zip([*names, "key"], entry, strict=True)
+        return tuple(datetime.fromisoformat(it) if n == "placed_at" else it for n, it in parts)
+
+    for index, names in INDEXES.items():
+        scan = local.export(folder, index.partition(".")[0])
+        rows = [(*(it["fields"][name] for name in names), it["key"]) for it in scan]
+        expected = sorted(typed(names, it) for it in rows if it[0] != "" or names != ["email"])
+        found = [typed(names, it) for it in entries(client.index(index))]
+        if found != expected or not found:
+            raise Wrong(
+                f"{index} is empty, out of order or differs in { ({*found} ^ {*expected}) }"
+            )
+        if names == ["email"] and len({email for email, _ in found}) < len(found):
+            raise Wrong("two fans have the same e-mail address")
+        print(f"{index} matches a scan, with {len(found)} entries")
 
 
 def check_events(client: Client, events: Events) -> None:
@@ -91,7 +132,6 @@ def _questions(model: Model) -> Iterator[Question]:
     for key, show in model.shows.items():
         sales = {"tickets": show.tickets, "revenue": sum(show.orders.values())}
         yield "show", key, "sales", {}, sales
-        yield from _pages("show", key, "list_orders", show.orders)
     for key, taken in model.sections.items():
         yield from _pages("section", key, "list_taken", taken)
     for key, tickets in model.fans.items():

@@ -1,7 +1,7 @@
 """Takes card payments while a real cluster's nodes are killed and frozen, and checks the money.
 
-It exits with 0 only if every charge belongs to one confirmed order or has been refunded, and
-every order of a show that was called off has been refunded once.
+It exits with 0 only if every charge belongs to one confirmed order or has been refunded,
+every order of a show that was called off has been refunded once, and every index matches a scan.
 """
 
 import argparse
@@ -18,11 +18,11 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from epochwright import Aborted, AsyncClient
+from epochwright import Aborted, AsyncClient, Client
 
 import local
 import provider
-from check import Wrong
+from check import Wrong, check_indexes
 
 SHOWS = [f"show-{number}" for number in range(5)]
 #: These are called off one after another, while fans are still buying.
@@ -61,6 +61,16 @@ async def buy(client: AsyncClient, number: int, shows: list[str]) -> str | None:
         if abort.code not in ("not_held", "not_paid", "paying"):
             raise
     return key
+
+
+async def register(client: AsyncClient) -> None:
+    """Fans compete for addresses, and give theirs up for others."""
+    fan, email = f"fan-{random.randrange(300)}", f"{random.randrange(400)}@example.com"
+    try:
+        await client.entity("fan", fan).register(email=email)
+    except Aborted as abort:
+        if abort.code != "duplicate":
+            raise
 
 
 async def sell_at_the_box_office(client: AsyncClient, show: str) -> list[str]:
@@ -152,6 +162,7 @@ async def run(folder: Path, gateways: list[str], url: str, seconds: float, rate:
                 visits.append(tasks.create_task(buy(client, number, SHOWS)))
                 if number % 2:
                     visits.append(tasks.create_task(buy(client, number, DOOMED)))
+                    tasks.create_task(register(client))
         await local.finish_actions(gateways[0])
         # A request that arrives late must find its charge refused.
         await asyncio.sleep(8)
@@ -166,6 +177,8 @@ async def run(folder: Path, gateways: list[str], url: str, seconds: float, rate:
             await check_called_off(client, show, job.result(), every)
         orders = dict(zip(keys, await asyncio.gather(*map(describe, keys)), strict=True))
         revenue = sum([(await client.entity("show", it).sales())["revenue"] for it in SHOWS])
+    with Client(gateways, timeout=120) as reader:
+        check_indexes(reader, folder)
     ledger = provider.read_ledger(url)
     print("faults:", dict(faults))
     print("requests to the provider:", ledger["counts"])

@@ -14,6 +14,7 @@ from typing import Any
 
 HERE = Path(__file__).parent
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", HERE.parents[1] / "target"))
+SHOP = [sys.executable, "-m", "epochwright", str(HERE / "app.py")]
 
 
 @contextlib.contextmanager
@@ -22,8 +23,7 @@ def cluster(folder: Path, *options: str, program: Path | None = None) -> Iterato
 
     A Rust `program` takes the shop's place.
     """
-    shop = [sys.executable, "-m", "epochwright", str(HERE / "app.py")]
-    command = [*([str(program)] if program else shop), "up", f"--dir={folder}"]
+    command = [*([str(program)] if program else SHOP), "up", f"--dir={folder}"]
     manifest = folder / "cluster.json"
     with subprocess.Popen([*command, *options], stdout=subprocess.DEVNULL) as up:
         try:
@@ -34,6 +34,12 @@ def cluster(folder: Path, *options: str, program: Path | None = None) -> Iterato
             yield json.loads(manifest.read_text())["gateways"]
         finally:
             up.terminate()
+
+
+def export(folder: Path, entity: str) -> list[Any]:
+    """The key and the fields of every entity of a type."""
+    command = [*SHOP, "export", f"--dir={folder}", f"--entity={entity}"]
+    return [json.loads(line) for line in subprocess.check_output(command).splitlines()[:-1]]
 
 
 async def finish_actions(gateway: str) -> float:

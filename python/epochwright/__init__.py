@@ -20,6 +20,7 @@
 from ._action import Attempt, Failure, Refused, TryLater, action
 from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
+from ._index import Index, Page, Query
 from ._job import JobResult
 from ._schema import field
 from ._sorted_map import SortedMap
@@ -36,8 +37,11 @@ __all__ = [
     "Entity",
     "Event",
     "Failure",
+    "Index",
     "JobResult",
     "OutcomeUnknown",
+    "Page",
+    "Query",
     "Refused",
     "Rejected",
     "Reply",

@@ -64,6 +64,7 @@ def application(
         natives,
         fields,
         schema,
+        to_json([index for name in sorted(by_name) for index in by_name[name]._index_types]),
         description,
         _explain,
         _report,

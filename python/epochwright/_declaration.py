@@ -18,6 +18,7 @@ from ._field_type import field_type
 from ._function import Function as Function
 from ._function import declare_function
 from ._hashing import all_parts, check_sets, class_of, type_info
+from ._index import Index
 from ._json import to_json as to_json
 from ._reference import reference_type
 from ._sharing import check_records, is_mutable
@@ -60,7 +61,9 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     dropped = [name for base in bases for name in base._own_dropped]
     for name in options.keys() - hints.keys():
         raise TypeError(f"{entity.__name__}.{name} needs a type hint to be a field")
-    for name in members.keys() - hints.keys():
+    indexes = {name: it for name, it in sorted(vars(entity).items()) if isinstance(it, Index)}
+    hints = {name: hint for name, hint in hints.items() if name not in indexes}
+    for name in members.keys() - hints.keys() - indexes.keys():
         if isinstance(members[name], SortedMap):
             raise TypeError(f"{entity.__name__}.{name} needs a hint, such as `SortedMap[int, str]`")
         if not name.startswith("__") and is_mutable(members[name]):
@@ -93,6 +96,7 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
                     )
             setattr(entity, name, field)
 
+    entity._index_types = [index._declare(hints) for index in indexes.values()]
     internal = _members.internal_names(entity)
     functions = {
         name: declare_function(instance, owner, name, member, name in internal)

@@ -11,6 +11,7 @@ import msgspec
 
 from . import _native
 from ._hashing import hash_value
+from ._index import Index, Query
 from ._json import to_json
 from ._reference import Reference
 from ._schema import FieldOptions, names
@@ -132,6 +133,7 @@ class _EntityType(type):
         options = {key: it for key, it in members.items() if isinstance(it, FieldOptions)}
         own |= {key: it.default for key, it in options.items()}
         own |= {"_stored_as": stored_as, "_own_options": options, "_own_dropped": names(dropped)}
+        own |= _implied_indexes(class_name, bases, members)
         if place_by_prefix is not None:
             if not isinstance(place_by_prefix, str) or len(place_by_prefix.encode()) != 1:
                 raise TypeError(
@@ -156,6 +158,23 @@ class _EntityType(type):
         super().__setattr__(name, value)
 
 
+def _implied_indexes(
+    class_name: str, bases: tuple[type, ...], members: dict[str, Any]
+) -> dict[str, Index]:
+    """A type's own copy of each index that it inherits, and an index for each unique field."""
+    inherited = {name: inspect.getattr_static(it, name) for it in bases[::-1] for name in dir(it)}
+    implied = {
+        name: Index(*it._fields, unique=it._unique)
+        for name, it in (inherited | members).items()
+        if isinstance(it, Index)
+    }
+    for name in (n for n, it in members.items() if isinstance(it, FieldOptions) and it.unique):
+        if f"by_{name}" in members:
+            raise TypeError(f"{class_name}.{name} is unique, so `by_{name}` is its index already")
+        implied[f"by_{name}"] = Index(name, unique=True)
+    return implied
+
+
 def _undeclared(key: str) -> Any:
     raise RuntimeError(
         "this entity type is not part of a running application: give it to the Kit, or import it "
@@ -178,6 +197,7 @@ class Entity(metaclass=_EntityType):
     _own_dropped: ClassVar[tuple[str, ...]]
     _field_schemas: ClassVar[list[dict[str, Any]]]
     _field_types: ClassVar[dict[str, str]]
+    _index_types: ClassVar[list[dict[str, Any]]]
     _shapes: ClassVar[dict[int, str]]
     _reference: ClassVar[Callable[[str], Any]]
     if TYPE_CHECKING:
@@ -278,6 +298,7 @@ class Entity(metaclass=_EntityType):
             raise TypeError("`start` takes a call of an `@action`, such as `charge(card, cents)`")
         return action._start(self, (then, failed, undo))
 
+    @overload
     def for_each(
         self,
         entities: "SortedMap[Any, Any] | Range[Any, Any]",
@@ -286,14 +307,26 @@ class Entity(metaclass=_EntityType):
         *,
         then: "Callable[[JobResult], object] | Callable[[], object] | None" = None,
         name: str | None = None,
-    ) -> E:
+    ) -> E: ...
+    @overload
+    def for_each(
+        self,
+        entities: Query,
+        of: "type[Entity] | None" = None,
+        /,
+        *,
+        then: "Callable[[JobResult], object] | Callable[[], object] | None" = None,
+        name: str | None = None,
+    ) -> Any: ...
+    def for_each(
+        self, entities: Any, of: Any = None, /, *, then: Any = None, name: str | None = None
+    ) -> Any:
         """Starts a job, as in `self.for_each(self.orders, Order, then=self.called_off).refund()`.
 
         If this call commits, the function runs once on each entity, as a transaction of its own.
         After the last, `then` gets a `JobResult`. `docs/guide/jobs.md` has the details.
         """
-        job: E = Entity._job(self, entities, of, then, name)
-        return job
+        return Entity._job(self, entities, of, then, name)
 
     def cancel_job(self, name: str) -> None:
         """Cancels this entity's unfinished jobs of that name, if it has any."""

@@ -1,5 +1,6 @@
 """References from outside the application, shared by the clients and the test kit."""
 
+import zlib
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -7,6 +8,7 @@ import msgspec
 
 from ._declaration import declare, to_json
 from ._entity import Entity
+from ._index import Index
 from ._json import as_arguments
 from ._set_order import with_sorted_sets
 
@@ -22,6 +24,12 @@ class Call(NamedTuple):
 
 def _sorted_json(arguments: Any) -> bytes:
     return to_json(with_sorted_sets(arguments), as_arguments)
+
+
+def query_call(index: Index | str, query: bytes) -> Call:
+    """The read that a query of an index is. Its key only chooses the worker that runs it."""
+    name = index if isinstance(index, str) else f"{index._entity._name}.{index._name}"
+    return Call("$indexes", str(zlib.crc32(query) % 256), name, query, bytes, read_only=True)
 
 
 class Remote:

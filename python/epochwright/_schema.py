@@ -26,18 +26,27 @@ class FieldOptions:
     default: Any = None
     stored_as: str | None = None
     convert: tuple[Conversion, ...] = ()
+    unique: bool = False
 
 
-def field(default: T, *, stored_as: str | None = None, convert: Sequence[Conversion] = ()) -> T:
+def field(
+    default: T,
+    *,
+    stored_as: str | None = None,
+    convert: Sequence[Conversion] = (),
+    unique: bool = False,
+) -> T:
     """A field's default, with what an upgrade must know about the data of earlier versions.
 
     `stored_as` is the name that it had first. `convert` has a function for each change of its type,
     oldest first, whose parameter's hint is the type before that change.
+
+    A `unique` field `email` has the index `by_email = Index("email", unique=True)`.
     """
     for conversion in convert:
         if not getattr(conversion, "__name__", "").isidentifier():
             raise TypeError("make each conversion a `def`: converted values are stored by its name")
-    return typing.cast(T, FieldOptions(default, stored_as, tuple(convert)))
+    return typing.cast(T, FieldOptions(default, stored_as, tuple(convert), unique))
 
 
 def named(name: str, stored_as: str | None, dropped: Sequence[str], parts: Any) -> dict[str, Any]:

@@ -13,7 +13,8 @@ import msgspec
 from ._connection import Connection
 from ._entity import Entity
 from ._errors import Aborted, Rejected
-from ._remote import Call, Remote
+from ._index import AsyncQuery, Index, Query
+from ._remote import Call, Remote, query_call
 from ._rooms import AsyncRoom, Room
 
 E = TypeVar("E", bound=Entity)
@@ -164,6 +165,10 @@ class Client:
 
         return Remote(entity, key, send)
 
+    def index(self, index: Index | str) -> Query:
+        """All of an index, such as `Order.by_show` or `"order.by_show"`. Its pages are reads."""
+        return Query(lambda query: self._call(query_call(index, query), None), None)
+
     def request(self, id: str) -> Reply | None:
         """The final reply to a request, or `None` if none with this ID has been run so far."""
         return self._connection.wait_for(_read_reply, self._connection.native.request, id)
@@ -230,6 +235,9 @@ class AsyncClient:
     def read(self, entity: type[Entity] | str, key: str) -> Any:
         """Like `entity`, but every function is sent as a read, and must change nothing."""
         return Remote(entity, key, lambda call: self._call(call, None, True))
+
+    def index(self, index: Index | str) -> AsyncQuery:
+        return AsyncQuery(lambda query: self._call(query_call(index, query), None), None)
 
     async def request(self, id: str) -> Reply | None:
         return await self._ask(_read_reply, self._connection.native.request, id)

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use epochwright::glue::{FieldWriter, changed_kind, check_kept_encoded};
 use epochwright_engine::actions::{ActionType, Attempt, Ending, Given, Task};
+use epochwright_engine::indexes::IndexType;
 use epochwright_engine::{
     Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, StoredEntity, TypeSchema,
 };
@@ -39,6 +40,7 @@ pub(crate) struct Functions {
     same_types_as: Vec<String>,
     separators: BTreeMap<String, u8>,
     schema: Vec<TypeSchema>,
+    indexes: Vec<IndexType>,
     description: Description,
     /// These three are indexed by function ID.
     identities: Vec<epochwright_engine::Function>,
@@ -70,6 +72,7 @@ impl Application {
         functions: Vec<Py<Function>>,
         fields: BTreeMap<String, TypeFields>,
         schema: &[u8],
+        indexes: &[u8],
         description: &[u8],
         explain: Py<PyAny>,
         report: Py<PyAny>,
@@ -86,6 +89,7 @@ impl Application {
             same_types_as,
             separators,
             schema: serde_json::from_slice(schema).map_err(bad_json)?,
+            indexes: serde_json::from_slice(indexes).map_err(bad_json)?,
             description: serde_json::from_slice(description).map_err(bad_json)?,
             identities: functions.iter().map(|function| function.get().identity.clone()).collect(),
             last_reports: functions.iter().map(|_| Mutex::default()).collect(),
@@ -246,6 +250,21 @@ impl epochwright_engine::Application for Functions {
             })
         };
         read_stored(|py| FieldWriter::object(out, |out| write_fields(py, out)))
+    }
+
+    fn indexes(&self) -> &[IndexType] {
+        &self.indexes
+    }
+
+    fn convert_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<Vec<u8>, String> {
+        let field = self.find_field(entity, id).0.ok_or("no such field")?;
+        read_stored(|py| match field.convert(py, id, value, false) {
+            Ok(converted) => Ok(converted.as_bytes(py).into()),
+            Err(error) => {
+                exit_if_out_of_memory(py, &error, &field.name);
+                Err(crate::field::misfit(&field.name, &error, py))
+            }
+        })
     }
 
     fn actions(&self) -> &[ActionType] {

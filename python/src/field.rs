@@ -153,7 +153,7 @@ impl Field {
     }
 
     /// What a value that is stored under `id` is in the present type.
-    fn convert(
+    pub(crate) fn convert(
         &self,
         py: Python<'_>,
         id: FieldId,

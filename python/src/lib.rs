@@ -32,6 +32,7 @@ mod export;
 mod field;
 mod frame;
 mod function;
+mod index;
 mod interpreter;
 mod job;
 mod kit;
@@ -118,6 +119,7 @@ mod _native {
             is_running, key, note_collection, now, random,
         },
         function::Function,
+        index::{check_index, index_source, read_index},
         interpreter::set_class_attribute,
         job::{JobSource, cancel_job},
         kit::MemoryCluster,

@@ -36,3 +36,11 @@ def test_the_example_of_jobs_works(tmp_path: Path, monkeypatch: pytest.MonkeyPat
     (tmp_path / "jobs_guide.py").write_text(example)
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("jobs_guide").test_every_order_is_refunded()
+
+
+def test_the_example_of_indexes_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    text = GUIDE.with_stem("indexes").read_text()
+    [example] = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
+    (tmp_path / "indexes_guide.py").write_text(example)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("indexes_guide").test_indexes()

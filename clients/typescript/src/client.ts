@@ -3,6 +3,7 @@ import { Aborted, OutcomeUnknown, Rejected, Unavailable } from "./errors.js";
 import { type Event, type EventOptions, readEvents } from "./events.js";
 import { backoff, Gateways, sleep } from "./gateways.js";
 import { randomId } from "./ids.js";
+import { Query } from "./query.js";
 import { type FinalReply, parseReply, type Reply } from "./reply.js";
 import { TUNING } from "./tuning.js";
 
@@ -84,6 +85,13 @@ export class Client<Functions = Untyped> {
       typeof name === "string" && name !== "then" && name !== "toJSON";
     const get = (_: object, name: string | symbol) => (isFunction(name) ? method(name) : undefined);
     return new Proxy({}, { get }) as Reference<Functions[Type]>;
+  }
+
+  /** Returns all of an index, as in `index("order", "by_show")`. Its pages are fetched with reads. */
+  index(entity: string, name: string, options: Omit<CallOptions, "id"> = {}): Query {
+    // The key only chooses the worker that runs the query.
+    const key = () => String(Math.floor(Math.random() * 256));
+    return new Query((query) => this.read("$indexes", key(), `${entity}.${name}`, query, options));
   }
 
   /** Runs a function by name, and returns its result. An abort throws {@link Aborted}. */

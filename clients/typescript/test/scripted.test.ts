@@ -146,3 +146,23 @@ test("any JSON is read beside a large integer", async () => {
   while (Array.isArray(deep)) deep = deep[0];
   assert.equal(deep, large);
 });
+
+test("a query of an index is a read with all of its parts", async () => {
+  const sent: unknown[] = [];
+  const result = { entries: [{ key: "17", values: ["lear"] }], next: null };
+  const answer: typeof fetch = async (_url, init) => {
+    const line = JSON.parse(String(init?.body));
+    sent.push([line.read, line.entity, line.function, line.args]);
+    const reply = { id: line.id, outcome: "committed", position: [1, 1], result };
+    return new Response(`${JSON.stringify(reply)}\n`);
+  };
+  const lear = new Client({ gateways, fetch: answer }).index("order", "by_show").prefix("lear");
+  assert.deepEqual(await lear.range(new Date(0)).after("02").descending(5), result);
+  assert.equal(await lear.get(null), "17");
+  const start = "1970-01-01T00:00:00.000Z";
+  const target = [true, "$indexes", "order.by_show"];
+  assert.deepEqual(sent, [
+    [...target, { prefix: ["lear"], start, after: "02", limit: 5, descending: true }],
+    [...target, { prefix: ["lear", null], single: true }],
+  ]);
+});

@@ -6,6 +6,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::LazyLock;
 
 use epochwright_engine::actions::{ActionType, Attempt, Ending, Given, Task};
+use epochwright_engine::indexes::IndexType;
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
     StoredEntity, TypeSchema,
@@ -43,6 +44,7 @@ pub struct Declaration {
 }
 
 type FieldCheck = fn(FieldId, &[u8]) -> Result<(), String>;
+type Conversion = fn(FieldId, &[u8]) -> Option<Result<Vec<u8>, String>>;
 type Export = fn(&StoredEntity, &mut FieldWriter) -> Result<(), String>;
 type EntryCheck = fn(FieldId, &[u8], &[u8]) -> Result<(), String>;
 
@@ -69,6 +71,8 @@ pub struct Application {
     /// These two are indexed alike.
     actions: Vec<ActionType>,
     action_declarations: Vec<(TypeId, &'static ActionDeclaration)>,
+    indexes: Vec<IndexType>,
+    conversions: Vec<(&'static str, Conversion)>,
 }
 
 impl Application {
@@ -92,6 +96,8 @@ impl Application {
             argument_shapes: Vec::new(),
             actions: Vec::new(),
             action_declarations: Vec::new(),
+            indexes: Vec::new(),
+            conversions: Vec::new(),
         }
         .including(executable::HASH.as_bytes())
     }
@@ -111,6 +117,8 @@ impl Application {
         let types = E::field_types().into_iter().map(|(name, ty)| (name.into(), ty));
         self.field_types.insert(E::NAME.into(), types.collect());
         self.exports.push((E::NAME, E::export_fields));
+        self.indexes.extend(E::indexes());
+        self.conversions.push((E::NAME, E::convert_field));
         self.including(TypeId::of::<E>())
     }
 
@@ -130,6 +138,12 @@ impl Application {
 
     pub(crate) fn action_index(&self, action: TypeId) -> Option<usize> {
         self.action_declarations.iter().position(|(id, _)| *id == action)
+    }
+
+    /// The place of an index, by the names of its type and itself.
+    pub(crate) fn index_number(&self, (entity, name): (&str, &str)) -> Result<usize, Stop> {
+        let found = self.indexes.iter().position(|it| it.entity == entity && it.name == name);
+        found.ok_or_else(|| unlisted(entity))
     }
 
     fn add_functions(&mut self, entity: &str, id: TypeId, declarations: &'static [Declaration]) {
@@ -208,15 +222,15 @@ impl Application {
     pub(crate) fn function_id<E: Entity>(&self, index: usize) -> FunctionId {
         match self.types.iter().find(|(id, _)| *id == TypeId::of::<E>()) {
             Some((_, first)) => FunctionId(first + index as u16),
-            None => unlisted(type_name::<E>()),
+            None => unwind(unlisted(type_name::<E>())),
         }
     }
 }
 
 #[cold]
-fn unlisted(entity: &str) -> ! {
+fn unlisted(entity: &str) -> Stop {
     let message = format!("add `{entity}` to the entity types in `main!` or `application!`");
-    unwind(Stop::abort("unlisted_entity", message))
+    Stop::abort("unlisted_entity", message)
 }
 
 impl epochwright_engine::Application for Application {
@@ -294,6 +308,15 @@ impl epochwright_engine::Application for Application {
 
     fn log(&self, level: epochwright_engine::Level, text: &str) -> bool {
         Frame::if_running(|frame| frame.scope.log(level, text)).is_some()
+    }
+
+    fn indexes(&self) -> &[IndexType] {
+        &self.indexes
+    }
+
+    fn convert_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<Vec<u8>, String> {
+        let found = self.conversions.iter().find(|(name, _)| *name == entity);
+        found.and_then(|(_, convert)| convert(field, value)).ok_or("no such indexed field")?
     }
 
     fn actions(&self) -> &[ActionType] {

@@ -3,13 +3,16 @@
 //! `docs/guide/clients.md` describes what a client does by itself.
 
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 pub use epochwright_client::*;
+use epochwright_engine::indexes;
 use serde::de::DeserializeOwned;
 
-use crate::Functions;
 use crate::application::Declaration;
+use crate::index::{Page, Query, Reader};
 use crate::route::{Route, Unchecked};
+use crate::{Entity, Functions, Index};
 
 /// Gives a [`Client`] typed references.
 pub trait Entities {
@@ -19,9 +22,41 @@ pub trait Entities {
     /// A typed reference for a single call with the request ID `id`. Use it where the caller itself
     /// may be run again.
     fn entity_with_id<E: Functions>(&self, key: &str, id: &str) -> E::Ref<Remote>;
+
+    /// All of an index. Its pages are fetched with reads.
+    fn index<E: Entity>(&self, index: Index<E>) -> Query<'static, Client, E>;
+
+    /// The same by name, as in `index_named("order", "by_show")`.
+    fn index_named<'a>(&self, entity: &'a str, index: &'a str) -> Query<'a, Client, ()>;
+}
+
+impl Reader for Client {
+    type Reply<T> = Pin<Box<dyn Future<Output = Result<T, Error>> + Send>>;
+
+    fn read<T: 'static>(
+        &self,
+        (entity, index): (&str, &str),
+        query: &indexes::Query,
+        finish: fn(Page) -> T,
+    ) -> Self::Reply<T> {
+        // The key only chooses the worker that runs the query.
+        static TURN: AtomicU8 = AtomicU8::new(0);
+        let key = TURN.fetch_add(1, Ordering::Relaxed).to_string();
+        let call = self.prepare(indexes::TYPE, &key, &format!("{entity}.{index}"), query);
+        let client = self.clone();
+        Box::pin(async move { client.send(call?.into_read()).await?.into_result().map(finish) })
+    }
 }
 
 impl Entities for Client {
+    fn index<E: Entity>(&self, index: Index<E>) -> Query<'static, Client, E> {
+        Query::new(self.clone(), (E::NAME, index.name))
+    }
+
+    fn index_named<'a>(&self, entity: &'a str, index: &'a str) -> Query<'a, Client, ()> {
+        Query::new(self.clone(), (entity, index))
+    }
+
     fn entity<E: Functions>(&self, key: &str) -> E::Ref<Remote> {
         E::reference(Remote { client: self.clone(), key: key.into(), id: None })
     }

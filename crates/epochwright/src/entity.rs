@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use epochwright_engine::indexes::IndexType;
 use epochwright_engine::{FieldId, StoredEntity, TypeSchema};
 
 use crate::action::Start;
 use crate::application::Declaration;
 use crate::export::FieldWriter;
 use crate::frame::{Context, Frame};
+use crate::index::{InFunction, Index, Query};
 use crate::job::{self, Entities, Job};
 use crate::route::{ResultDropped, ResultUsed};
 use crate::timer::{self, Timer};
@@ -26,6 +28,14 @@ pub trait Entity: Sized + 'static {
     /// Its methods are `E`'s functions. They run as part of this transaction, in program order.
     fn entity<'a, E: Functions>(&'a self, key: &'a str) -> E::Ref<ResultUsed<'a, Self>> {
         E::reference(ResultUsed { caller: self, key })
+    }
+
+    /// All of an index, as in `self.index(Order::BY_SHOW).prefix("hamlet").ascending(100)?`. It is read as
+    /// part of this transaction, whose changes so far it shows. `docs/guide/indexes.md` has the details.
+    ///
+    /// A type that has a function of its own with this name writes `Entity::index(self, ..)`.
+    fn index<E: Entity>(&self, index: Index<E>) -> Query<'static, InFunction<'_, Self>, E> {
+        Query::new(InFunction(self), (E::NAME, index.name))
     }
 
     /// This entity's own key.
@@ -140,6 +150,12 @@ pub trait Entity: Sized + 'static {
 
     #[doc(hidden)]
     fn export_fields(stored: &StoredEntity, out: &mut FieldWriter) -> Result<(), String>;
+
+    #[doc(hidden)]
+    fn indexes() -> Vec<IndexType>;
+
+    #[doc(hidden)]
+    fn convert_field(id: FieldId, value: &[u8]) -> Option<Result<Vec<u8>, String>>;
 
     #[doc(hidden)]
     fn unread() -> Self;

@@ -101,6 +101,18 @@ impl<T: Value> Layout<T> {
         self.check_with(|| decode(bytes, Parts::Refuse))
     }
 
+    /// What it would store for the value that it reads from `bytes`, if `id` is one of its own.
+    pub fn convert(
+        &self,
+        current: FieldId,
+        id: FieldId,
+        bytes: &[u8],
+    ) -> Option<Result<Vec<u8>, String>> {
+        let mut types = self.earlier.iter().copied().chain([(current, self.decoder())]);
+        let ((_, decode), mut out) = (types.find(|(known, _)| *known == id)?, Vec::new());
+        Some(decode(bytes, Parts::Skip).and_then(|it| stored::write(&it, &mut out)).map(|()| out))
+    }
+
     /// Refuses an entry of a sorted map that was stored under this plain field's name.
     pub fn check_not_entry(&self, id: FieldId) -> Result<(), String> {
         if id == FieldId::named(self.stored) { Err(changed_kind(self.name)) } else { Ok(()) }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochwright_engine::actions::is_reserved;
-use epochwright_engine::expiry;
+use epochwright_engine::{expiry, indexes};
 use epochwright_link::Grant;
 use hyper::StatusCode;
 
@@ -21,6 +21,9 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub(crate) fn check_function(&self, entity: &str, function: &str) -> Result<(), Refusal> {
+        // Reading an index takes the same right as calling a function of its type with that name.
+        let index = (entity == indexes::TYPE).then(|| function.rsplit_once('.')).flatten();
+        let (entity, function) = index.unwrap_or((entity, function));
         if self.only_calls && is_reserved(entity) {
             return Err(Refusal::NOT_AN_ADMINISTRATOR);
         }

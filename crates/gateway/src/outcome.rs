@@ -132,6 +132,12 @@ impl Refusal {
         "this call reads the time or sets a timer, and the cluster's time stands still because its \
          clocks are in doubt; `status` says what to do; send the call again later, with the same ID",
     );
+    const INDEX_BUILDING: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        "this call needs an index that is still being built; `indexes list` shows its progress; \
+         send the call again later, with the same ID",
+    );
     const OTHER_VERSION: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",
@@ -216,6 +222,7 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),
         Answer::TopicBlocked => Refusal::TOPIC_BLOCKED.write(id, out),
         Answer::TimeStandsStill => Refusal::TIME_STANDS_STILL.write(id, out),
+        Answer::IndexBuilding => Refusal::INDEX_BUILDING.write(id, out),
         Answer::OtherVersion => Refusal::OTHER_VERSION.write(id, out),
         Answer::Quarantined => Refusal::QUARANTINED.write(id, out),
         Answer::Shed | Answer::Overloaded(_) => Refusal::OVERLOADED.write(id, out),

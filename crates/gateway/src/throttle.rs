@@ -128,8 +128,11 @@ impl Rates {
     pub(crate) fn count(&mut self, flows: Flows, bytes: usize, answer: &Answer, now: Instant) {
         if let Answer::Overloaded(flow) = answer {
             self.throttle(*flow, true, now);
-        } else if !matches!(answer, Answer::Shed | Answer::TopicBlocked | Answer::TimeStandsStill)
-            && let Some(rate) = self.throttled(flows).and_then(|flow| self.flows.get_mut(&flow))
+        } else if !matches!(
+            answer,
+            Answer::Shed | Answer::TopicBlocked | Answer::TimeStandsStill | Answer::IndexBuilding
+        ) && let Some(rate) =
+            self.throttled(flows).and_then(|flow| self.flows.get_mut(&flow))
         {
             (rate.has_replies, rate.calls) = (true, rate.calls + 1.0);
             rate.bytes += (bytes as f64 - rate.bytes) / rate.calls.max(1.0);

@@ -82,7 +82,11 @@ impl Catalog {
             return Err(unknown(format!("no entity type `{entity}` can be called"), choices));
         };
         let Some((_, id)) = found.functions.iter().find(|(name, _)| name == function) else {
-            let choices = found.functions.iter().map(|(name, _)| &**name).collect();
+            let mut choices = Vec::from_iter(found.functions.iter().map(|(name, _)| &**name));
+            if entity == epochwright_engine::indexes::TYPE {
+                choices.retain(|name| name.contains('.'));
+                return Err(unknown(format!("there is no index `{function}`"), choices));
+            }
             return Err(unknown(
                 format!("`{entity}` has no public function `{function}`"),
                 choices,

@@ -6,6 +6,7 @@ use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Error, Fields, ItemStruct};
 
+use crate::index::Index;
 use crate::options::{EntityOptions, FieldOptions, storage};
 use crate::signature::last_segment;
 
@@ -18,7 +19,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     if let Fields::Unnamed(_) = fields {
         return Err(Error::new_spanned(fields, "give each field a name: it is stored under it"));
     }
-    let EntityOptions { name, stored_as, dropped, place_by_prefix } =
+    let EntityOptions { name, stored_as, dropped, place_by_prefix, mut indexes } =
         EntityOptions::parse(options)?;
     let place_by_prefix = place_by_prefix.into_iter();
     let name = name.unwrap_or_else(|| snake_case(&ident.unraw().to_string()));
@@ -26,6 +27,18 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
 
     let fields = fields.into_iter().map(|field| Field::new(field, &dropped));
     let fields = fields.collect::<syn::Result<Vec<_>>>()?;
+    let unique = fields.iter().filter(|field| field.is_unique);
+    indexes.extend(unique.flat_map(|field| &field.declared.ident).map(Index::of_field));
+    let declared = Vec::from_iter(fields.iter().map(|field| &field.declared));
+    let index_types = indexes.iter().map(|index| index.declaration(&name, &declared));
+    let index_types = index_types.collect::<syn::Result<Vec<_>>>()?;
+    let index_constants = indexes.iter().map(Index::constant);
+    let indexed = Vec::from_iter(indexes.iter().flat_map(|index| &index.fields).map(Some));
+    let indexed = fields.iter().filter(|field| indexed.contains(&field.declared.ident.as_ref()));
+    let conversions = indexed.map(|Field { layout_name, ids, .. }| {
+        let id = ids.last();
+        quote!(Self::#layout_name.convert(const { #id }, id, value))
+    });
     let idents = Vec::from_iter(fields.iter().map(|field| &field.declared.ident));
     let layouts = Vec::from_iter(fields.iter().map(|field| &field.layout_name));
     let wrappers = Vec::from_iter(fields.iter().map(|field| &field.wrapper));
@@ -67,6 +80,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
         #[allow(non_upper_case_globals)]
         impl #ident {
             #(#definitions)*
+            #(#index_constants)*
         }
 
         impl ::epochwright::Entity for #ident {
@@ -111,6 +125,15 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
                 ::core::result::Result::Ok(())
             }
 
+            fn indexes() -> ::std::vec::Vec<::epochwright::glue::IndexType> {
+                ::std::vec![#(#index_types),*]
+            }
+
+            #[allow(unused_variables)]
+            fn convert_field(id: ::epochwright::glue::FieldId, value: &[u8]) -> ::core::option::Option<::core::result::Result<::std::vec::Vec<u8>, ::std::string::String>> {
+                ::core::option::Option::None #(.or_else(|| #conversions))*
+            }
+
             fn unread() -> Self {
                 Self {
                     #(#idents: <#wrappers>::unread(Self::#layouts),)*
@@ -136,6 +159,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
 struct Field {
     declared: syn::Field,
     name: String,
+    is_unique: bool,
     /// The `FieldId` of each type that it has had, oldest first.
     ids: Vec<TokenStream>,
     /// The declaration of each of those types.
@@ -155,7 +179,7 @@ struct Field {
 
 impl Field {
     fn new(mut declared: syn::Field, dropped: &[String]) -> syn::Result<Self> {
-        let FieldOptions { stored_as, convert } = FieldOptions::take(&mut declared)?;
+        let FieldOptions { stored_as, convert, is_unique } = FieldOptions::take(&mut declared)?;
         let name = declared.ident.as_ref().expect("it is named").unraw().to_string();
         let (stored, claim) = storage(&name, stored_as.as_deref(), dropped);
         let last_segments = convert.iter().filter_map(|path| path.segments.last());
@@ -220,6 +244,7 @@ impl Field {
         Ok(Self {
             declared,
             name,
+            is_unique,
             ids,
             types,
             layout_name,

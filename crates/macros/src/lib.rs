@@ -10,6 +10,7 @@ mod body;
 mod declare;
 mod entity;
 mod functions;
+mod index;
 mod options;
 mod signature;
 mod unenforced;

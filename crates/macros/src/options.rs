@@ -6,12 +6,15 @@ use syn::meta::ParseNestedMeta;
 use syn::parse::{Parse, Parser};
 use syn::{Error, LitStr, Path, Token, bracketed};
 
+use crate::index::Index;
+
 #[derive(Default)]
 pub(crate) struct EntityOptions {
     pub(crate) name: Option<String>,
     pub(crate) stored_as: Option<String>,
     pub(crate) dropped: Vec<String>,
     pub(crate) place_by_prefix: Option<u8>,
+    pub(crate) indexes: Vec<Index>,
 }
 
 #[derive(Default)]
@@ -19,6 +22,7 @@ pub(crate) struct FieldOptions {
     pub(crate) stored_as: Option<String>,
     /// Oldest first.
     pub(crate) convert: Vec<Path>,
+    pub(crate) is_unique: bool,
 }
 
 impl EntityOptions {
@@ -33,9 +37,16 @@ impl EntityOptions {
                 options.dropped.extend(list(&option)?.iter().map(LitStr::value));
             } else if option.path.is_ident("place_by_prefix") {
                 options.place_by_prefix = Some(separator(&option)?);
+            } else if option.path.is_ident("index") || option.path.is_ident("unique") {
+                let is_unique = option.path.is_ident("unique");
+                option.parse_nested_meta(|index| {
+                    let name = index.path.require_ident()?.clone();
+                    options.indexes.push(Index { name, is_unique, fields: list(&index)? });
+                    Ok(())
+                })?;
             } else {
                 return Err(option.error(
-                    r#"the options are `name = "..."`, `stored_as = "..."`, `dropped = ["..."]` and `place_by_prefix = "-"`"#,
+                    r#"the options are `name = "..."`, `stored_as = "..."`, `dropped = ["..."]`, `index(by_x = [x])`, `unique(by_x = [x])` and `place_by_prefix = "-"`"#,
                 ));
             }
             Ok(())
@@ -55,8 +66,11 @@ impl FieldOptions {
                     options.stored_as = Some(name(&option)?);
                 } else if option.path.is_ident("convert") {
                     options.convert.extend(list(&option)?);
+                } else if option.path.is_ident("unique") {
+                    options.is_unique = true;
                 } else {
-                    let message = r#"the options are `stored_as = "..."` and `convert = [...]`"#;
+                    let message =
+                        r#"the options are `unique`, `stored_as = "..."` and `convert = [...]`"#;
                     return Err(option.error(message));
                 }
                 Ok(())

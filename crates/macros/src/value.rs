@@ -13,6 +13,7 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     let generics = generics.chain(item.generics.lifetimes().map(|it| &it.lifetime.ident));
     let generics = generics.map(ToString::to_string).chain(["Self".into()]).collect();
     OptionalSchemas { generics }.visit_derive_input_mut(&mut item);
+    let indexable = crate::index::indexable(&item);
     Ok(quote! {
         #[derive(Clone, Debug, PartialEq)]
         #[derive(::epochwright::glue::serde::Serialize, ::epochwright::glue::serde::Deserialize)]
@@ -20,6 +21,7 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
         #[serde(crate = "::epochwright::glue::serde")]
         #[schemars(crate = "::epochwright::glue::schemars")]
         #item
+        #indexable
     })
 }
 

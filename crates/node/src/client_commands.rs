@@ -1,4 +1,4 @@
-//! The subcommands that query a running cluster: `call`, `request`, `events`, `status`, `suspects` and `jobs`.
+//! The subcommands that query a running cluster: `call`, `request`, `events`, `status`, `suspects`, `jobs` and `indexes`.
 
 use std::io::Write;
 use std::time::Duration;
@@ -68,6 +68,9 @@ pub(crate) enum ClientCommand {
     /// List, cancel, retry or give up jobs
     #[command(subcommand)]
     Jobs(crate::jobs::Command),
+    /// List indexes, or build one again
+    #[command(subcommand)]
+    Indexes(crate::indexes::Command),
 }
 
 #[derive(clap::Subcommand)]
@@ -151,6 +154,7 @@ impl ClientCommand {
                 Ok(())
             }
             Self::Jobs(command) => command.ask().await,
+            Self::Indexes(command) => command.ask().await,
             Self::Status { cluster, json } => {
                 let client = cluster.client()?;
                 let mut status = client.status().await?;
@@ -166,7 +170,9 @@ impl ClientCommand {
 /// This needs reads, and `status` must also answer while the cluster can make none.
 async fn show_background_work(client: &Client, only_warnings: bool) {
     let jobs = async {
-        let lines = crate::jobs::summary(client).await.unwrap_or_default();
+        let (jobs, indexes) =
+            tokio::join!(crate::jobs::summary(client), crate::indexes::summary(client));
+        let lines = [jobs, indexes].map(Result::unwrap_or_default).concat();
         if !only_warnings && !lines.is_empty() {
             let _ = writeln!(std::io::stdout(), "\n{}", lines.join("\n"));
         }

@@ -17,6 +17,7 @@ mod extension;
 mod function_table;
 mod health;
 mod heap;
+mod indexes;
 mod intake;
 mod jobs;
 mod logging;

@@ -22,9 +22,21 @@ def test_a_purchase_takes_the_seats_for_good_and_emits_five_events(kit: Kit) -> 
     assert kit.entity(Order, "ada/1").get() == ("confirmed", receipt)
     assert kit.entity(Section, "hamlet/1").list_taken() == [(3, "ada/1"), (4, "ada/1")]
     assert kit.entity(Show, "hamlet").sales() == Sales(2, 5000)
-    assert kit.entity(Show, "hamlet").list_orders() == [("ada/1", 5000)]
+    assert kit.entity(Show, "hamlet").latest_orders() == ["ada/1"]
     assert [len(kit.events(topic)) for topic in TOPICS] == [1] * 5
     assert not kit.events("failed_timers")
+
+
+def test_a_fan_is_found_by_a_unique_address_and_lists_confirmed_orders(kit: Kit) -> None:
+    ada = kit.entity(Fan, "ada")
+    ada.register("Ada@example.com")
+    with pytest.raises(Aborted, match="duplicate"):
+        kit.entity(Fan, "bo").register("ada@example.com")
+    assert kit.index(Fan.by_email).get("ada@example.com") == "ada"
+    first = ada.buy("hamlet", 1, (1,))
+    ada.reserve("hamlet", 1, (2,))
+    kit.advance(HOLD)
+    assert [ada.buy("hamlet", 1, (3,)), first] == ada.my_tickets()
 
 
 @pytest.mark.parametrize(

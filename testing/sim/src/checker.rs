@@ -112,6 +112,7 @@ impl Checker {
                 | Answer::Overloaded(_)
                 | Answer::ShortOfMemory
                 | Answer::TopicBlocked
+                | Answer::IndexBuilding
                 | Answer::TimeStandsStill,
                 Some(_),
             )

@@ -100,6 +100,9 @@ struct Kind {
     /// Add jobs, of which some are cancelled or get stuck. `--mixed` leaves this out too
     #[arg(long)]
     jobs: bool,
+    /// Add indexes, which are built again while their entities change. `--mixed` leaves this out too
+    #[arg(long)]
+    indexes: bool,
     /// Stop all machines, and start one first, often with a wrong clock. `--mixed` leaves this out too
     #[arg(long)]
     full_stops: bool,
@@ -125,6 +128,7 @@ impl Kind {
             Self { bursts: true, .. } => epochwright_sim::bursts,
             Self { actions: true, .. } => epochwright_sim::actions,
             Self { jobs: true, .. } => epochwright_sim::jobs,
+            Self { indexes: true, .. } => epochwright_sim::indexes,
             Self { full_stops: true, .. } => epochwright_sim::full_stops,
             _ => epochwright_sim::run,
         }

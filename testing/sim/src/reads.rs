@@ -113,7 +113,11 @@ impl World {
                 self.count("reads: answered");
             }
             Answer::NotReadOnly => self.count("reads: not read-only"),
-            Answer::Shed | Answer::TimeStandsStill | Answer::SendAgain | Answer::Quarantined => {
+            Answer::Shed
+            | Answer::IndexBuilding
+            | Answer::TimeStandsStill
+            | Answer::SendAgain
+            | Answer::Quarantined => {
                 return Ok(());
             }
             _ => return Err(format!("{answer:?} is no answer to a read")),

@@ -316,6 +316,21 @@ fn a_job_calls_each_entity_once_and_counts_right() {
     }
 }
 
+#[test]
+fn every_index_matches_a_scan() {
+    let epochwright_sim::Survey { counts, failures } =
+        survey_of(epochwright_sim::indexes, 0..12, 5);
+    assert!(failures.is_empty(), "{failures:#?}");
+    for kind in [
+        "indexes: audited",
+        "indexes: rebuilt",
+        "indexes: duplicates refused",
+        "replies: index building",
+    ] {
+        assert!(counts.contains_key(kind), "no {kind}: {counts:#?}");
+    }
+}
+
 fn go_on_from_a_backup(seeds: Range<u64>) -> Counts {
     let survey = survey_of(epochwright_sim::restores, seeds, 5);
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);

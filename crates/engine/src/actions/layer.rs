@@ -12,6 +12,7 @@ use super::{
     ActionType, Attempt, Claim, Ending, Given, Listing, QUEUES, Report, TYPE, Task, continuation,
     queue_key, queues_in_use, store,
 };
+use crate::indexes::{self, IndexType, Indexes};
 use crate::jobs::{self, JobFunction};
 use crate::model::action::{Record, State, split_queue_key, start_function};
 use crate::model::application::live_types;
@@ -118,12 +119,12 @@ fn uuid(high: u64, low: u64) -> String {
     format!("{a:08x}-{b:04x}-4{c:03x}-{:04x}-{:012x}", 0x8000 | low >> 50, low & ((1 << 48) - 1))
 }
 
-/// The functions of jobs come between the application's own and those of actions.
+/// The functions of jobs and of indexes come between the application's own and those of actions.
 fn first_builtin(application: &dyn Application) -> usize {
-    application.functions().len() + jobs::FUNCTIONS.len()
+    application.functions().len() + jobs::FUNCTIONS.len() + indexes::function_count(application)
 }
 
-/// Adds the functions that keep jobs, and those that keep actions if the application has any.
+/// Adds the functions that keep jobs and indexes, and those that keep actions if the application has any.
 pub fn install(inner: Arc<dyn Application>) -> Arc<dyn Application> {
     let has_actions = !inner.actions().is_empty();
     let of_jobs = jobs::FUNCTIONS.map(|(_, name, internal)| Function {
@@ -138,14 +139,24 @@ pub fn install(inner: Arc<dyn Application>) -> Arc<dyn Application> {
     let starts = inner.actions().iter().map(|action| (start_function(&action.name), true));
     let added = builtins.chain(starts);
     let added = added.map(|(name, internal)| Function { entity: TYPE.into(), name, internal });
-    let mut functions =
-        Vec::from_iter(inner.functions().iter().cloned().chain(of_jobs).chain(added));
+    let mut functions = Vec::from_iter(
+        inner
+            .functions()
+            .iter()
+            .cloned()
+            .chain(of_jobs)
+            .chain(Indexes::functions(&*inner))
+            .chain(added),
+    );
     let first_reader = functions.len();
     let types = BTreeSet::from_iter(inner.functions().iter().map(|it| it.entity.clone()));
     let reader = |entity| Function { entity, name: jobs::READ_KEYS.into(), internal: true };
     functions.extend(types.into_iter().map(reader));
+    let first_refresh = functions.len();
+    let indexes = Indexes::new(inner.clone(), first_refresh);
+    functions.extend(indexes.refresh_functions());
     assert!(u16::try_from(functions.len()).is_ok(), "the limit is 65,535 functions");
-    let own = [jobs::TYPE].into_iter().chain(has_actions.then_some(TYPE));
+    let own = [jobs::TYPE, indexes::TYPE].into_iter().chain(has_actions.then_some(TYPE));
     let own = own.map(|it| TypeSchema { claim: crate::Claim::Implicit, ..TypeSchema::dropped(it) });
     let mut by_stored_name = BTreeMap::<String, BTreeMap<_, _>>::new();
     for (id, Function { entity, name, .. }) in (0..).zip(&functions) {
@@ -154,7 +165,17 @@ pub fn install(inner: Arc<dyn Application>) -> Arc<dyn Application> {
     }
     let (first, schema) =
         (first_builtin(&*inner), inner.schema().iter().cloned().chain(own).collect());
-    Arc::new(Layer { inner, first, first_reader, functions, schema, by_stored_name })
+    Arc::new(Layer {
+        own: inner.functions().len(),
+        inner,
+        indexes,
+        first,
+        first_reader,
+        first_refresh,
+        functions,
+        schema,
+        by_stored_name,
+    })
 }
 
 pub(crate) fn stored_name<'a>(application: &'a dyn Application, entity: &'a str) -> &'a str {
@@ -166,6 +187,11 @@ pub(crate) struct Layer {
     /// The ID of the first function of actions, and that of the first type's [`jobs::READ_KEYS`].
     first: usize,
     first_reader: usize,
+    /// The same for the functions that indexes add to each type.
+    first_refresh: usize,
+    /// How many functions the application has.
+    own: usize,
+    pub(crate) indexes: Indexes,
     functions: Vec<Function>,
     schema: Vec<TypeSchema>,
     by_stored_name: BTreeMap<String, BTreeMap<String, FunctionId>>,
@@ -175,6 +201,7 @@ enum Kind {
     Own,
     Job(JobFunction),
     ReadKeys,
+    Index,
     Builtin(Builtin),
     /// With the action's index.
     Start(usize),
@@ -184,9 +211,9 @@ impl Layer {
     #[inline]
     fn kind(&self, function: FunctionId) -> Kind {
         let id = usize::from(function.0);
-        let Some(index) = id.checked_sub(self.first) else {
-            let of_jobs = (id + jobs::FUNCTIONS.len()).checked_sub(self.first);
-            return of_jobs.map_or(Kind::Own, |index| Kind::Job(jobs::FUNCTIONS[index].0));
+        let Some(added) = id.checked_sub(self.own) else { return Kind::Own };
+        let Some(index) = id.checked_sub(self.first).filter(|_| id < self.first_refresh) else {
+            return jobs::FUNCTIONS.get(added).map_or(Kind::Index, |it| Kind::Job(it.0));
         };
         if id >= self.first_reader {
             return Kind::ReadKeys;
@@ -333,9 +360,10 @@ impl Application for Layer {
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         match self.kind(invocation.function) {
-            Kind::Own => {
-                continuation::invoke(invocation, scope, |it, scope| self.inner.invoke(it, scope))
-            }
+            Kind::Own => continuation::invoke(invocation, scope, |it, scope| {
+                self.indexes.invoke_own(it, scope)
+            }),
+            Kind::Index => self.indexes.invoke(invocation, scope),
             Kind::Job(function) => jobs::run(self, function, invocation, scope),
             Kind::ReadKeys => continuation::invoke(invocation, scope, |it, scope| {
                 jobs::read_map(it.arguments, scope)
@@ -350,6 +378,7 @@ impl Application for Layer {
             Kind::Own => self.inner.check_arguments(function, arguments),
             Kind::Job(function) => jobs::check(function, arguments).map_err(|it| it.to_string()),
             Kind::ReadKeys => Ok(()),
+            Kind::Index => self.indexes.check_arguments(function, arguments),
             Kind::Builtin(function) => check(function, arguments).map_err(|it| it.to_string()),
             Kind::Start(action) => self.inner.check_action(action, arguments),
         }
@@ -369,7 +398,7 @@ impl Application for Layer {
     fn arguments_shape(&self, function: FunctionId) -> &str {
         match self.kind(function) {
             Kind::Own => self.inner.arguments_shape(function),
-            Kind::Job(_) | Kind::ReadKeys | Kind::Builtin(_) => Shape::PLAIN,
+            Kind::Job(_) | Kind::Index | Kind::ReadKeys | Kind::Builtin(_) => Shape::PLAIN,
             Kind::Start(action) => &self.inner.actions()[action].arguments_shape,
         }
     }
@@ -395,7 +424,16 @@ impl Application for Layer {
     }
 
     fn check_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<(), String> {
-        self.inner.check_field(entity, field, value)
+        self.inner.check_field(entity, field, value)?;
+        self.indexes.check_field(entity, field, value)
+    }
+
+    fn indexes(&self) -> &[IndexType] {
+        self.inner.indexes()
+    }
+
+    fn convert_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<Vec<u8>, String> {
+        self.inner.convert_field(entity, field, value)
     }
 
     fn check_entry(

@@ -78,6 +78,8 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
             && matches!(&attempt.status, Status::Finished(Err(abort)) if abort.needs_time())
         {
             attempt.refuse(Answer::TimeStandsStill);
+        } else if matches!(&attempt.status, Status::Finished(Err(abort)) if abort.needs_index()) {
+            attempt.refuse(Answer::IndexBuilding);
         } else if order.is_timer() {
             report_if_failed(epoch, attempt, &mut outbox, cx);
         } else if is_free
@@ -224,6 +226,9 @@ pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
     for Attempt { transaction, status, .. } in commit.attempts() {
         let is_call = u64::from(!transaction.order.is_timer());
         let of_function = stats.functions.of(transaction.function);
+        if matches!(status, Status::Finished(Err(abort)) if abort.needs_index()) {
+            *status = Status::Shed;
+        }
         let abort_code = match status {
             Status::Finished(Ok(_)) => None,
             Status::Finished(Err(abort)) => Some(&*abort.code),

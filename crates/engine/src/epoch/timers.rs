@@ -116,7 +116,8 @@ impl Timers {
         chosen.sort_by(|a, b| a.partition.cmp(&b.partition).then_with(|| a.id().cmp(&b.id())));
         let partitions = state.placement.owners.len() as u32;
         for (_, timers) in &chosen.into_iter().chunk_by(|it| it.partition) {
-            for (nth, Chosen { partition, root, bytes }) in (0..).zip(timers) {
+            for (nth, Chosen { partition, root, mut bytes }) in (0..).zip(timers) {
+                super::indexes::supply_keys(&root, &mut bytes, state);
                 let order = Order::of_timer(nth * partitions + partition);
                 let timer = Running::new(order, DeferralHistory::default(), root, bytes, cx.runner);
                 self.running.push(timer);
@@ -204,6 +205,7 @@ fn count(timer: &Running, answer: &[u8], runner: &Runner, stats: &mut EpochStats
         function: Timer::decode(stored).function.into(),
         abort: abort.map(|(code, message)| (code.into(), message.into())),
         id: id.0.into(),
+        supplied: DueTimer::supplied(&timer.bytes).map(Vec::from),
     });
 }
 

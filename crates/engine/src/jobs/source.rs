@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Source;
 use crate::actions::layer::{self, Layer, json};
 use crate::actions::store::entry;
+use crate::indexes::Query;
 use crate::model::action::AWAITED;
 use crate::model::job::Record;
 use crate::{Invocation, Json, Scope, Span, Stop};
@@ -29,13 +30,36 @@ pub(super) fn read(
     limit: u32,
 ) -> Result<Option<Found>, Stop> {
     let Some(source) = source.as_ref().filter(|_| limit > 0) else { return Ok(None) };
+    if let Source::Index { id, name, query } = source {
+        return read_index(layer, scope, (*id, name), query, limit).map(Some);
+    }
     let (function, arguments) = (layer.function(entity, READ_KEYS)?, &json(&(id, source, limit)));
     layer::read(&scope.call(Invocation { function, key, arguments, result_used: true })?)
 }
 
+fn read_index(
+    layer: &Layer,
+    scope: &mut dyn Scope,
+    (id, name): ([u8; 8], &str),
+    query: &str,
+    limit: u32,
+) -> Result<Found, Stop> {
+    let query = Query { limit: Some(limit), ..layer::read(query.as_bytes())? };
+    let mut page = layer.indexes.page(scope, id, &query)?;
+    let rest = page.next.take().map(|next| {
+        let query = serde_json::json!(Query { after: Some(next), ..query }).to_string();
+        Source::Index { id, name: name.into(), query }
+    });
+    let keys = page.keys();
+    Ok(Found { bytes: keys.iter().map(String::len).sum(), keys, rest })
+}
+
 /// Runs on the entity that started the job. If that has been deleted since, any map that it has is another.
 pub(crate) fn read_map(arguments: &[u8], scope: &mut dyn Scope) -> Result<Json, Stop> {
-    let (id, Source::Map { field, low, high }, limit): (String, _, u32) = layer::read(arguments)?;
+    let (id, Source::Map { field, low, high }, limit): (String, _, u32) = layer::read(arguments)?
+    else {
+        unreachable!("only a map is read on the entity")
+    };
     let span = Span { field, low: &low, high: high.as_deref(), is_descending: false, limit };
     let entries = scope.read_entries(span);
     if entry(scope, AWAITED, &id)?.is_none() {

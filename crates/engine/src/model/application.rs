@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::action::{ActionType, Attempt, Ending, Given, Task};
 use super::field::FieldId;
+use super::index::IndexType;
 use crate::{Description, Entries, IntegerField, Level, Span, StoredEntity, TypeSchema};
 
 /// A result: JSON text, or between functions the application's own form. Most need no allocation.
@@ -137,6 +138,21 @@ pub trait Application: Send + Sync {
     #[doc(hidden)]
     fn transaction_bytes(&self) -> usize {
         crate::limits::TRANSACTION_BYTES
+    }
+
+    /// Its [indexes](crate::indexes), whose types and fields are in the schema.
+    fn indexes(&self) -> &[IndexType] {
+        &[]
+    }
+
+    /// What an indexed field would store, in its present type, for a value that it has under this ID.
+    fn convert_field(
+        &self,
+        _entity: &str,
+        _field: FieldId,
+        value: &[u8],
+    ) -> Result<Vec<u8>, String> {
+        Ok(value.into())
     }
 
     /// Its [actions](crate::actions). The next four methods are used only if it has some.
@@ -326,6 +342,9 @@ pub(crate) const OUT_OF_STACK: (&str, &str) = ("too_deep", "a function ran out o
 /// Undoes a transaction that needs the time while that stands still. It is never a reply.
 const NEEDS_TIME: (&str, &str) = ("unavailable", "the cluster's time stands still");
 
+/// The same for a transaction that needs an index which is still being built.
+const NEEDS_INDEX: (&str, &str) = ("unavailable", "an index is still being built");
+
 impl Abort {
     /// The abort of a function that has reached its limit on stack or recursion, even if it caught
     /// the error.
@@ -343,6 +362,10 @@ impl Abort {
         (&*self.code, &*self.message) == NEEDS_TIME
     }
 
+    pub(crate) fn needs_index(&self) -> bool {
+        (&*self.code, &*self.message) == NEEDS_INDEX
+    }
+
     pub(crate) fn is_out_of_stack(&self) -> bool {
         (&*self.code, &*self.message) == OUT_OF_STACK
     }
@@ -355,6 +378,10 @@ impl Stop {
 
     pub(crate) fn needs_time() -> Self {
         Self::abort(NEEDS_TIME.0, NEEDS_TIME.1)
+    }
+
+    pub(crate) fn needs_index() -> Self {
+        Self::abort(NEEDS_INDEX.0, NEEDS_INDEX.1)
     }
 
     pub fn abort(code: impl Into<String>, message: impl Into<String>) -> Self {

@@ -64,6 +64,8 @@ pub enum Source {
     /// The entries of the starting entity's map, from `low` to below `high`. Each key's last part is an
     /// entity's key.
     Map { field: FieldId, low: Vec<u8>, high: Option<Vec<u8>> },
+    /// The entries of an index that a query selects. The query is JSON.
+    Index { id: [u8; 8], name: String, query: String },
 }
 
 /// The call that a job makes on each entity.

@@ -59,6 +59,11 @@ pub const TIMER_BYTES: usize = 64 << 10;
 pub const ACTION_BYTES: usize = 64 << 10;
 /// The arguments of a job's call, as JSON: `job_too_large`. Each waiting call has a copy.
 pub const JOB_BYTES: usize = 4 << 10;
+/// The fields of one index, and the bytes of an indexed string: `bad_field`.
+pub const INDEXED_FIELDS: usize = 4;
+pub const INDEXED_BYTES: usize = 512;
+/// One page of an index: `bad_query`.
+pub const PAGE_ENTRIES: u32 = 1000;
 /// An abort's code and its message are each cut to this length.
 pub const MESSAGE_BYTES: usize = 4096;
 /// A log line is cut to this length. Neither this limit nor the next causes an abort.

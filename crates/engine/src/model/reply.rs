@@ -64,6 +64,8 @@ pub enum Answer<'a> {
     /// It was dropped without effect, because it reads the time or sets a timer, and the cluster's
     /// time stands still.
     TimeStandsStill,
+    /// It was dropped without effect, because it needs an index that is still being built.
+    IndexBuilding,
 }
 
 /// The code of a call that hung or killed workers.

@@ -176,6 +176,13 @@ impl<'a> DueTimer<'a> {
     pub(crate) fn decode(bytes: &'a [u8]) -> Self {
         postcard::from_bytes(bytes).expect("an engine encoded this timer")
     }
+
+    /// The arguments that the engine has put after it, in place of the timer's own.
+    pub(crate) fn supplied(bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let (_, rest) =
+            postcard::take_from_bytes::<Self>(bytes).expect("an engine encoded this timer");
+        (!rest.is_empty()).then_some(rest)
+    }
 }
 
 /// A timer that has run, for tests to hold against the oracle.
@@ -187,4 +194,5 @@ pub struct TimerRun {
     /// The code and the message, if it aborted.
     pub abort: Option<(String, String)>,
     pub(crate) id: Vec<u8>,
+    pub(crate) supplied: Option<Vec<u8>>,
 }

@@ -302,6 +302,9 @@ impl Reads {
             {
                 self.answer(read.waiter, &Answer::TimeStandsStill);
             }
+            (Step::Finish, Some(Err(abort))) if abort.needs_index() => {
+                self.answer(read.waiter, &Answer::IndexBuilding);
+            }
             (Step::Finish, Some(Err(abort))) => {
                 let (code, message) = (&*abort.code, &*abort.message);
                 self.answer(read.waiter, &Answer::Aborted { position, code, message });

@@ -14,6 +14,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::application::live_types;
+use crate::model::index::NOTED;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::row::{Row, Value, small_fields};
 use crate::model::schema_history::fields;
@@ -73,7 +74,8 @@ impl Leftovers {
             let places =
                 fields(&of.parts).flat_map(|it| Place::all_of(it, of.is_live() && it.is_live()));
             let places = places.filter(|it| it.later.as_ref().is_none_or(|ids| !ids.is_empty()));
-            (Catalog::tag(&of.stored), Vec::from_iter(places))
+            let noted = (!of.is_live()).then_some(Place { id: NOTED, later: None });
+            (Catalog::tag(&of.stored), Vec::from_iter(places.chain(noted)))
         });
         let types = Vec::from_iter(types.filter(|(_, places)| !places.is_empty()));
         (!types.is_empty()).then_some(Self(types))
@@ -131,12 +133,12 @@ impl Erasure {
         let live = of.iter().flat_map(|of| &of.parts).filter(|field| field.is_live());
         let place = live.flat_map(|field| Place::all_of(field, true)).find(|it| it.id == id);
         let (place, old) = (place.unwrap_or(Place { id, later: None }), to.read(&key));
-        if place.count(&old) == 0 {
+        if place.count(&old) == 0 || id == NOTED && of.is_some() {
             return;
         }
         let mut new = old.clone();
         new.remove(id);
-        if place.later.is_some() {
+        if place.later.is_some() || id == NOTED {
             return to.write(&key, &old, &new);
         }
         if let Some(tree) = old.maps().tree(id) {

@@ -189,6 +189,12 @@ impl Entities {
         records.flat_map(Records::iter).map(row).chain(self.overflow.rows(self.secret))
     }
 
+    /// The stored keys, in no order that a replay would repeat.
+    pub(super) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let records = self.pages.iter().flat_map(|page| page.records().iter());
+        records.map(|(_, record)| record.key).chain(self.overflow.keys())
+    }
+
     pub(super) fn fingerprint(&self) -> u64 {
         let digests = self.rows().map(|(key, row)| row.digest(&Row::default(), key.hash()));
         digests.fold(0, u64::wrapping_add)

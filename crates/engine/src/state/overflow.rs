@@ -142,6 +142,10 @@ impl Overflow {
             .map(move |entity| (EntityKey::from_bytes(&secret, entity.parts().0), entity.row()))
     }
 
+    pub(super) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.table.iter().map(|entity| entity.parts().0)
+    }
+
     fn find(&self, key: &EntityKey) -> Option<usize> {
         self.table.find(key.hash() as u32, |entity| entity.parts().0 == key.bytes())
     }

@@ -223,6 +223,8 @@ pub struct TimerStats {
     pub aborted: u64,
     /// The calls of jobs that committed, and those that aborted. The two above leave them out.
     pub job_calls: [u64; 2],
+    /// The indexes that timers are building or dropping. Only one worker counts them.
+    pub index_builds: u64,
     /// Those that stay due, because they emit to a topic that takes no events now.
     pub topic_blocked: u64,
     /// Those that this worker has deferred until they are [screened](crate::TimerScreen).

@@ -4,10 +4,11 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::indexes::{CATALOG, Declared, Edit};
 use crate::limits::{ENTITY_BYTES, MAP_OPERATION_BYTES, SHORT_ENTRY_BYTES, TIMER_KEY_DIVISOR};
-use crate::model::job;
 use crate::model::key::EntityKey;
 use crate::model::timer::{TIMERS, Timer, TimerId};
+use crate::model::{index, job};
 use crate::run::schedule::Scheduled;
 use crate::run::{self, Catalog};
 use crate::{
@@ -48,10 +49,24 @@ impl Oracle {
     pub fn new(application: Arc<dyn Application>, secret: Secret) -> Self {
         let mut catalog = Catalog::new(&*application);
         catalog.secret = secret;
+        let (key, mut fields) = (EntityKey::new(&secret, index::TAG, CATALOG), Fields::new());
+        for edit in Declared::by(&*application).edits(std::iter::empty(), true) {
+            let place = |field| (key.bytes().to_vec(), field);
+            match edit {
+                Edit::Field(field, value) => {
+                    _ = fields.insert(place(field), value.map(Value::Plain))
+                }
+                Edit::Entry(field, entry, value) => {
+                    let map = fields.entry(place(field)).or_insert(Some(Value::Map(Map::new())));
+                    let Some(Value::Map(map)) = map else { unreachable!("it has only entries") };
+                    map.insert(entry, value);
+                }
+            }
+        }
         Self {
             catalog,
             application,
-            fields: Fields::new(),
+            fields,
             events: Vec::new(),
             still_stamps: Vec::new(),
             untallied: Vec::new(),
@@ -144,7 +159,7 @@ impl Oracle {
         let invocation = Invocation {
             function: self.catalog.of_timer(&timer, &entity),
             key: timer.target.map_or(entity.name(), |(_, key)| key),
-            arguments: timer.arguments,
+            arguments: run.supplied.as_deref().unwrap_or(timer.arguments),
             result_used: false,
         };
         let (expected, written, emitted) = self.invoke(run.request, invocation, stamp);

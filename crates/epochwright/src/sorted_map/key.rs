@@ -4,7 +4,8 @@
 //! can tell whether stored keys fit a new type. All integers are encoded alike, so a key's type can be
 //! widened. A tuple is its parts end to end, so keys that begin alike are neighbours.
 
-use foundationdb_tuple::{PackResult, TupleDepth, TuplePack, TupleUnpack, pack_into, unpack};
+pub use epochwright_engine::decode_part;
+use foundationdb_tuple::{TuplePack, pack_into};
 
 /// A type that the keys of a [`SortedMap`](super::SortedMap) can have.
 #[diagnostic::on_unimplemented(
@@ -47,22 +48,6 @@ pub(super) fn encode<K>(key: &impl AsKey<K>) -> Vec<u8> {
 
 fn encode_part(part: impl TuplePack, bytes: &mut Vec<u8>) {
     pack_into(&part, bytes);
-}
-
-/// Reads one part from the start of `bytes`, if it has this type.
-pub fn decode_part<'a, T: TupleUnpack<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
-    /// The library reads only whole keys, so this takes the rest of the key too.
-    struct WithRest<'a, T>(&'a [u8], T);
-
-    impl<'a, T: TupleUnpack<'a>> TupleUnpack<'a> for WithRest<'a, T> {
-        fn unpack(input: &'a [u8], depth: TupleDepth) -> PackResult<(&'a [u8], Self)> {
-            T::unpack(input, depth).map(|(rest, part)| (&[][..], Self(rest, part)))
-        }
-    }
-
-    let WithRest(rest, part) = unpack(bytes).ok()?;
-    *bytes = rest;
-    Some(part)
 }
 
 impl<K, T: AsKey<K> + ?Sized> AsKey<K> for &T {

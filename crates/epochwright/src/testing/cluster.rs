@@ -61,7 +61,7 @@ impl Cluster {
         let read_only = read_only.map(|(it, _)| (it.entity.clone(), it.name.clone())).collect();
         let unpredicted = (0..).map(FunctionId).take(application.functions().len()).collect();
         let (sent, replies) = Default::default();
-        Self {
+        let mut cluster = Self {
             application,
             time: 0,
             digest: 0,
@@ -74,7 +74,24 @@ impl Cluster {
             read_only,
             sent,
             replies,
+        };
+        // Indexes are ready once the first epoch has ended.
+        if !cluster.application.indexes().is_empty() {
+            cluster.run_epoch();
         }
+        cluster
+    }
+
+    /// Hands the state to another version, without the check of an upgrade.
+    pub(super) fn take_over(&mut self, application: Arc<dyn Application>) {
+        let mut next = Self::new(application, self.engines.engines.len() as u16);
+        for (old, new) in self.engines.engines.iter_mut().zip(&mut next.engines.engines) {
+            old.leave().into_iter().for_each(|partition| new.install(partition));
+        }
+        (next.time, next.engines.epoch) = (self.time, self.engines.epoch + 1);
+        next.replies = mem::take(&mut self.replies);
+        *self = next;
+        on_engine_thread(|| while self.run_epoch() {});
     }
 
     /// Lets functions run on predicted rows, as a real cluster does. It is for the runtime's own tests.
@@ -251,6 +268,11 @@ fn finished(answer: Answer<'_>, epoch: u64) -> Finished {
             let message =
                 "it is marked as read-only, but it or what it calls changes a field or emits an event".into();
             let refusal = Refusal { code: "not_read_only".into(), message };
+            Finished { position: Position::after(epoch), outcome: Err(refusal) }
+        }
+        Answer::IndexBuilding => {
+            let message = "an index is still being built; `advance` the time".into();
+            let refusal = Refusal { code: "unavailable".into(), message };
             Finished { position: Position::after(epoch), outcome: Err(refusal) }
         }
         Answer::TopicBlocked => too_many_topics("this call would get `retry`"),

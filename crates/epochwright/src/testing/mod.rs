@@ -54,7 +54,8 @@ pub use self::actions::OpenAttempt;
 use self::cluster::{Cluster, Finished};
 pub use self::routes::Queued;
 use self::routes::{Immediate, Queue};
-use crate::{Application, Functions};
+use crate::index::Query;
+use crate::{Application, Entity, Functions, Index};
 
 /// A call's result, or why there is none.
 pub type Outcome<T> = Result<T, Refusal>;
@@ -97,6 +98,11 @@ impl Kit {
         E::reference(Queue { kit: self, key: key.into() })
     }
 
+    /// All of an index, as a client reads it.
+    pub fn index<E: Entity>(&self, index: Index<E>) -> Query<'static, &Self, E> {
+        Query::new(self, (E::NAME, index.name))
+    }
+
     /// Calls a function by name, as a client does over HTTP.
     pub fn call(
         &self,
@@ -123,6 +129,12 @@ impl Kit {
     /// Moves the cluster's time forward, and runs the timers that fall due, each at its own time.
     pub fn advance(&self, by: Duration) {
         self.cluster.borrow_mut().advance(by.as_micros() as u64).unwrap_or_else(not_deterministic);
+    }
+
+    /// Goes on with another version. It is for the runtime's own tests.
+    #[doc(hidden)]
+    pub fn take_over(&self, application: Application) {
+        self.cluster.borrow_mut().take_over(Arc::new(application));
     }
 
     /// Runs the current test again in a new process, and panics unless the kit there comes to the

@@ -2,11 +2,12 @@
 
 use std::marker::PhantomData;
 
-use epochwright_engine::{Call, Position};
+use epochwright_engine::{Call, Position, indexes};
 use serde::de::DeserializeOwned;
 
 use super::{Kit, Outcome};
 use crate::Functions;
+use crate::index::{Page, Reader};
 use crate::route::{Route, Unchecked};
 
 pub struct Queue<'kit> {
@@ -38,6 +39,23 @@ impl Route for Immediate<'_> {
         arguments: &[u8],
     ) -> Outcome<T> {
         self.0.call::<E, T>(function, arguments).outcome()
+    }
+}
+
+impl Reader for &Kit {
+    type Reply<T> = Outcome<T>;
+
+    fn read<T>(
+        &self,
+        (entity, index): (&str, &str),
+        query: &indexes::Query,
+        finish: fn(Page) -> T,
+    ) -> Outcome<T> {
+        let function = &format!("{entity}.{index}");
+        let arguments = &serde_json::to_vec(query).expect("a vector takes any write");
+        self.submit(Call { entity: indexes::TYPE, key: "0", function, arguments })
+            .outcome()
+            .map(finish)
     }
 }
 

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::io;
 use std::sync::atomic::Ordering;
 
+use epochwright_engine::indexes;
 use futures::StreamExt;
 use hyper::body::{Frame, Incoming};
 use hyper::header::{ALLOW, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
@@ -34,6 +35,9 @@ enum Route<'a> {
     /// The rest of the path, and whether it is a read.
     Call(&'a str, bool),
     Batch,
+    Indexes,
+    /// With the rest of the path.
+    Index(&'a str),
     /// The ID's segment of the path, unless the ID is in the query.
     Lookup(Option<&'a str>),
     /// Each with its topic.
@@ -68,6 +72,7 @@ impl<'a> Route<'a> {
             "/v1/batch" => Some(Self::Batch),
             "/v1/requests" => Some(Self::Lookup(None)),
             "/v1/entities" => Some(Self::Types),
+            "/v1/indexes" => Some(Self::Indexes),
             "/v1/actions" => Some(Self::Actions),
             "/v1/jobs" => Some(Self::Jobs),
             "/v1/suspects" => Some(Self::Suspects),
@@ -81,6 +86,7 @@ impl<'a> Route<'a> {
             _ => (path.strip_prefix("/v1/call/").map(|rest| Self::Call(rest, false)))
                 .or_else(|| path.strip_prefix("/v1/read/").map(|rest| Self::Call(rest, true)))
                 .or_else(|| path.strip_prefix("/v1/requests/").map(|id| Self::Lookup(Some(id))))
+                .or_else(|| path.strip_prefix("/v1/indexes/").map(Self::Index))
                 .or_else(|| path.strip_prefix("/v1/events/").map(Self::Events))
                 .or_else(|| path.strip_prefix("/v1/topics/").map(Self::Topic))
                 .or_else(|| path.strip_prefix("/v1/entities/").map(Self::Entities))
@@ -101,8 +107,8 @@ impl<'a> Route<'a> {
         match self {
             Self::Health | Self::Readiness | Self::File(..) => Permission::Anyone,
             Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Permission::Call,
-            Self::Events(_) | Self::Topic(_) => Permission::Call,
-            Self::Types | Self::Entities(_) => Permission::Administer,
+            Self::Events(_) | Self::Topic(_) | Self::Index(_) => Permission::Call,
+            Self::Types | Self::Entities(_) | Self::Indexes => Permission::Administer,
             Self::Actions | Self::Action(_) => Permission::Administer,
             Self::Jobs | Self::Job(_) => Permission::Administer,
             Self::Suspects | Self::Suspect(_) => Permission::Administer,
@@ -113,13 +119,26 @@ impl<'a> Route<'a> {
     fn method(self) -> &'static str {
         if matches!(
             self,
-            Self::Call(..) | Self::Batch | Self::Action(_) | Self::Job(_) | Self::Suspect(_)
+            Self::Call(..)
+                | Self::Batch
+                | Self::Index(_)
+                | Self::Action(_)
+                | Self::Job(_)
+                | Self::Suspect(_)
         ) {
             "POST"
         } else {
             "GET"
         }
     }
+}
+
+/// The read that a query of an index is. Its key only chooses the worker that runs it.
+fn query_path(path: &str) -> Result<String, Refusal> {
+    let names = path.split_once('/').filter(|(_, index)| !index.contains('/'));
+    let (entity, index) =
+        names.ok_or_else(|| Refusal::bad_request("the path must end in /{entity}/{index}"))?;
+    Ok(format!("{}/{}/{entity}.{index}", indexes::TYPE, rand::random::<u8>()))
 }
 
 // The futures of rare or long routes are boxed, because every call pays for the size of this
@@ -141,7 +160,7 @@ impl Handler for Frontend {
         let caller =
             self.access.check(&head, route.as_ref().map_or(Permission::Call, |it| it.needs()));
         let id = match route {
-            Ok(Route::Call(..)) => {
+            Ok(Route::Call(..) | Route::Indexes | Route::Index(_)) => {
                 request_id::of_call(&head, caller.as_ref().unwrap_or(&Caller::default()))
             }
             Ok(Route::Lookup(segment)) => request_id::of_lookup(&head, segment),
@@ -190,6 +209,13 @@ impl Frontend {
         Ok(match route {
             Route::Call(path, is_read) => {
                 reply(self.call(caller, id()?, head, is_read, path, body).await?)
+            }
+            Route::Indexes | Route::Index(_) => {
+                let path = match route {
+                    Route::Index(path) => query_path(path)?,
+                    _ => format!("{}/{}/list", indexes::TYPE, indexes::CATALOG),
+                };
+                reply(Box::pin(self.call(caller, id()?, head, true, &path, body)).await?)
             }
             Route::Batch => Box::pin(self.batch(caller, head, body)).await?,
             Route::Lookup(_) => {

@@ -40,6 +40,7 @@ struct Instruments {
     timers: By<Counter>,
     job_calls: By<Counter>,
     timers_pending: Gauge,
+    index_builds: Gauge,
     timer_lateness_seconds: Histogram,
     timer_overdue_seconds: Gauge<f64, AtomicU64>,
     busy: Gauge<f64, AtomicU64>,
@@ -125,6 +126,7 @@ impl Default for Metrics {
             ),
             timers: new(r, "timers", "Timers that have run, by outcome"),
             job_calls: new(r, "job_calls", "Calls that jobs have made, by outcome"),
+            index_builds: new(r, "index_builds", "Indexes that are being built or dropped"),
             timers_pending: new(r, "timers_pending", "Timers that have yet to run"),
             timer_lateness_seconds: add(
                 r,
@@ -352,7 +354,7 @@ impl Metrics {
 
     fn record_timers(
         &self,
-        TimerStats { lateness, aborted, job_calls, pending, overdue, .. }: &TimerStats,
+        TimerStats { lateness, aborted, job_calls, index_builds, pending, overdue, .. }: &TimerStats,
     ) {
         let m = &self.0;
         let committed = lateness.len() as u64 - aborted;
@@ -363,6 +365,7 @@ impl Metrics {
             m.job_calls.get_or_create(&[("outcome", outcome)]).inc_by(*count);
         }
         lateness.iter().for_each(|late| m.timer_lateness_seconds.observe(late.as_secs_f64()));
+        m.index_builds.set(*index_builds as i64);
         m.timers_pending.set(*pending as i64);
         m.timer_overdue_seconds.set(overdue.as_secs_f64());
     }

@@ -9,6 +9,7 @@ mod detection;
 mod escrow;
 mod events;
 mod handovers;
+mod indexes;
 mod jobs;
 mod large_values;
 mod log_lines;
@@ -42,6 +43,7 @@ pub(super) const AREAS: &[Area] = &[
     events::AREA,
     actions::AREA,
     jobs::AREA,
+    indexes::AREA,
     deletions::AREA,
     restores::AREA,
     handovers::AREA,

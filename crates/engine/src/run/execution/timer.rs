@@ -11,7 +11,8 @@ impl Execution<'_, '_> {
     pub(super) fn enter_timer(&mut self, transaction: &Transaction) -> Result<Json, Stop> {
         let Invocation { function, key, arguments, .. } = transaction.invocation();
         let due = DueTimer::decode(arguments);
-        let Timer { target, arguments, .. } = Timer::decode(due.stored);
+        let Timer { target, arguments: own, .. } = Timer::decode(due.stored);
+        let arguments = DueTimer::supplied(arguments).unwrap_or(own);
         // An entity's events take the name of its type from this function.
         let other_type = target.filter(|(tag, _)| *tag != transaction.root.tag());
         let of_root = other_type.map(|_| self.runner.catalog.any_of(transaction.root.tag()));

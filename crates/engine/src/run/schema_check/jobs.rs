@@ -35,6 +35,11 @@ impl SchemaCheck {
         {
             map.reader.clone()?.ok_or_else(|| lacks(&format!("its map `{}`", map.name)))?;
         }
+        if let Some(Source::Index { id, name, .. }) = &record.source
+            && !crate::indexes::is_declared(&*self.application, *id)
+        {
+            return Err(lacks(&format!("its index `{name}`, or has changed it")));
+        }
         let JobCall { entity, function, arguments } = &record.call;
         let target = self.by_type.get(&Catalog::tag(entity)).filter(|_| !record.progress.is_over);
         let Some(target) = target else { return Ok(()) };
