@@ -74,12 +74,15 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
             attempt.status = Status::Shed;
         }
         let Transaction { order, request, history, .. } = attempt.transaction;
+        // An abort may rest on a prediction of the catalog, which a later step refutes. So only this offer
+        // takes it for a refusal.
+        let mut unrefused = None;
         if cx.runner.time_stands_still
             && matches!(&attempt.status, Status::Finished(Err(abort)) if abort.needs_time())
         {
             attempt.refuse(Answer::TimeStandsStill);
         } else if matches!(&attempt.status, Status::Finished(Err(abort)) if abort.needs_index()) {
-            attempt.refuse(Answer::IndexBuilding);
+            unrefused = Some(std::mem::replace(&mut attempt.status, Status::Shed));
         } else if order.is_timer() {
             report_if_failed(epoch, attempt, &mut outbox, cx);
         } else if is_free
@@ -106,6 +109,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
                 outbox.summary.deferred += 1;
                 Disposition::Deferred(lane, history)
             }
+            (None, _) if unrefused.is_some() => Disposition::Shed(Answer::IndexBuilding),
             (None, _) if attempt.is_blocked => Disposition::TopicBlocked,
             (None, _) if history.must_free => Disposition::Shed(Answer::ShortOfMemory),
             (None, _) => Disposition::Shed(attempt.refusal.unwrap_or(Answer::Shed)),
@@ -125,6 +129,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         }
         if let Some(exception) = exception(&attempt.status) {
             outbox.send(0, &Message::Exception(order, exception));
+        }
+        if let Some(status) = unrefused {
+            attempt.status = status;
         }
     }
     for ((order, request), some) in commit.diagnostics(cx.diagnostics).filter(|_| is_free) {
