@@ -48,3 +48,28 @@ For the same reason every build first empties the shards. Dropping is then a bui
 During a build a new unique value gets `retry`, because letting it in could make a new duplicate.
 
 An application without indexes pays one branch for each call, and one worker looks the catalog up once an epoch.
+
+## Measurements
+
+All are from an optimized debug build with four workers, on a 32-core machine with a load of 80 to 210 from other work. A quiet machine has not run them, so **the shop's peak rate with indexes is not measured.**
+
+| | without indexes | with them |
+|---|--:|--:|
+| The workers' CPU time for one of 36,000 purchases in the shop, two runs in turns | 711, 589 µs | 701, 683 µs |
+| Its runs, and the share that was deferred | 1.1, 16% | 1.1, 14 to 15% |
+
+A purchase makes four edits in two indexes. By CPU time the shop keeps 86% of its rate in the worse pair, where the target is 70%.
+
+In one run, a Python application's upgrade indexed 300,000 e-mail addresses in 7.5 s after the command had returned. Meanwhile another call's p50 rose from 14 to 57 ms, and its p99 from 37 to 254.
+Afterwards a lookup took 19 ms, a page of 1,000 from all shards 36 ms, and a plain read 8 ms. After a deletion and a purge, no file had that entity's address.
+
+## Checks
+
+The simulator's `--indexes` finds each of ten planted bugs within 15 seeds. It builds indexes with `rebuild`, since its oracle has one version. Real upgrades are tested in the kit and on a Python cluster, without faults.
+In one run of the shop's `faults.py`, with 14 kills and freezes, all three indexes matched an export, two of them with 12,243 entries.
+
+**Seed 43 halted in a replay.** A call that needs an incomplete index aborts, and closing an epoch turns that abort into `retry`. We took the abort for final. But it can come from a kept copy of the catalog, which a later step refutes.
+By then the call had been marked as shed, which a replay must never do. Now only the one offer treats it so.
+
+**Seed 188 fails with "no progress after the faults", and is open.** Its trace shows no call waiting for an index. It draws epochs of one byte and a slow log, and is still answering the audit's repeats, about ten a second, when its 60 s end.
+So the workload seems too large for that draw. We have not changed it.
