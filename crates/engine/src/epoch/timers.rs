@@ -31,7 +31,7 @@ use crate::model::row::Row;
 use crate::model::timer::{
     CANCELLED, DueTimer, QueueId, TIMERS, Timer, TimerId, TimerRef, TimerRun,
 };
-use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
+use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction};
 use crate::run::Runner;
 use crate::state::admitted::{Admitted, IdClaim};
 use crate::state::{State, Work};
@@ -150,7 +150,10 @@ impl Timers {
         for (timer, (order, disposition)) in self.running.into_iter().zip(dispositions) {
             state.charge(timer.root.hash(), Work::Request);
             let spent = spent.entry(timer.queue).or_insert_with(|| Spent::on(timer.function));
-            spent.attempts += 1;
+            // A job's calls tend to share an entity. In the serial lane, one worker then runs those of all
+            // workers, and the others wait.
+            let is_shared = timer.root.tag() == job::TAG && order.lane() == Lane::Serial;
+            spent.attempts += if is_shared { u32::from(state.placement.workers) } else { 1 };
             match disposition {
                 Disposition::Finished(answer) => {
                     spent.finished += 1;
