@@ -16,7 +16,7 @@ use epochwright_engine::WorkerIndex;
 
 use super::peer_message::{Payload, PeerMessage};
 use super::{Context, Effect};
-use crate::{Member, Routes};
+use crate::{Member, Routes, View};
 
 #[derive(Default)]
 pub(super) struct ControlRelay {
@@ -30,13 +30,18 @@ pub(super) struct ControlRelay {
 }
 
 impl ControlRelay {
-    /// Sets the spokes, whose links have just been requested.
-    pub(super) fn serve(&mut self, spokes: impl IntoIterator<Item = (WorkerIndex, u64)>) {
-        self.spokes = spokes.into_iter().collect();
+    /// Relays to its spokes in `view`, whose links have just been requested.
+    pub(super) fn serve(&mut self, view: &View, me: WorkerIndex) {
+        let with_incarnation = |&it| (it, view.members[usize::from(it)].incarnation);
+        self.spokes = Routes::of(view, me).spokes().iter().map(with_incarnation).collect();
     }
 
-    pub(super) fn pass_on(cx: &mut Context, offset: u64, bytes: &Bytes) {
-        for &(to, incarnation) in &cx.relay.spokes {
+    pub(super) fn serve_nobody(&mut self) {
+        self.spokes.clear();
+    }
+
+    pub(super) fn pass_on(&self, cx: &mut Context, offset: u64, bytes: &Bytes) {
+        for &(to, incarnation) in &self.spokes {
             let payload = Payload::Control { offset, bytes: bytes.clone() };
             cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
         }
@@ -44,32 +49,32 @@ impl ControlRelay {
 
     /// A hub has forwarded a record, so its link is up. After a gap its messages are useless, and a
     /// slow reader might never close the gap while records keep arriving.
-    pub(super) fn heard(cx: &mut Context, offset: u64) {
-        Self::read(cx, cx.relay.hub.is_some() && offset <= cx.history.next_offset());
+    pub(super) fn heard(&mut self, cx: &mut Context, offset: u64) {
+        self.read(cx, self.hub.is_some() && offset <= cx.history.next_offset());
     }
 
     /// The view that evicts a hub must not wait for its spokes' slow readers.
-    pub(super) fn peer_is_silent(cx: &mut Context, peer: u64) {
-        if cx.relay.hub.as_ref().is_some_and(|hub| hub.incarnation == peer) {
-            Self::read(cx, false);
+    pub(super) fn peer_is_silent(&mut self, cx: &mut Context, peer: u64) {
+        if self.hub.as_ref().is_some_and(|hub| hub.incarnation == peer) {
+            self.read(cx, false);
         }
     }
 
     /// A worker with a new hub, or none, reads for itself until it hears from one.
-    pub(super) fn view_changed(cx: &mut Context) {
+    pub(super) fn view_changed(&mut self, cx: &mut Context) {
         let hub = cx.history.view().and_then(|view| {
             let me = view.index_of(&cx.identity.member)?;
             let hub = Routes::of(view, me).hub();
             (hub != me).then(|| view.members[usize::from(hub)].clone())
         });
-        if std::mem::replace(&mut cx.relay.hub, hub) != cx.relay.hub {
-            Self::read(cx, false);
+        if std::mem::replace(&mut self.hub, hub) != self.hub {
+            self.read(cx, false);
         }
     }
 
     /// Starts a reader at the first unread record, unless there is one of that speed.
-    pub(super) fn read(cx: &mut Context, slowly: bool) {
-        if std::mem::replace(&mut cx.relay.reads_slowly, slowly) != slowly {
+    pub(super) fn read(&mut self, cx: &mut Context, slowly: bool) {
+        if std::mem::replace(&mut self.reads_slowly, slowly) != slowly {
             cx.effects.push_back(Effect::ReadControl { from: cx.history.next_offset(), slowly });
         }
     }

@@ -36,6 +36,9 @@ pub enum Pressure {
 
 #[derive(Default)]
 pub(super) struct MemoryGuard {
+    pub(super) pressure: Pressure,
+    /// The memory that the partitions outside the engine take.
+    standby_bytes: usize,
     /// Cancelling a load frees memory, which does not mean that the load would now fit. So loads
     /// pause.
     loads_paused_until: Option<Duration>,
@@ -45,27 +48,28 @@ pub(super) struct MemoryGuard {
 }
 
 impl MemoryGuard {
-    pub(super) fn is_intent_too_large(&self, cx: &Context) -> bool {
-        let both = self.too_large.zip(cx.planned_view.as_ref());
+    pub(super) fn is_intent_too_large(&self, replicas: &Replicas) -> bool {
+        let both = self.too_large.zip(replicas.planned_view.as_ref());
         both.is_some_and(|((fingerprint, _), planned)| fingerprint == planned.fingerprint)
     }
 
+    /// `is_settled` says that the worker is a member, or is ready to become one.
     pub(super) fn advance(
         &mut self,
         cx: &mut Context,
-        is_member: bool,
+        is_settled: bool,
         replicas: &mut Replicas,
     ) -> Wake {
         let now = cx.now.elapsed;
         let long_pause = cx.settings.load_pause * TUNING.standbys.pause_factor;
         // A member that is short of memory makes every worker refuse calls. A spare may be short for
         // as long as its loads need buffers.
-        let is_short =
-            cx.pressure >= Pressure::Short && (is_member || replicas.prepared(cx).is_some());
+        let is_short = self.pressure >= Pressure::Short && is_settled;
         self.too_large.take_if(|(_, until)| *until <= now);
-        if (is_short || cx.pressure == Pressure::Full)
-            && !self.is_intent_too_large(cx)
-            && let Some(planned_view) = cx.planned_view.as_ref().filter(|it| !it.gains.is_empty())
+        if (is_short || self.pressure == Pressure::Full)
+            && !self.is_intent_too_large(replicas)
+            && let Some(planned_view) =
+                replicas.planned_view.as_ref().filter(|it| !it.gains.is_empty())
         {
             tracing::warn!(
                 partitions = planned_view.gains.len(),
@@ -75,7 +79,7 @@ impl MemoryGuard {
             self.too_large = Some((planned_view.fingerprint, now + long_pause));
         }
         self.standbys_paused_until.take_if(|until| *until <= now);
-        if cx.pressure >= Pressure::High
+        if self.pressure >= Pressure::High
             && self.standbys_paused_until.replace(now + long_pause).is_none()
             && replicas.bytes() > 0
         {
@@ -84,7 +88,7 @@ impl MemoryGuard {
             );
         }
         self.loads_paused_until.take_if(|until| *until <= now);
-        if cx.pressure == Pressure::Full {
+        if self.pressure == Pressure::Full {
             if replicas.is_loading() && replicas.lacking() > 0 {
                 tracing::warn!(
                     partitions = replicas.lacking(),
@@ -95,45 +99,45 @@ impl MemoryGuard {
             self.loads_paused_until = Some(now + cx.settings.load_pause);
         }
         let loads = self.loads_paused_until.is_none();
-        let heirs = loads && !self.is_intent_too_large(cx);
+        let heirs = loads && !self.is_intent_too_large(replicas);
         replicas
             .allow(cx, Allowance { loads, heirs, standbys: self.standbys_paused_until.is_none() });
-        cx.standby_bytes = replicas.bytes();
+        self.standby_bytes = replicas.bytes();
         self.loads_paused_until
     }
-}
 
-/// The memory that droppable large values may use.
-fn room_for_values(cx: &Context) -> usize {
-    if cx.pressure > Pressure::Low {
-        return 0;
+    /// The memory that droppable large values may use.
+    fn room_for_values(&self, cx: &Context) -> usize {
+        if self.pressure > Pressure::Low {
+            return 0;
+        }
+        let fixed: usize = cx.engine.partitions().map(Partition::fixed_bytes).sum();
+        cx.settings
+            .state_bytes
+            .saturating_sub(fixed + self.standby_bytes)
+            .max(cx.settings.state_bytes / TUNING.worker.min_value_divisor)
     }
-    let fixed: usize = cx.engine.partitions().map(Partition::fixed_bytes).sum();
-    cx.settings
-        .state_bytes
-        .saturating_sub(fixed + cx.standby_bytes)
-        .max(cx.settings.state_bytes / TUNING.worker.min_value_divisor)
-}
 
-/// Whether values that nobody requested can be cached without evicting others. They may not use the
-/// last tenth, or each eviction would make space for more of them.
-pub(super) fn has_room_for_values(cx: &Context) -> bool {
-    cx.engine.cached_bytes() < room_for_values(cx) / 10 * 9
-}
+    /// Whether values that nobody requested can be cached without evicting others. They may not use the
+    /// last tenth, or each eviction would make space for more of them.
+    pub(super) fn has_room_for_values(&self, cx: &Context) -> bool {
+        cx.engine.cached_bytes() < self.room_for_values(cx) / 10 * 9
+    }
 
-/// Drops some of the values that exceed their memory limit.
-pub(super) fn drop_values(cx: &mut Context, is_loading: bool) -> Wake {
-    let before = cx.engine.cached_bytes();
-    if !cx.engine.can_drop_values() {
-        return None;
+    /// Drops some of the values that exceed their memory limit.
+    pub(super) fn drop_values(&self, cx: &mut Context, is_loading: bool) -> Wake {
+        let before = cx.engine.cached_bytes();
+        if !cx.engine.can_drop_values() {
+            return None;
+        }
+        // No epoch runs during a load, so a value that was kept as recently used would stay until the
+        // load ends.
+        let spares_used = !is_loading && self.pressure < Pressure::Short;
+        let has_more = cx.engine.drop_values(self.room_for_values(cx), spares_used);
+        let bytes = before.saturating_sub(cx.engine.cached_bytes());
+        if bytes > 0 {
+            cx.effects.push_back(Effect::Observe(Observation::Dropped { bytes }));
+        }
+        has_more.then_some(cx.now.elapsed)
     }
-    // No epoch runs during a load, so a value that was kept as recently used would stay until the
-    // load ends.
-    let spares_used = !is_loading && cx.pressure < Pressure::Short;
-    let has_more = cx.engine.drop_values(room_for_values(cx), spares_used);
-    let bytes = before.saturating_sub(cx.engine.cached_bytes());
-    if bytes > 0 {
-        cx.effects.push_back(Effect::Observe(Observation::Dropped { bytes }));
-    }
-    has_more.then_some(cx.now.elapsed)
 }

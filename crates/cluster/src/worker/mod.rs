@@ -45,6 +45,7 @@ use epochwright_engine::{Engine, Epoch, Partition, Secret, WorkerIndex};
 use crate::time::CarriedTime;
 pub use crate::tuning::Settings;
 pub use checkpoint::store_watch::{Loss, LostStack, Witness};
+pub use context::Identity;
 pub use effect::{Effect, TrimPoint};
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::recorder::PieceAppend;
@@ -56,31 +57,28 @@ pub use observation::{Observation, RecoveryTimes};
 pub use peer_message::PeerMessage;
 pub use replicas::{LoadTicket, StandbyCount};
 
-use crate::{Activity, Condition, Hop, Member, ProgressCounter, View, ViewNumber, Wait};
+use crate::overload::EpochSizer;
+use crate::{Activity, Condition, Hop, ProgressCounter, View, ViewNumber, Wait};
 use checkpoint::store_watch::StoreWatch;
-use context::Context;
+use context::{Context, Wake};
+use control_relay::ControlRelay;
+use epoch::carryover::{Carryover, Steps};
 use epoch::membership::Membership;
-use epoch::running::Running;
+use epoch::running::{Parts, Running};
 use memory_guard::MemoryGuard;
 use recovery::Recovery;
 use recovery::shutdown::Shutdown;
 use replicas::Replicas;
 
-/// What stays the same for the life of a worker's process.
-#[derive(Clone, Debug)]
-pub struct Identity {
-    pub member: Member,
-    pub application_version: String,
-    /// How many shards the input log has.
-    pub shards: u16,
-    /// Random. The seeds of the epochs that this worker stamps derive from it.
-    pub seed: u64,
-}
-
 /// Feed it events with [`handle`](Self::handle), then call [`advance`](Self::advance), then carry
 /// out every [`next_effect`](Self::next_effect), and repeat.
 pub struct Worker {
     context: Context,
+    steps: Steps,
+    carryover: Carryover,
+    store: StoreWatch,
+    relay: ControlRelay,
+    progress: ProgressCounter,
     replicas: Replicas,
     memory_guard: MemoryGuard,
     shutdown: Option<Shutdown>,
@@ -116,9 +114,6 @@ enum Phase {
     Halted(Halt),
 }
 
-/// When a phase next has something to do, unless an event comes first.
-type Wake = Option<Duration>;
-
 impl Worker {
     /// `engine` must be new. Whoever carries out its loads advances `progress` too.
     pub fn new(
@@ -128,7 +123,12 @@ impl Worker {
         progress: ProgressCounter,
     ) -> Self {
         Self {
-            context: Context::new(identity, settings, engine, progress),
+            carryover: Carryover::new(EpochSizer::new(settings.overload, identity.shards)),
+            context: Context::new(identity, settings, engine),
+            steps: Steps::default(),
+            store: StoreWatch::default(),
+            relay: ControlRelay::default(),
+            progress,
             replicas: Replicas::default(),
             memory_guard: MemoryGuard::default(),
             shutdown: None,
@@ -160,7 +160,7 @@ impl Worker {
         self.phase = phase;
         // Frames and replies leave first, and standbys get the time that is left.
         if self.context.effects.is_empty() && wake.is_none_or(|wake| wake > now.elapsed) {
-            self.replicas.follow(&mut self.context, true);
+            self.replicas.follow(&mut self.context, &mut self.carryover.meter, true);
         }
         let wake = [wake, retry, self.replicas.wake(now.elapsed), self.manage_values()]
             .into_iter()
@@ -175,7 +175,7 @@ impl Worker {
 
     /// Takes note of how long a call of `advance` took.
     pub fn worked(&mut self, time: Duration) {
-        self.context.meter.add(time);
+        self.carryover.meter.add(time);
     }
 
     pub fn next_effect(&mut self) -> Option<Effect> {
@@ -205,15 +205,15 @@ impl Worker {
             epoch: self.epoch(),
             step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
             leaving: self.shutdown.is_some(),
-            prepared: self.replicas.prepared(&self.context),
+            prepared: self.prepared(),
             keeps_standbys: self.replicas.has_room(),
             holds: self.replicas.holds(),
-            lacks_memory: self.memory_guard.is_intent_too_large(&self.context),
+            lacks_memory: self.memory_guard.is_intent_too_large(&self.replicas),
             state_bytes: self.context.settings.state_bytes as u64,
             memory_bytes: self.context.settings.memory_bytes as u64,
             misses_checkpoint: activity == Activity::Running
-                && StoreWatch::knows_of_loss(&self.context),
-            is_anyone_cut_off: activity == Activity::Running && self.context.is_anyone_cut_off,
+                && self.store.knows_of_loss(&self.context),
+            is_anyone_cut_off: activity == Activity::Running && self.carryover.is_anyone_cut_off,
             wait: self.wait().unwrap_or_default(),
             sent: membership.and_then(Membership::sent),
             read: caught_up.then(|| self.context.history.next_offset()),
@@ -221,13 +221,18 @@ impl Worker {
         }
     }
 
+    /// The fingerprint of the current intent, if this worker is ready for it.
+    fn prepared(&self) -> Option<u64> {
+        // It could not enter the view before the listing ends, and all calls would wait.
+        self.replicas.prepared(&self.context).filter(|_| !self.store.is_listing())
+    }
+
     fn wait(&self) -> Option<Wait> {
-        let cx = &self.context;
         match &self.phase {
             Phase::Joining(_) => Some(Wait::Store),
             Phase::Recovering(_) if self.replicas.is_out_of_memory() => Some(Wait::Cluster),
-            Phase::Recovering(it) => it.wait(cx, &self.replicas),
-            Phase::Running(it) => it.wait(cx),
+            Phase::Recovering(it) => it.wait(&self.steps.mailbox, &self.replicas),
+            Phase::Running(it) => it.wait(&self.context, &self.steps.mailbox),
             _ => Some(Wait::Cluster),
         }
     }
@@ -236,7 +241,7 @@ impl Worker {
     /// until all of those have come, so none need wake the process before.
     pub fn awaited_frames(&self) -> Option<(Hop, Vec<WorkerIndex>)> {
         let Phase::Running(running) = &self.phase else { return None };
-        running.membership.awaited(&self.context).filter(|(_, missing)| !missing.is_empty())
+        running.membership.awaited(&self.steps.mailbox).filter(|(_, missing)| !missing.is_empty())
     }
 
     /// Its place in the newest view, if it is a member.
@@ -256,8 +261,9 @@ impl Worker {
 
     /// Whether this worker appends the cuts, or would after one failure or in the planned view.
     pub fn may_append_cuts(&self) -> bool {
-        let Context { history, identity, planned_view, .. } = &self.context;
-        let views = history.view().into_iter().chain(planned_view.as_ref().map(|it| it.view()));
+        let Context { history, identity, .. } = &self.context;
+        let planned = self.replicas.planned_view.as_ref().map(|it| it.view());
+        let views = history.view().into_iter().chain(planned);
         views.flat_map(View::first_and_successors).any(|it| *it == identity.member)
     }
 
@@ -271,7 +277,7 @@ impl Worker {
     pub fn awaits_upgrade_from(&self) -> Option<u64> {
         let cx = &self.context;
         let version = cx.history.log().version().or(cx.history.view().map(View::version));
-        version.filter(|it| matches!(self.phase, Phase::Spare) && *it != cx.application)
+        version.filter(|it| matches!(self.phase, Phase::Spare) && *it != cx.application())
     }
 
     /// The cluster's time since 1970, as of the last cut.
@@ -294,19 +300,19 @@ impl Worker {
 
     /// For its heartbeats, so that the coordinators carry the time too.
     pub fn carried_time(&self) -> CarriedTime {
-        self.context.clock.carried
+        self.steps.clock.carried
     }
 
     /// Takes what the last process in this worker's folder has left, before any event.
     pub fn remember(&mut self, witness: Witness) {
-        self.context.store.witness = witness;
+        self.store.witness = witness;
     }
 
     /// The witness to keep in place of `kept`, if there is a newer one. Keep it before any effect.
     pub fn witness(&self, kept: Witness) -> Option<Witness> {
-        let Context { history, store, .. } = &self.context;
+        let history = &self.context.history;
         let epoch = history.last_cut()?.epoch;
-        let is_news = store.is_log_current() && epoch != kept.epoch;
+        let is_news = self.store.is_log_current() && epoch != kept.epoch;
         is_news.then(|| Witness::of(history.log(), epoch)).flatten()
     }
 
@@ -343,7 +349,7 @@ impl Worker {
         let is_joining = matches!(self.phase, Phase::Joining(_));
         if is_claimed
             && (is_joining || matches!(self.phase, Phase::Spare))
-            && let Err(halt) = StoreWatch::inspect(&mut self.context, is_joining)
+            && let Err(halt) = self.store.inspect(&mut self.context, is_joining)
         {
             self.halt_unless_view_is_over(halt);
         }
@@ -362,17 +368,37 @@ impl Worker {
                     }
                     return Ok((phase, None));
                 }
-                if !cx.store.is_log_current() {
+                if !self.store.is_log_current() {
                     return Ok((phase, None));
                 }
                 self.entered = cx.history.view_number();
                 let recovery = Recovery::begin(cx, &mut self.replicas, since)?;
+                self.relay.serve(&recovery.membership.view, recovery.membership.me);
                 Ok((Phase::Recovering(Box::new(recovery)), Some(cx.now.elapsed)))
             }
-            Phase::Recovering(recovery) => recovery.advance(cx, &mut self.replicas),
+            Phase::Recovering(mut recovery) => {
+                let (now, pressure) = (cx.now.elapsed, self.memory_guard.pressure);
+                if recovery.finish(cx, &mut self.steps.mailbox) {
+                    let running = recovery.into_running(cx, &mut self.carryover);
+                    return Ok((Phase::Running(Box::new(running)), Some(now)));
+                }
+                let progressed =
+                    recovery.advance(cx, &mut self.steps, pressure, &mut self.replicas)?;
+                if progressed {
+                    self.progress.advance();
+                }
+                Ok((Phase::Recovering(recovery), progressed.then_some(now)))
+            }
             Phase::Running(mut running) => {
-                running.loads_standbys = self.replicas.is_loading();
-                let wake = running.advance(cx)?;
+                let mut parts = Parts {
+                    steps: &mut self.steps,
+                    carryover: &mut self.carryover,
+                    store: &mut self.store,
+                    pressure: self.memory_guard.pressure,
+                    loads_standbys: self.replicas.is_loading(),
+                    planned_view: self.replicas.planned_view.as_mut(),
+                };
+                let wake = running.advance(cx, &mut parts)?;
                 if running.has_given_up() {
                     cx.effects.push_back(Effect::LeaveView);
                     return Ok((Phase::NeedsView, None));
@@ -384,25 +410,25 @@ impl Worker {
     }
 
     fn manage_replicas(&mut self) -> Wake {
-        let Self { context: cx, phase, replicas, memory_guard, .. } = self;
         // The views on the way are stale.
-        if matches!(phase, Phase::CatchingUp { .. }) {
+        if matches!(self.phase, Phase::CatchingUp { .. }) {
             return None;
         }
-        let now = cx.now.elapsed;
-        if cx.planned_view.take_if(|planned_view| planned_view.is_forgotten(now)).is_some() {
-            replicas.assign_roles(cx);
+        let now = self.context.now.elapsed;
+        if self.replicas.planned_view.take_if(|planned| planned.is_forgotten(now)).is_some() {
+            self.replicas.assign_roles(&mut self.context);
         }
-        let retry = memory_guard.advance(cx, !matches!(phase, Phase::Spare), replicas);
-        replicas.follow(cx, false);
+        let is_settled = !matches!(self.phase, Phase::Spare) || self.prepared().is_some();
+        let retry = self.memory_guard.advance(&mut self.context, is_settled, &mut self.replicas);
+        self.replicas.follow(&mut self.context, &mut self.carryover.meter, false);
         retry
     }
 
     fn manage_values(&mut self) -> Wake {
         let is_loading = matches!(self.phase, Phase::Recovering(_)) && self.replicas.lacking() > 0;
         let fetches = &mut self.phase.membership()?.fetches;
-        let fetching = fetches.advance(&mut self.context);
-        memory_guard::drop_values(&mut self.context, is_loading).or(fetching)
+        let fetching = fetches.advance(&mut self.context, &self.memory_guard);
+        self.memory_guard.drop_values(&mut self.context, is_loading).or(fetching)
     }
 }
 

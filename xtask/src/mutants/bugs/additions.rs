@@ -28,7 +28,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a read begins though the step that was sent before it arrived may be the last",
-        edits: &[("cluster/src/worker/epoch/read_queue.rs", "queue.eligible > 0 ||", "true ||")],
+        edits: &[("cluster/src/worker/epoch/read_queue.rs", "self.eligible > 0 ||", "true ||")],
     },
     Mutant {
         bug: "a read gets copies of the present state, not of the one that it is pinned to",

@@ -28,18 +28,15 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "worker 0 hands over as soon as the drain begins",
-        edits: &[("cluster/src/worker/recovery/planned_view.rs", "    quiesced\n", "    quiesced || planned.is_draining\n")],
+        edits: &[("cluster/src/worker/recovery/planned_view.rs", "    quiesced\n", "    quiesced || self.is_draining\n")],
     },
     Mutant {
         bug: "the members go on taking calls in a handover",
-        edits: &[("cluster/src/worker/context.rs", "self.is_handing_over || ", "")],
+        edits: &[("cluster/src/worker/epoch/running.rs", "self.is_handing_over = status.hands_over;", "")],
     },
     Mutant {
         bug: "old workers go on draining after a failed handover",
-        edits: &[
-            ("cluster/src/worker/epoch/running.rs", "cx.is_handing_over = status.hands_over;", "cx.is_handing_over |= status.hands_over;"),
-            ("cluster/src/worker/reactions.rs", "is_handing_over) = (None, false);", "is_handing_over) = (None, self.context.is_handing_over);"),
-        ],
+        edits: &[("cluster/src/worker/epoch/running.rs", "self.is_handing_over = status.hands_over;", "if status.hands_over { parts.carryover.draining_until = Duration::MAX; }")],
     },
     Mutant {
         bug: "a view may have workers of two versions",

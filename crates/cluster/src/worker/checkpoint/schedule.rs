@@ -113,9 +113,9 @@ impl CheckpointSchedule {
 
     /// Whether this worker should ask for a checkpoint to free memory. It cannot tell until the last
     /// one has freed its own.
-    pub(crate) fn would_free_memory(&self, cx: &Context) -> bool {
+    pub(crate) fn would_free_memory(&self, cx: &Context, pressure: Pressure) -> bool {
         let share = cx.settings.unsaved_bytes / TUNING.worker.checkpoint_divisor as usize;
-        let allowed = if cx.pressure == Pressure::Low { share } else { 0 };
+        let allowed = if pressure == Pressure::Low { share } else { 0 };
         cx.history.base() >= self.last_epoch && cx.engine.unsaved_bytes() > allowed
     }
 

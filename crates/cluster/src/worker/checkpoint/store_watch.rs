@@ -108,14 +108,14 @@ impl StoreWatch {
 
     /// A spare asks too, so that no view has to wait for the listing. An error holds only if the
     /// view is still the newest, since a newer one would have stored later epochs.
-    pub(crate) fn inspect(cx: &mut Context, is_joining: bool) -> Result<(), Halt> {
+    pub(crate) fn inspect(&mut self, cx: &mut Context, is_joining: bool) -> Result<(), Halt> {
         let Some(view) = cx.history.view() else { return Ok(()) };
         let logged = cx.history.last_cut().map_or(0, |cut| cut.epoch);
-        let witness = cx.store.witness;
+        let witness = self.witness;
         let is_behind_witness = || {
             witness.epoch > logged && Witness::of(cx.history.log(), witness.epoch) == Some(witness)
         };
-        cx.store.inspection = match (std::mem::take(&mut cx.store.inspection), is_joining) {
+        self.inspection = match (std::mem::take(&mut self.inspection), is_joining) {
             (Inspection::Unasked, _) | (Inspection::Postponed, true) => {
                 cx.effects.push_back(Effect::InspectStore(view.secret));
                 Inspection::Asked { is_joining }
@@ -143,40 +143,40 @@ impl StoreWatch {
 
     /// Whether the cluster can recover without anything up to the checkpoint at `epoch`. If that is
     /// not known, an audit of the newest checkpoint begins.
-    pub(crate) fn has_superseded(cx: &mut Context, epoch: Epoch) -> bool {
-        if cx.store.whole <= epoch && cx.store.failed.is_none() {
-            Self::audit(cx);
+    pub(crate) fn has_superseded(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
+        if self.whole <= epoch && self.failed.is_none() {
+            self.audit(cx);
         }
-        cx.store.whole > epoch
+        self.whole > epoch
     }
 
     /// Repeats an audit that failed, also if this is no longer worker 0.
-    pub(crate) fn advance(cx: &mut Context) -> Wake {
-        let (checkpoint, again) = cx.store.failed?;
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> Wake {
+        let (checkpoint, again) = self.failed?;
         if checkpoint == cx.history.base() && cx.now.elapsed < again {
             return Some(again);
         }
-        Self::audit(cx);
+        self.audit(cx);
         None
     }
 
-    fn audit(cx: &mut Context) {
+    fn audit(&mut self, cx: &mut Context) {
         let view = cx.history.view_number();
         if let Some(checkpoint) = cx.history.checkpoint()
-            && cx.store.auditing.replace(view) != Some(view)
+            && self.auditing.replace(view) != Some(view)
         {
             cx.effects.push_back(Effect::Audit { view, checkpoint: checkpoint.clone() });
         }
     }
 
-    pub(crate) fn audited(cx: &mut Context, checkpoint: Epoch, loss: Option<Loss>) {
-        let (store, view) = (&mut cx.store, cx.history.view_number());
-        let was_failing = store.failed.take().is_some();
-        store.auditing = None;
+    pub(crate) fn audited(&mut self, cx: &Context, checkpoint: Epoch, loss: Option<Loss>) {
+        let view = cx.history.view_number();
+        let was_failing = self.failed.take().is_some();
+        self.auditing = None;
         let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
-        let is_news = !detail.is_empty() && store.reported.as_ref() != Some(&detail);
+        let is_news = !detail.is_empty() && self.reported.as_ref() != Some(&detail);
         if stops_recovery {
-            store.failed = Some((checkpoint, cx.now.elapsed + cx.settings.trim_gap));
+            self.failed = Some((checkpoint, cx.now.elapsed + cx.settings.trim_gap));
             if is_news {
                 tracing::error!(
                     "no worker could recover from checkpoint {checkpoint}, so the cluster takes no \
@@ -185,7 +185,7 @@ impl StoreWatch {
                 );
             }
         } else {
-            store.whole = checkpoint;
+            self.whole = checkpoint;
             if was_failing {
                 tracing::info!(checkpoint, "the store has a whole checkpoint again");
             }
@@ -193,10 +193,10 @@ impl StoreWatch {
                 tracing::error!("large values are lost, unless memory still has them: {detail}");
             }
         }
-        store.reported = Some(detail);
+        self.reported = Some(detail);
         // Any new checkpoint replaces a manifest. If that one's is gone too, the usual ones will do.
-        store.needs_checkpoint = stops_recovery && stacks.is_empty() && !was_failing;
-        store.unsaved = store.untried(view, stacks);
+        self.needs_checkpoint = stops_recovery && stacks.is_empty() && !was_failing;
+        self.unsaved = self.untried(view, stacks);
     }
 
     pub(crate) fn found_damage(&mut self, view: ViewNumber, stacks: Vec<LostStack>) {
@@ -233,16 +233,16 @@ impl StoreWatch {
     }
 
     /// Whether this worker's audit or scrub has shown that a recovery would fail.
-    pub(crate) fn has_failed(cx: &Context) -> bool {
-        let (view, epoch) = cx.store.whole_from;
-        cx.store.failed.is_some() || (view == cx.history.view_number() && cx.history.base() < epoch)
+    pub(crate) fn has_failed(&self, cx: &Context) -> bool {
+        let (view, epoch) = self.whole_from;
+        self.failed.is_some() || (view == cx.history.view_number() && cx.history.base() < epoch)
     }
 
     /// Whether any member's audit has failed. All report that, since a coordinator may not hear the
     /// one that audits. Before the view's first checkpoint, input may have stopped for another reason.
-    pub(crate) fn knows_of_loss(cx: &Context) -> bool {
+    pub(crate) fn knows_of_loss(&self, cx: &Context) -> bool {
         let saved_in = cx.history.checkpoint().map(|it| it.view.number);
-        Self::has_failed(cx) || (cx.store.stops_input && saved_in == Some(cx.history.view_number()))
+        self.has_failed(cx) || (self.stops_input && saved_in == Some(cx.history.view_number()))
     }
 
     pub(crate) fn wants_checkpoint(&self) -> bool {

@@ -1,15 +1,16 @@
 //! Whether a view's next epoch takes new work. Every reason to stop input is here.
 //!
-//! Each worker [reports](Admission::report) as an epoch begins, and hears the sum of all reports when it
-//! [has finished](Admission::epoch_finished). The same two calls feed [`overload`](crate::overload),
+//! Each worker [reports](Admission::report) as an epoch begins, and [hears](Admission::hear) the sum of all
+//! reports when it has finished. The same reports feed [`overload`](crate::overload),
 //! which decides how many calls an epoch takes, and which.
 
 use std::time::Duration;
 
 use epochwright_engine::EpochReport;
 
+use super::carryover::Carryover;
 use super::status::EpochStatus;
-use crate::overload::Usage;
+use crate::overload::{EpochSizer, Usage};
 use crate::tuning::TUNING;
 use crate::worker::Context;
 
@@ -38,10 +39,10 @@ impl Admission {
         Self { began, deferred, ..Self::default() }
     }
 
-    pub(super) fn takes_input(&self, cx: &Context) -> bool {
+    pub(super) fn takes_input(&self, cx: &Context, is_draining: bool) -> bool {
         !self.anyone_full
             && !self.differs_from_log
-            && !cx.is_draining()
+            && !is_draining
             && (cx.history.checkpoint().is_some() || !cx.settings.awaits_first_checkpoint)
             && self.deferred <= TUNING.worker.max_deferred
             && cx.now.elapsed >= self.began
@@ -53,29 +54,39 @@ impl Admission {
     }
 
     /// Takes this worker's `usage` in the last epoch, and whether it has too much unsaved state.
-    pub(super) fn report(&mut self, cx: &mut Context, mut usage: Usage, full: bool) -> EpochStatus {
-        cx.size.report(&mut usage, std::mem::take(&mut cx.meter.epoch_work));
+    pub(super) fn report(
+        &mut self,
+        cx: &Context,
+        carryover: &mut Carryover,
+        mut usage: Usage,
+        full: bool,
+    ) -> EpochStatus {
+        carryover.size.report(&mut usage, std::mem::take(&mut carryover.meter.epoch_work));
         self.is_compaction_behind &= self.compaction_deadline.is_none_or(|it| cx.now.elapsed < it);
         (self.said_full, self.said_behind) = (full, self.is_compaction_behind);
         let usage = Some(Box::new(usage));
         EpochStatus { full, awaits_compaction: self.said_behind, usage, ..EpochStatus::default() }
     }
 
-    /// Adds an epoch that `took` so long to this worker's `usage`. `has_saved` says that it completed a checkpoint.
+    /// Adds an epoch that `took` so long to this worker's `usage`.
     pub(super) fn epoch_finished(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        size: &mut EpochSizer,
         usage: &mut Usage,
         report: &EpochReport,
         status: &EpochStatus,
         took: Duration,
-        has_saved: bool,
     ) {
         let (now, functions) = (cx.now.elapsed, cx.engine.application().functions());
         usage.add_epoch(took, [self.deferred, report.deferred], &report.stats.costs, functions);
         usage.started += report.stats.timers.started;
-        cx.size.epoch_finished(status.usage(), took, report.deferred, now);
+        size.epoch_finished(status.usage(), took, report.deferred, now);
         self.deferred = report.deferred;
+    }
+
+    /// Takes the sum of all reports. `has_saved` says that their epoch completed a checkpoint.
+    pub(super) fn hear(&mut self, status: &EpochStatus, has_saved: bool, now: Duration) {
         // The workers reported before this epoch's checkpoint was complete. Waiting for a newer
         // report could take many checkpoints, since deferred calls keep adding to what is unsaved.
         self.anyone_full = (status.full && !has_saved) || status.awaits_compaction;

@@ -21,7 +21,8 @@ use std::time::Duration;
 use epochwright_engine::{Absent, Found};
 
 use crate::tuning::TUNING;
-use crate::worker::{Context, Effect, Pressure, Wake, memory_guard};
+use crate::worker::memory_guard::MemoryGuard;
+use crate::worker::{Context, Effect, Pressure, Wake};
 
 #[derive(Default)]
 pub(crate) struct Fetches {
@@ -45,10 +46,10 @@ impl Fetches {
     /// Queues one window of the values that deferred transactions wait for. A fetched value stays
     /// for several epochs, so fetching faster than epochs run would take unbounded memory. So would
     /// the replies made from those values, which is why a worker whose memory is full fetches none.
-    pub(crate) fn epoch_finished(&mut self, cx: &Context) {
+    pub(crate) fn epoch_finished(&mut self, cx: &Context, pressure: Pressure) {
         let mut bytes = 0;
         let fits = |wanted: &Absent| {
-            let had_room = bytes < cx.settings.fetch_bytes && cx.pressure < Pressure::Full;
+            let had_room = bytes < cx.settings.fetch_bytes && pressure < Pressure::Full;
             bytes += wanted.bytes();
             had_room
         };
@@ -69,9 +70,14 @@ impl Fetches {
     }
 
     /// Whether a step that can do without this value should wait for it.
-    pub(crate) fn is_worth_waiting_for(&self, cx: &Context, wanted: &Absent) -> bool {
+    pub(crate) fn is_worth_waiting_for(
+        &self,
+        cx: &Context,
+        pressure: Pressure,
+        wanted: &Absent,
+    ) -> bool {
         !self.is_store_late(cx)
-            && cx.pressure < Pressure::Full
+            && pressure < Pressure::Full
             && !self.unreadable.contains_key(&wanted.key)
     }
 
@@ -97,21 +103,26 @@ impl Fetches {
     }
 
     /// Gives the engine the value that was wanted, and its neighbours if they displace nothing.
-    pub(crate) fn deliver(cx: &mut Context, wanted: &Absent, found: &[Found]) {
-        let has_room = memory_guard::has_room_for_values(cx);
+    pub(crate) fn deliver(
+        cx: &mut Context,
+        memory: &MemoryGuard,
+        wanted: &Absent,
+        found: &[Found],
+    ) {
+        let has_room = memory.has_room_for_values(cx);
         for found in found.iter().filter(|found| has_room || wanted.matches(found)) {
             cx.engine.fill(found);
         }
     }
 
     /// Also wakes the worker when the store becomes late, since a step may be waiting.
-    pub(crate) fn advance(&mut self, cx: &mut Context) -> Wake {
-        let next_request = self.request(cx);
+    pub(crate) fn advance(&mut self, cx: &mut Context, memory: &MemoryGuard) -> Wake {
+        let next_request = self.request(cx, memory);
         let late_at = self.late_at(cx).filter(|late_at| *late_at > cx.now.elapsed);
         next_request.into_iter().chain(late_at).min()
     }
 
-    fn request(&mut self, cx: &mut Context) -> Wake {
+    fn request(&mut self, cx: &mut Context, memory: &MemoryGuard) -> Wake {
         self.queue.front()?;
         let now = cx.now.elapsed;
         let mut bytes = self.bytes_in_window(now);
@@ -127,7 +138,7 @@ impl Fetches {
             }
             bytes += wanted.bytes();
             self.asked.insert(wanted.key.clone(), (wanted.clone(), now + TUNING.worker.slow_fetch));
-            let with_neighbours = memory_guard::has_room_for_values(cx);
+            let with_neighbours = memory.has_room_for_values(cx);
             cx.effects.push_back(Effect::Fetch { wanted, with_neighbours });
         }
         self.queue.front()?;

@@ -23,7 +23,7 @@ use epochwright_engine::{Batch, Epoch, Refusals, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use super::shard::Shard;
-use crate::overload::Usage;
+use crate::overload::{EpochSizer, Usage};
 use crate::worker::{Context, Effect, Halt, Wake};
 use crate::{Cut, InputRecord, Preview, View, Wait, shard_reader};
 
@@ -102,10 +102,10 @@ impl InputReader {
     }
 
     /// Takes a new epoch's input from each shard, and returns it with the calls that are shed.
-    pub(crate) fn take_share(&mut self, cx: &mut Context) -> (Input, Refusals) {
+    pub(crate) fn take_share(&mut self, cx: &mut Context, size: &EpochSizer) -> (Input, Refusals) {
         let (mut input, mut refusals) = (Input::new(), Refusals::new());
         for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty() || shard.has_skipped) {
-            let (batches, shed) = shard.take_share(cx, &mut self.usage);
+            let (batches, shed) = shard.take_share(cx, size, &mut self.usage);
             let refusal = |(index, refusal)| ((shard.number, index), refusal);
             refusals.append(&mut shed.into_iter().map(refusal).collect());
             input.push((shard.number, batches));

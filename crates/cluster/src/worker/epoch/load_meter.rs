@@ -28,19 +28,19 @@ impl LoadMeter {
     }
 
     /// A recovery's work says nothing about the load.
-    pub(crate) fn restart(cx: &mut Context) {
+    pub(crate) fn restart(&mut self, cx: &mut Context) {
         cx.engine.take_work();
-        cx.meter.epoch_work = Duration::ZERO;
-        (cx.meter.since, cx.meter.worked) = (cx.now.elapsed, Duration::ZERO);
+        self.epoch_work = Duration::ZERO;
+        (self.since, self.worked) = (cx.now.elapsed, Duration::ZERO);
     }
 
     /// Returns the thousandths of its time that this worker has recently been busy.
-    pub(crate) fn read(cx: &mut Context) -> u32 {
-        let (meter, now) = (&mut cx.meter, cx.now.elapsed);
-        if now - meter.since >= TUNING.worker.load_window {
-            let seconds = (now - std::mem::replace(&mut meter.since, now)).as_secs_f32();
-            let busy = (std::mem::take(&mut meter.worked).as_secs_f32() / seconds).min(1.0);
-            meter.busy_permille = (busy * 1000.0) as u32;
+    pub(crate) fn read(&mut self, cx: &mut Context) -> u32 {
+        let now = cx.now.elapsed;
+        if now - self.since >= TUNING.worker.load_window {
+            let seconds = (now - std::mem::replace(&mut self.since, now)).as_secs_f32();
+            let busy = (std::mem::take(&mut self.worked).as_secs_f32() / seconds).min(1.0);
+            self.busy_permille = (busy * 1000.0) as u32;
             let rate = |(partition, work)| (partition, work as f32 / seconds);
             let work = cx.engine.take_work().into_iter().map(rate).collect();
             // A worker with more partitions keeps fewer replies of each in memory.
@@ -50,6 +50,6 @@ impl LoadMeter {
             let load = Load { view, busy, held_bytes, work, waits: Vec::new() };
             cx.effects.push_back(Effect::Observe(Observation::Load(load)));
         }
-        meter.busy_permille
+        self.busy_permille
     }
 }

@@ -1,7 +1,8 @@
 //! Running new epochs: their input, their steps, their cuts and their replies.
 
 mod admission;
-pub(super) mod clock;
+pub(super) mod carryover;
+mod clock;
 pub(super) mod confirm;
 pub(super) mod cut_writer;
 pub(super) mod fetches;

@@ -36,20 +36,20 @@ pub(crate) struct ReadQueue {
 }
 
 impl ReadQueue {
-    pub(crate) fn arrive(cx: &mut Context, reads: ReadBatch) {
-        let (queue, now) = (&mut cx.reads, cx.now.elapsed);
-        while queue
+    pub(crate) fn arrive(&mut self, cx: &mut Context, reads: ReadBatch) {
+        let now = cx.now.elapsed;
+        while self
             .batches
             .front()
             .is_some_and(|(_, arrived)| now - *arrived > TUNING.worker.max_read_wait)
         {
-            queue.pop();
+            self.pop();
         }
-        if queue.bytes > TUNING.worker.read_queue_bytes {
+        if self.bytes > TUNING.worker.read_queue_bytes {
             return cx.engine.shed_reads(&reads.batch);
         }
-        queue.bytes += reads.batch.bytes();
-        queue.batches.push_back((reads, now));
+        self.bytes += reads.batch.bytes();
+        self.batches.push_back((reads, now));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -76,17 +76,16 @@ impl ReadQueue {
     }
 
     /// Takes the next batch that may begin now.
-    pub(crate) fn next(cx: &mut Context, is_between_epochs: bool) -> Option<Batch> {
-        let (is_draining, queue, now) = (cx.is_draining(), &mut cx.reads, cx.now.elapsed);
-        let (reads, arrived) = queue.batches.front()?;
-        let may_begin = (queue.eligible > 0 || is_between_epochs)
-            && !is_draining
+    pub(crate) fn next(&mut self, cx: &Context, is_between_epochs: bool) -> Option<Batch> {
+        let now = cx.now.elapsed;
+        let (reads, arrived) = self.batches.front()?;
+        let may_begin = (self.eligible > 0 || is_between_epochs)
             && reads.view <= cx.history.view_number()
-            && queue
+            && self
                 .state_time
                 .is_some_and(|time| time + TUNING.worker.max_read_clock_age >= *arrived)
-            && now - *queue.running_since.get_or_insert(now) < TUNING.worker.read_time_per_step;
-        may_begin.then(|| queue.pop())
+            && now - *self.running_since.get_or_insert(now) < TUNING.worker.read_time_per_step;
+        may_begin.then(|| self.pop())
     }
 
     fn pop(&mut self) -> Batch {

@@ -21,6 +21,7 @@ use super::input_reader::Input;
 use super::membership::Membership;
 use super::status::EpochStatus;
 use crate::health::strikes::{Strikes, Struck};
+use crate::overload::EpochSizer;
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
 use crate::{ControlRecord, ScreenedBatch, ViewNumber, Wait};
@@ -39,8 +40,8 @@ pub(crate) struct ScreenedInput {
 }
 
 impl ScreenedInput {
-    fn take(cx: &mut Context, membership: &mut Membership) -> Self {
-        let (input, refusals) = membership.input_reader.take_share(cx);
+    fn take(cx: &mut Context, size: &EpochSizer, membership: &mut Membership) -> Self {
+        let (input, refusals) = membership.input_reader.take_share(cx, size);
         Self { input, refusals, ..Self::default() }
     }
 
@@ -95,12 +96,19 @@ pub(crate) struct Screening {
     /// The same for timers, and what has been decided about others.
     timers: BTreeSet<RequestHash>,
     timer_screen: TimerScreen,
+    /// When this worker began to run new epochs in each of its recent views.
+    running_since: BTreeMap<ViewNumber, Duration>,
 }
 
 impl Screening {
-    pub(crate) fn new(cx: &mut Context, view: ViewNumber, worker: WorkerIndex) -> Self {
-        cx.running_since.retain(|earlier, _| view - earlier < TUNING.quarantine.remembered_views);
-        cx.running_since.insert(view, cx.now.elapsed);
+    pub(crate) fn new(
+        cx: &mut Context,
+        running_since: &mut BTreeMap<ViewNumber, Duration>,
+        view: ViewNumber,
+        worker: WorkerIndex,
+    ) -> Self {
+        running_since.retain(|earlier, _| view - earlier < TUNING.quarantine.remembered_views);
+        running_since.insert(view, cx.now.elapsed);
         let strikes = cx.history.log().strikes();
         if screens_all(cx, Duration::ZERO) {
             tracing::warn!(
@@ -121,6 +129,7 @@ impl Screening {
             reads: Vec::new(),
             timers: BTreeSet::new(),
             timer_screen: TimerScreen::default(),
+            running_since: running_since.clone(),
         }
     }
 
@@ -275,6 +284,7 @@ impl Screening {
     pub(crate) fn take(
         &mut self,
         cx: &mut Context,
+        size: &EpochSizer,
         membership: &mut Membership,
         running_for: Duration,
     ) -> ScreenedInput {
@@ -294,14 +304,14 @@ impl Screening {
                 (std::mem::take(&mut self.reads), std::mem::take(&mut self.timers));
             let timers = Vec::from_iter(timers);
             let mut shares =
-                vec![ScreenedInput { reads, timers, ..ScreenedInput::take(cx, membership) }];
+                vec![ScreenedInput { reads, timers, ..ScreenedInput::take(cx, size, membership) }];
             while screens_all(cx, running_for)
                 && !membership.input_reader.is_empty()
                 && shares.len() < TUNING.quarantine.batch_epochs
                 && shares.iter().map(ScreenedInput::calls).sum::<usize>() + shares[0].calls()
                     <= TUNING.quarantine.max_group
             {
-                shares.push(ScreenedInput::take(cx, membership));
+                shares.push(ScreenedInput::take(cx, size, membership));
             }
             let (listed, functions) = self.classify(cx, epoch, running_for, &mut shares);
             self.waiting = shares.into();
@@ -354,15 +364,18 @@ impl Screening {
                 let of_function = function.and_then(|function| strikes.of_suspect(&function));
                 match strikes.of(&hash) {
                     _ if share.refusals.contains_key(&place) => {}
-                    Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
+                    Some(struck)
+                        if strikes.refuses(struck, waited(cx, &self.running_since, struck)) =>
+                    {
                         self.report(request.as_ref(), hash, struck);
                         share.refusals.insert(place, Refusal::Quarantined);
                     }
                     _ if samples && cool_down.is_sampled_out(hash) => {
                         share.refusals.insert(place, Refusal::Quarantined);
                     }
-                    None if of_function
-                        .is_some_and(|it| strikes.refuses_new(it, waited(cx, it))) =>
+                    None if of_function.is_some_and(|it| {
+                        strikes.refuses_new(it, waited(cx, &self.running_since, it))
+                    }) =>
                     {
                         share.refusals.insert(place, Refusal::Quarantined);
                     }
@@ -475,8 +488,12 @@ fn function_hash(cx: &Context, (entity, function): (&str, &str)) -> RequestHash 
 }
 
 /// The time since this worker first ran after the last strike.
-fn waited(cx: &Context, struck: &Struck) -> Duration {
-    let first = cx.running_since.range(struck.view + 1..).next();
+fn waited(
+    cx: &Context,
+    running_since: &BTreeMap<ViewNumber, Duration>,
+    struck: &Struck,
+) -> Duration {
+    let first = running_since.range(struck.view + 1..).next();
     first.map_or(Duration::ZERO, |(_, since)| cx.now.elapsed - *since)
 }
 

@@ -17,13 +17,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, EpochInput, EpochReport, is_source_version};
 
+use super::epoch::carryover::{Carryover, Steps};
 use super::epoch::confirm::Unconfirmed;
 use super::epoch::membership::{Membership, StepOutcome};
 use super::epoch::running::Running;
 use super::epoch::screening::silences_replay;
 use super::epoch::status::EpochStatus;
 use super::replicas::Replicas;
-use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
+use super::{Context, Effect, Halt, Observation, PeerSummary, Pressure, RecoveryTimes};
+use crate::exchange::Mailbox;
 use crate::{Cut, Wait};
 use redo::Redo;
 
@@ -53,7 +55,7 @@ enum Stage {
 /// The last epoch that can be reached from `epoch` without a replay.
 fn last_to_redo(cx: &Context, epoch: Epoch) -> Epoch {
     let later = cx.history.cuts(epoch + 1..=Epoch::MAX);
-    epoch + later.take_while(|cut| cut.can_be_redone_by(cx.application)).count() as Epoch
+    epoch + later.take_while(|cut| cut.can_be_redone_by(cx.application())).count() as Epoch
 }
 
 /// Checks, before any replay, that this worker can replay the cuts after the checkpoint.
@@ -76,7 +78,7 @@ fn check_replayable(cx: &Context) -> Result<(), Halt> {
 
 /// Whether this worker's version may run the calls of `cut` again.
 fn may_run(cx: &Context, cut: &Cut) -> bool {
-    cut.application == cx.application
+    cut.application == cx.application()
         || is_source_version(cut.application)
         || is_waived(cx, cut.epoch)
 }
@@ -133,42 +135,48 @@ impl Recovery {
         })
     }
 
-    pub(super) fn wait(&self, cx: &Context, replicas: &Replicas) -> Option<Wait> {
+    pub(super) fn wait(&self, mailbox: &Mailbox<PeerSummary>, replicas: &Replicas) -> Option<Wait> {
         let store = || (replicas.lacking() > 0).then_some(Wait::Store);
-        self.redo.wait().or_else(|| self.membership.wait(cx)).or_else(store)
+        self.redo.wait().or_else(|| self.membership.wait(mailbox)).or_else(store)
     }
 
+    /// Returns whether it has got any further.
     pub(super) fn advance(
-        mut self: Box<Self>,
+        &mut self,
         cx: &mut Context,
+        steps: &mut Steps,
+        pressure: Pressure,
         replicas: &mut Replicas,
-    ) -> Result<(Phase, Wake), Halt> {
-        let now = cx.now.elapsed;
-        let progressed = match self.stage {
-            Stage::Redoing(target) => self.redo(cx, replicas, target)?,
-            Stage::Replaying => self.replay(cx, replicas)?,
-            Stage::Waiting if self.membership.finish_recovery_step(cx).is_none() => false,
-            Stage::Waiting => {
-                self.times.replay = now - self.began - self.times.load;
-                self.times.redone_epochs = self.redo.epochs;
-                self.times.redo_refused = self.redo.is_refused;
-                cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-                let mut running =
-                    Running::new(cx, self.membership, self.deferred, self.times.replay);
-                running.admission.differs_from_log = self.has_diverged;
-                return Ok((Phase::Running(Box::new(running)), Some(now)));
-            }
-        };
-        if progressed {
-            cx.progress.advance();
+    ) -> Result<bool, Halt> {
+        match self.stage {
+            Stage::Redoing(target) => self.redo(cx, &mut steps.mailbox, replicas, target),
+            Stage::Replaying => self.replay(cx, steps, pressure, replicas),
+            Stage::Waiting => Ok(false),
         }
-        Ok((Phase::Recovering(self), progressed.then_some(now)))
+    }
+
+    /// Takes the last step if every member is ready, and returns whether it did.
+    pub(super) fn finish(&mut self, cx: &mut Context, mailbox: &mut Mailbox<PeerSummary>) -> bool {
+        matches!(self.stage, Stage::Waiting)
+            && self.membership.finish_recovery_step(cx, mailbox).is_some()
+    }
+
+    pub(super) fn into_running(mut self, cx: &mut Context, carryover: &mut Carryover) -> Running {
+        self.times.replay = cx.now.elapsed - self.began - self.times.load;
+        self.times.redone_epochs = self.redo.epochs;
+        self.times.redo_refused = self.redo.is_refused;
+        cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
+        let mut running =
+            Running::new(cx, carryover, self.membership, self.deferred, self.times.replay);
+        running.admission.differs_from_log = self.has_diverged;
+        running
     }
 
     /// Returns whether it has got any further.
     fn redo(
         &mut self,
         cx: &mut Context,
+        mailbox: &mut Mailbox<PeerSummary>,
         replicas: &mut Replicas,
         target: Epoch,
     ) -> Result<bool, Halt> {
@@ -178,7 +186,7 @@ impl Recovery {
         {
             self.times.load = cx.now.elapsed - self.began;
         }
-        let is_filled = self.redo.advance(cx, &mut self.membership, replicas, target)?;
+        let is_filled = self.redo.advance(cx, mailbox, &mut self.membership, replicas, target)?;
         if replicas.catch_up(cx) {
             return Ok(true);
         }
@@ -191,9 +199,15 @@ impl Recovery {
     }
 
     /// Returns whether it has got any further.
-    fn replay(&mut self, cx: &mut Context, replicas: &mut Replicas) -> Result<bool, Halt> {
+    fn replay(
+        &mut self,
+        cx: &mut Context,
+        steps: &mut Steps,
+        pressure: Pressure,
+        replicas: &mut Replicas,
+    ) -> Result<bool, Halt> {
         if !self.membership.is_between_epochs() {
-            return match self.membership.next_step(cx) {
+            return match self.membership.next_step(cx, steps, pressure) {
                 StepOutcome::Waiting => Ok(false),
                 StepOutcome::Stepped => Ok(true),
                 StepOutcome::Finished(report, _) => self.finish_epoch(cx, *report).map(|()| true),
@@ -209,13 +223,13 @@ impl Recovery {
             replicas.take_from_engine(cx);
             (self.stage, self.deferred) = (Stage::Redoing(target), 0);
         } else {
-            return Ok(self.begin_epoch(cx));
+            return Ok(self.begin_epoch(cx, steps));
         }
         Ok(true)
     }
 
     /// Returns false if the epoch's input has not been read yet.
-    fn begin_epoch(&mut self, cx: &mut Context) -> bool {
+    fn begin_epoch(&mut self, cx: &mut Context, steps: &mut Steps) -> bool {
         let epoch = self.membership.epoch() + 1;
         let cut = cx.history.accepted(epoch).expect("cuts are kept from the checkpoint on").cut();
         let cut = cut.clone();
@@ -235,7 +249,7 @@ impl Recovery {
             cool_down: cx.history.log().decisions().for_replay(),
             ..EpochInput::default()
         };
-        self.membership.begin(cx, epoch_input, EpochStatus::default());
+        self.membership.begin(cx, steps, epoch_input, EpochStatus::default());
         true
     }
 

@@ -21,7 +21,6 @@ use std::time::Duration;
 use epochwright_engine::PartitionId;
 
 use crate::tuning::TUNING;
-use crate::worker::checkpoint::store_watch::StoreWatch;
 use crate::worker::epoch::input_reader;
 use crate::worker::{Context, Effect};
 use crate::{Intent, View};
@@ -44,7 +43,8 @@ pub(crate) struct PlannedView {
 }
 
 impl PlannedView {
-    pub(crate) fn read(cx: &mut Context, intent: Intent) {
+    /// `known` is what the last intent planned.
+    pub(crate) fn read(cx: &mut Context, known: Option<Self>, intent: Intent) -> Self {
         let (now, me, fingerprint) = (cx.now.elapsed, &cx.identity.member, intent.fingerprint());
         let owned = |view: &View| {
             Vec::from_iter(view.index_of(me).into_iter().flat_map(|me| view.placement.owned_by(me)))
@@ -53,7 +53,7 @@ impl PlannedView {
         let mut gains = owned(&intent.view);
         gains.retain(|partition| held.binary_search(partition).is_err());
 
-        let same = cx.planned_view.take().filter(|known| known.fingerprint == fingerprint);
+        let same = known.filter(|known| known.fingerprint == fingerprint);
         if same.is_none() && !gains.is_empty() {
             tracing::info!(view = intent.view.number, partitions = gains.len(), "preparing a move");
         }
@@ -71,7 +71,7 @@ impl PlannedView {
             let shards = input_reader::shards_of(&view, me, &last.ends);
             cx.effects.push_back(Effect::ExpectShards(shards));
         }
-        cx.planned_view = Some(Self {
+        Self {
             view,
             fingerprint,
             gains,
@@ -81,7 +81,7 @@ impl PlannedView {
             ready_since,
             is_draining,
             handed_over,
-        });
+        }
     }
 
     pub(crate) fn is_forgotten(&self, now: Duration) -> bool {
@@ -105,19 +105,20 @@ impl PlannedView {
 
     /// The view to append behind a cut, if any. If the cut announces a checkpoint, `span` is the time
     /// since the previous one was taken. An upgrade's drain takes about as long.
-    pub(crate) fn due(cx: &mut Context, span: Option<Duration>, quiesced: bool) -> Option<View> {
-        // The owners may hold the only copy of a large value or a reply, and must save it first.
-        if StoreWatch::knows_of_loss(cx) {
-            return None;
-        }
+    pub(crate) fn due(
+        &mut self,
+        cx: &Context,
+        span: Option<Duration>,
+        quiesced: bool,
+    ) -> Option<View> {
         let strikes = cx.history.log().strikes();
         let seeks_bad_input = strikes.screens() || strikes.len() > 0;
-        let (now, planned) = (cx.now.elapsed, cx.planned_view.as_mut()?);
-        let waited = planned.ready_for(now)?;
-        let is_due = if planned.is_upgrade {
+        let now = cx.now.elapsed;
+        let waited = self.ready_for(now)?;
+        let is_due = if self.is_upgrade {
             let quick =
                 cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
-            planned.is_draining |=
+            self.is_draining |=
                 span.is_some_and(|span| span <= quick || waited >= TUNING.views.ready_timeout / 2);
             quiesced
         } else if seeks_bad_input && waited < TUNING.views.ready_timeout / 2 {
@@ -125,9 +126,9 @@ impl PlannedView {
             // bad input has killed came back at once, there would be twice as many views.
             false
         } else {
-            planned.handed_over.map_or(waited, |at| now - at) >= TUNING.views.handover_delay
+            self.handed_over.map_or(waited, |at| now - at) >= TUNING.views.handover_delay
         };
-        planned.handed_over = is_due.then_some(now).or(planned.handed_over);
-        is_due.then(|| planned.view.clone())
+        self.handed_over = is_due.then_some(now).or(self.handed_over);
+        is_due.then(|| self.view.clone())
     }
 }

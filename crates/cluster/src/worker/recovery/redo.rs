@@ -19,12 +19,13 @@ use epochwright_engine::{Epoch, PartitionId, Writes};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::output_reader::{LoggedOutput, OutputReader};
-use crate::Wait;
+use crate::exchange::Mailbox;
 use crate::tuning::TUNING;
 use crate::worker::checkpoint::history::History;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::replicas::Replicas;
-use crate::worker::{Context, Halt, Settings};
+use crate::worker::{Context, Halt, PeerSummary, Settings};
+use crate::{ProgressCounter, Wait};
 
 /// The partitions of all members that lack some writes, each with the last epoch that it has.
 type Gaps = BTreeMap<PartitionId, Epoch>;
@@ -59,9 +60,13 @@ type RedoBatch<'a> = Vec<(Epoch, PartitionId, &'a serde_bytes::Bytes)>;
 
 impl Redo {
     /// Takes something from the log, by letting `give` pass it to the round's reader.
-    pub(crate) fn read(&mut self, cx: &Context, give: impl FnOnce(&mut OutputReader)) {
+    pub(crate) fn read(
+        &mut self,
+        progress: &ProgressCounter,
+        give: impl FnOnce(&mut OutputReader),
+    ) {
         if let Some(Round { stage: Stage::Reading(reader), .. }) = &mut self.round {
-            cx.progress.advance();
+            progress.advance();
             give(reader);
         }
     }
@@ -75,6 +80,7 @@ impl Redo {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
+        mailbox: &mut Mailbox<PeerSummary>,
         membership: &mut Membership,
         replicas: &mut Replicas,
         target: Epoch,
@@ -84,7 +90,7 @@ impl Redo {
             membership.begin_recovery_step(cx, vec![gaps.into(); membership.view.members.len()]);
         }
         if self.gaps.is_none() {
-            let Some(told) = membership.finish_recovery_step(cx) else { return Ok(false) };
+            let Some(told) = membership.finish_recovery_step(cx, mailbox) else { return Ok(false) };
             let decode =
                 |it| postcard::from_bytes::<Vec<_>>(it).expect("bytes from another worker");
             let gaps = Gaps::from_iter(told.iter().flat_map(|it| decode(it)));
@@ -93,7 +99,7 @@ impl Redo {
         }
         self.filled = self.filled.max(membership.epoch());
         while self.filled < target {
-            if !self.advance_round(cx, membership, replicas, target)? {
+            if !self.advance_round(cx, mailbox, membership, replicas, target)? {
                 return Ok(false);
             }
         }
@@ -104,6 +110,7 @@ impl Redo {
     fn advance_round(
         &mut self,
         cx: &mut Context,
+        mailbox: &mut Mailbox<PeerSummary>,
         membership: &mut Membership,
         replicas: &mut Replicas,
         target: Epoch,
@@ -130,7 +137,7 @@ impl Redo {
             round.stage = Stage::Sending(send(cx, membership, gaps, &outputs));
             return Ok(true);
         }
-        let Some(received) = membership.finish_recovery_step(cx) else { return Ok(false) };
+        let Some(received) = membership.finish_recovery_step(cx, mailbox) else { return Ok(false) };
         let mut round = self.round.take().expect("it was just seen");
         match round.stage {
             Stage::Sending(sent) => {

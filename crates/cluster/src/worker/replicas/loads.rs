@@ -8,6 +8,7 @@ use epochwright_engine::{Epoch, Partition, PartitionId, Standby};
 
 use super::replica::{Contents, Role};
 use super::{Replicas, discard};
+use crate::ProgressCounter;
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect};
 
@@ -82,7 +83,13 @@ impl Replicas {
         cx.effects.push_back(Effect::Load { ticket, checkpoint, partitions, schema, rate });
     }
 
-    pub(crate) fn loaded(&mut self, cx: &mut Context, ticket: LoadTicket, loaded: Vec<Partition>) {
+    pub(crate) fn loaded(
+        &mut self,
+        cx: &mut Context,
+        progress: &ProgressCounter,
+        ticket: LoadTicket,
+        loaded: Vec<Partition>,
+    ) {
         let partitions = cx.history.view().map_or(0, |view| view.placement.owners.len());
         let mut unwanted = Vec::new();
         for partition in loaded {
@@ -91,7 +98,7 @@ impl Replicas {
                     let standby = Standby::new(partition, ticket.checkpoint, partitions);
                     replica.contents = Contents::Held(Box::new(standby));
                     if ticket.is_urgent {
-                        cx.progress.advance();
+                        progress.advance();
                     }
                 }
                 _ => unwanted.push(partition),

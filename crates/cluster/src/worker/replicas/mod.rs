@@ -35,6 +35,7 @@ use self::replica::{Contents, Replica, Role};
 pub(super) use self::roles::Allowance;
 use self::sweep::Sweep;
 use super::checkpoint::history::History;
+use super::recovery::planned_view::PlannedView;
 use super::{Context, Effect};
 use crate::control::output;
 use crate::tuning::TUNING;
@@ -43,6 +44,8 @@ use crate::{Cut, FedParts, Output, ViewNumber};
 #[derive(Default)]
 pub(super) struct Replicas {
     all: BTreeMap<PartitionId, Replica>,
+    /// The next view, whose partitions it holds in advance.
+    pub(super) planned_view: Option<PlannedView>,
     allowance: Allowance,
     /// It holds all the standbys that the view gives it, or will.
     has_room: bool,
@@ -88,7 +91,8 @@ impl Replicas {
         self.take_from_engine(cx);
         let base = cx.history.base();
         // A replay needs all partitions at the same epoch.
-        if !cx.history.cuts(base + 1..=Epoch::MAX).all(|cut| cut.can_be_redone_by(cx.application)) {
+        if !cx.history.cuts(base + 1..=Epoch::MAX).all(|cut| cut.can_be_redone_by(cx.application()))
+        {
             self.all.values_mut().for_each(|replica| replica.roll_back(base));
             self.read_cuts_after(&cx.history, base);
         }
@@ -150,7 +154,7 @@ impl Replicas {
 
     /// The owned partitions that cannot get to the last cut by themselves, and how far they can.
     pub(super) fn gaps(&mut self, cx: &Context) -> Vec<(PartitionId, Epoch)> {
-        self.owned_mut().for_each(|replica| replica.extend_reach(&cx.history, cx.application));
+        self.owned_mut().for_each(|replica| replica.extend_reach(&cx.history, cx.application()));
         let owned = self.all.iter().filter(|(_, replica)| replica.role == Role::Owner);
         let gaps = owned.map(|(id, replica)| (*id, replica.reach));
         gaps.filter(|(_, reach)| *reach < cx.history.last_epoch()).collect()

@@ -58,7 +58,7 @@ impl Replicas {
         let mut first_unread = history.last_epoch();
         for (id, role) in roles {
             if let Some(replica) = self.all.get_mut(&id) {
-                replica.extend_reach(history, cx.application);
+                replica.extend_reach(history, cx.application());
                 // The log may have dropped what is before the checkpoint.
                 let can_recover =
                     if replica.is_held() { replica.reach >= base } else { replica.at == base };
@@ -90,7 +90,7 @@ impl Replicas {
         let held = |id: &PartitionId| Some(self.all.get(id)?.standby()?.partition());
         let all_held = || self.all.keys().copied().filter(|id| held(id).is_some());
         // If another version fails before its first cut, the partitions come back here.
-        if view.version() != cx.application && cx.is_clusters_version() {
+        if view.version() != cx.application() && cx.is_clusters_version() {
             return all_held().map(|id| (id, Role::Standby)).collect();
         }
         let index = view.index_of(me);
@@ -99,7 +99,7 @@ impl Replicas {
         let mut roles =
             BTreeMap::from_iter(owned.filter(|_| !is_promoted).map(|id| (id, Role::Owner)));
         let can_follow = cx.history.can_be_followed();
-        let planned = cx.planned_view.iter().filter(|_| self.allowance.heirs && can_follow);
+        let planned = self.planned_view.iter().filter(|_| self.allowance.heirs && can_follow);
         roles.extend(planned.clone().flat_map(|it| &it.gains).map(|id| (*id, Role::Heir)));
 
         let mut standbys = match index {

@@ -11,6 +11,7 @@ use epochwright_engine::{Partition, PartitionId};
 use super::Replicas;
 use super::replica::Role;
 use crate::tuning::TUNING;
+use crate::worker::epoch::load_meter::LoadMeter;
 use crate::worker::{Context, Effect, Wake};
 use crate::{FedParts, PartitionSet, Subscription};
 
@@ -50,14 +51,13 @@ impl Sweep {
 }
 
 impl Replicas {
-    /// The fingerprint of the current intent, if this worker is ready for it.
+    /// The fingerprint of the current intent, if the replicas are ready for it.
     pub(crate) fn prepared(&self, cx: &Context) -> Option<u64> {
-        let planned = cx.planned_view.as_ref()?;
+        let planned = self.planned_view.as_ref()?;
         let is_ready = (planned.gains.is_empty() && !self.has_next_standbys)
             || self.sweep.prepared == Some(planned.fingerprint)
             || !cx.history.can_be_followed();
-        // It could not enter the view before that ends, and all calls would wait.
-        (is_ready && !cx.store.is_listing()).then_some(planned.fingerprint)
+        is_ready.then_some(planned.fingerprint)
     }
 
     pub(crate) fn holds(&self) -> PartitionSet {
@@ -70,7 +70,7 @@ impl Replicas {
     }
 
     /// Does a slice of the sweep, if that is due. Unless the worker is idle, it must be overdue.
-    pub(crate) fn follow(&mut self, cx: &mut Context, is_idle: bool) {
+    pub(crate) fn follow(&mut self, cx: &mut Context, meter: &mut LoadMeter, is_idle: bool) {
         let Some(delay) = self.sweep.due.and_then(|due| cx.now.elapsed.checked_sub(due)) else {
             return;
         };
@@ -79,10 +79,10 @@ impl Replicas {
             false if is_idle => TUNING.standbys.slice_bytes,
             false => return,
         };
-        cx.meter.is_side_work |= is_idle;
+        meter.is_side_work |= is_idle;
         let rest = self.all.range_mut(self.sweep.next..);
         for (id, replica) in rest.filter(|(_, replica)| replica.role != Role::Owner) {
-            replica.extend_reach(&cx.history, cx.application);
+            replica.extend_reach(&cx.history, cx.application());
             while replica.can_apply() {
                 if room == 0 {
                     self.sweep.next = *id;
@@ -100,7 +100,7 @@ impl Replicas {
     fn finish_sweep(&mut self, cx: &mut Context) {
         let (now, base) = (cx.now.elapsed, cx.history.base());
         for replica in self.all.values_mut().filter(|replica| replica.role != Role::Owner) {
-            replica.extend_reach(&cx.history, cx.application);
+            replica.extend_reach(&cx.history, cx.application());
             if replica.reach < base {
                 replica.stuck_since.get_or_insert(now);
             }
@@ -124,7 +124,7 @@ impl Replicas {
         };
         let next = self.all.iter().filter(|(_, it)| it.role == Role::NextStandby).map(|(id, _)| id);
         let prepared =
-            cx.planned_view.as_ref().filter(|it| it.gains.iter().chain(next).all(is_ready));
+            self.planned_view.as_ref().filter(|it| it.gains.iter().chain(next).all(is_ready));
         self.sweep.prepared = prepared.map(|planned| planned.fingerprint);
     }
 
@@ -132,7 +132,7 @@ impl Replicas {
     fn held(&self, cx: &Context) -> PartitionSet {
         let standbys =
             cx.history.view().into_iter().flat_map(|it| it.standbys_of(&cx.identity.member));
-        let gains = cx.planned_view.iter().flat_map(|it| &it.gains);
+        let gains = self.planned_view.iter().flat_map(|it| &it.gains);
         let wanted = standbys.chain(gains.chain(self.all.keys()).copied());
         let present = cx.engine.partitions().map(Partition::id).chain(self.all.keys().copied());
         let present = present.fold(PartitionSet::default(), PartitionSet::with);
