@@ -43,7 +43,7 @@ impl Workload {
         run: fn(&mut Lockstep, &Input) -> Vec<EpochReport>,
     ) -> (Lockstep, impl Iterator<Item = Input>) {
         let application: Arc<dyn Application> = Arc::new((self.suite.application)());
-        let placement = Placement::even(1024, options.workers);
+        let placement = Placement::even(options.partitions, options.workers);
         let (mut cluster, mut ids) = (Lockstep::new(&application, &placement, monitor), 0..);
         let mut input = move |lines: &[Line]| input(lines, options.shards.into(), &mut ids);
         let mut setup = self.setup.peekable();

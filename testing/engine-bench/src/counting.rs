@@ -12,7 +12,7 @@ use epochwright_engine::{Input, Lockstep, Monitor};
 use crate::Options;
 use crate::cluster::{Workload, save};
 
-struct StoppedClock;
+pub(crate) struct StoppedClock;
 
 impl Monitor for StoppedClock {
     fn elapsed(&self) -> Duration {
@@ -33,6 +33,7 @@ pub(crate) fn print(workloads: &[Workload], options: &Options) -> anyhow::Result
             .arg(&program)
             .args(["counted", name])
             .arg(format!("--workers={}", options.workers))
+            .arg(format!("--partitions={}", options.partitions))
             .arg(format!("--shards={}", options.shards))
             .arg(format!("--calls={}", suite.calls))
             .arg(format!("--epochs={}", options.epochs()))

@@ -2,10 +2,12 @@
 //!
 //!     cargo run --release -p engine-bench -- time sale,floor --workers 96
 //!     cargo run --release -p engine-bench -- count sale,tpcc-standard-10
+//!     cargo run --release -p engine-bench -- path all-buy --workers 250 --shards 250 --calls 50000
 
 mod cluster;
 mod counting;
 mod larkspur;
+mod path;
 mod shop;
 mod timing;
 mod tpcc;
@@ -24,6 +26,8 @@ enum Mode {
     Time,
     /// Print the instructions of a call, which are the same on a busy machine. It needs Valgrind.
     Count,
+    /// Print each step's mean and slowest worker, without the machine's disturbances.
+    Path,
     /// What `count` runs under Valgrind.
     #[value(hide = true)]
     Counted,
@@ -37,13 +41,15 @@ struct Options {
     workloads: Vec<String>,
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=1024))]
     workers: u16,
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..=65536))]
+    partitions: u32,
     /// Shards of the input log. Each has one reader.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: u16,
     /// Calls in an epoch [default: 2,500, but 1,000 for the shop and 150 for TPC-C].
     #[arg(long)]
     calls: Option<NonZero<u64>>,
-    /// [default: 200 to time, and 10 to count]
+    /// [default: 200 to time, and otherwise 10]
     #[arg(long)]
     epochs: Option<NonZero<u64>>,
 }
@@ -54,11 +60,16 @@ impl Options {
     }
 }
 
-fn main() -> anyhow::Result<()> {
-    let options = &Options::parse();
+fn all_workloads(options: &Options) -> Vec<cluster::Workload> {
     let mut workloads = larkspur::workloads(options);
     workloads.extend(shop::workloads(options));
     workloads.extend(tpcc::workloads(options));
+    workloads
+}
+
+fn main() -> anyhow::Result<()> {
+    let options = &Options::parse();
+    let mut workloads = all_workloads(options);
     let names = Vec::from_iter(workloads.iter().map(|workload| workload.name));
     for name in &options.workloads {
         ensure!(names.contains(&&**name), "`{name}` is none of {}", names.join(", "));
@@ -68,6 +79,12 @@ fn main() -> anyhow::Result<()> {
     match options.mode {
         Mode::Time => timing::print(workloads, options),
         Mode::Count => counting::print(&workloads, options)?,
+        Mode::Path => {
+            for chosen in workloads {
+                let again = || all_workloads(options).into_iter().find(|it| it.name == chosen.name);
+                path::print(|| again().expect("it is one of them"), options);
+            }
+        }
         Mode::Counted => counting::run(workloads.remove(0), options),
     }
     Ok(())

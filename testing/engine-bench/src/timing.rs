@@ -23,10 +23,10 @@ thread_local! {
     /// worker's part began.
     static STEP: Cell<(Duration, Instant)> = Cell::new((Duration::ZERO, Instant::now()));
     /// The thread's CPU time when this worker's part began.
-    static CPU_BEFORE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    pub(crate) static CPU_BEFORE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-fn cpu_time() -> Duration {
+pub(crate) fn cpu_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Linux has this clock").into()
 }
 
