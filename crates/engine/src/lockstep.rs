@@ -6,7 +6,6 @@ use std::time::Duration;
 use crate::{
     Application, Batch, CoolDown, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor, Outbox,
     Partition, Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp,
-    StepSummary,
 };
 
 /// What a worker gives to timers in a busy cluster.
@@ -93,17 +92,14 @@ impl Lockstep {
         }
         loop {
             let (sent, mut reports) = (std::mem::take(&mut outboxes), Vec::new());
-            let mut summary = StepSummary::default();
-            sent.iter().for_each(|outbox| summary.merge(&outbox.summary));
-            summary.time_stands_still = input.time_stands_still && input.replay.is_none();
             let message_batches = sent.iter().flat_map(|outbox| &outbox.message_batches);
-            self.sent_bytes +=
-                message_batches.map(|message_batch| message_batch.len()).sum::<usize>();
-            for (me, engine) in self.engines.iter_mut().enumerate() {
-                let message_batches =
-                    sent.iter().map(|outbox| outbox.message_batches[me].clone()).collect();
+            self.sent_bytes += message_batches.map(|(_, batch)| batch.len()).sum::<usize>();
+            for (me, (engine, mut inbox)) in
+                self.engines.iter_mut().zip(Inbox::of_each(sent)).enumerate()
+            {
+                inbox.summary.time_stands_still = input.time_stands_still && input.replay.is_none();
                 (self.before_step)();
-                match engine.step(Inbox { message_batches, summary: summary.clone() }) {
+                match engine.step(inbox) {
                     Progress::Continue(outbox) => outboxes.push(outbox),
                     Progress::Finished(report) => reports.push(report),
                 }

@@ -76,7 +76,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         lend_whole_bytes: 4 << 10,
         usual_visits: 5,
         usual_trace_bytes: 48,
-        usual_step_bytes: 128 << 10,
+        usual_step_bytes: 8 << 10,
     },
     budget: Budget {
         free_time: Duration::from_micros(30),
@@ -318,8 +318,7 @@ pub(crate) struct Commit {
     pub(crate) usual_visits: usize,
     /// The same for the trace of one visit.
     pub(crate) usual_trace_bytes: usize,
-    /// What a worker typically sends in one step. Each message batch starts with its share as
-    /// capacity, so that it is seldom reallocated.
+    /// What a worker typically sends in one step. It only sizes allocations.
     pub(crate) usual_step_bytes: usize,
 }
 

@@ -15,7 +15,7 @@ use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochInput, EpochReport,
     FieldId, Found, Function, FunctionId, GatewayId, Inbox, Input, Invocation, Json, Lockstep,
     Partition, Placement, Progress, QuarantineDecision, Reply, Request, RequestHash, Scope, Secret,
-    Stamp, StepSummary, Stop, Stored, Unmonitored,
+    Stamp, Stop, Stored, Unmonitored,
 };
 
 const MAP: FieldId = FieldId(100);
@@ -618,14 +618,9 @@ fn a_replay_holds_few_of_the_values_that_it_reads() {
         })
     }));
     while !outboxes.is_empty() {
-        let (sent, mut summary) = (std::mem::take(&mut outboxes), StepSummary::default());
-        sent.iter().for_each(|outbox| summary.merge(&outbox.summary));
-        for (me, engine) in heirs.iter_mut().enumerate() {
-            let message_batches =
-                Vec::from_iter(sent.iter().map(|it| it.message_batches[me].clone()));
-            let bytes: usize = message_batches.iter().map(|it| it.len()).sum();
+        for (engine, inbox) in heirs.iter_mut().zip(Inbox::of_each(std::mem::take(&mut outboxes))) {
+            let bytes: usize = inbox.message_batches.iter().map(|(_, it)| it.len()).sum();
             assert!(bytes < 64 * MIB, "one step brought {bytes} bytes");
-            let inbox = Inbox { message_batches, summary: summary.clone() };
             engine.lacks(&inbox).iter().for_each(|absent| engine.fill(&store[&*absent.key]));
             match engine.step(inbox) {
                 Progress::Continue(outbox) => outboxes.push(outbox),
@@ -648,7 +643,7 @@ fn one_worker_does_not_hold_all_that_a_replay_writes() {
         }
         let reports = heirs.run_watched(input, |_, sent| {
             let batches = sent.iter().flat_map(|outbox| &outbox.message_batches);
-            most = most.max(batches.map(|batch| batch.len()).sum());
+            most = most.max(batches.map(|(_, batch)| batch.len()).sum());
         });
         assert_eq!(reports[0].digest, *digest);
     }

@@ -131,7 +131,9 @@ fn of_engines() -> [(&'static str, u64); 3] {
         let stamp = Stamp { time: epoch * 1_000_000, seed: epoch };
         let reports =
             cluster.run_watched(&Input { stamp, shards, ..Input::default() }, |_, sent| {
-                sent.iter().flat_map(|it| &it.message_batches).for_each(|it| messages.update(it));
+                sent.iter()
+                    .flat_map(|it| &it.message_batches)
+                    .for_each(|it| messages.update(&it.1));
             });
         for (report, engine) in reports.iter().zip(&mut cluster.engines) {
             let mut encoded = Vec::new();

@@ -20,8 +20,7 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
-use bytes::Bytes;
-use epochwright_engine::WorkerIndex;
+use epochwright_engine::{PeerBatch, WorkerIndex};
 
 pub use frame::{Frame, Hop, MessageBatch, StepId};
 pub(crate) use mailbox::Mailbox;
@@ -36,8 +35,8 @@ pub(crate) trait Merge: Clone {
 
 /// What a completed step brought.
 pub(crate) struct Delivery<F> {
-    /// By sender.
-    pub(crate) message_batches: Vec<Bytes>,
+    /// In order of sender.
+    pub(crate) message_batches: Vec<PeerBatch>,
     pub(crate) summary: F,
 }
 
@@ -64,21 +63,20 @@ impl<F: Merge> Exchange<F> {
         Self { routes, waiting: None, sent: Vec::new(), position: None }
     }
 
-    /// Begins a step, with one message batch for each worker.
+    /// Begins a step, with at most one message batch for each worker.
     pub(crate) fn begin_step(
         &mut self,
         step: StepId,
-        message_batches: Vec<Bytes>,
+        message_batches: Vec<PeerBatch>,
         summary: F,
         mut send: impl FnMut(Frame<F>),
     ) {
         assert!(self.waiting.is_none(), "a step began before the last one completed");
-        assert_eq!(message_batches.len(), usize::from(self.routes.workers()));
         let previous = self.sent.last().map(|frame| frame.step);
         self.sent.retain(|frame| Some(frame.step) == previous);
 
         let from = self.routes.me();
-        let message_batches = (0..).zip(message_batches).filter(|(_, bytes)| !bytes.is_empty());
+        let message_batches = message_batches.into_iter().filter(|(_, bytes)| !bytes.is_empty());
         let message_batches =
             message_batches.map(|(to, bytes)| MessageBatch { from, to, bytes }).collect();
         if step.step == 1 {
@@ -106,10 +104,9 @@ impl<F: Merge> Exchange<F> {
     /// Completes the step, once the last hop's frames have arrived.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
         let held = self.receive(Hop::FromHub, mailbox)?;
-        let mut message_batches = vec![Bytes::new(); self.routes.workers().into()];
-        for message_batch in held.message_batches {
-            message_batches[usize::from(message_batch.from)] = message_batch.bytes;
-        }
+        let mut message_batches =
+            Vec::from_iter(held.message_batches.into_iter().map(|it| (it.from, it.bytes)));
+        message_batches.sort_unstable_by_key(|(from, _)| *from);
         Some(Delivery { message_batches, summary: held.summary })
     }
 

@@ -1,3 +1,4 @@
+use bytes::Bytes;
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -37,7 +38,8 @@ impl Peer {
         self.step += 1;
         if self.step <= STEPS {
             let (me, workers) = (self.exchange.routes.me(), self.exchange.routes.workers());
-            let message_batches = (0..workers).map(|to| message_batch(self.step, me, to)).collect();
+            let message_batches =
+                (0..workers).map(|to| (to, message_batch(self.step, me, to))).collect();
             let step = StepId { view: 1, epoch: 1, step: self.step };
             self.exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
         }
@@ -55,7 +57,10 @@ impl Peer {
             assert_eq!(got.summary, Vec::from_iter(all.clone()));
             assert_eq!(
                 got.message_batches,
-                Vec::from_iter(all.map(|from| message_batch(self.step, from, me)))
+                Vec::from_iter(
+                    all.map(|from| (from, message_batch(self.step, from, me)))
+                        .filter(|it| !it.1.is_empty())
+                )
             );
             self.begin_next(wire);
         }
@@ -160,7 +165,7 @@ fn frames_of_a_step(workers: u16, on_each_machine: u16) -> (usize, usize) {
     let machines = Vec::from_iter((0..workers).map(|worker| worker / on_each_machine));
     let start = |me| {
         let (mut exchange, mut wire) = (Exchange::new(Routes::new(&machines, me)), Vec::new());
-        let message_batches = vec![Bytes::from_static(b"outbox"); workers.into()];
+        let message_batches = (0..workers).map(|to| (to, Bytes::from_static(b"outbox"))).collect();
         let (step, mut mailbox) = (StepId { view: 0, epoch: 1, step: 2 }, Mailbox::default());
         exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
         exchange.relay(&mut mailbox, |frame| wire.push(frame));

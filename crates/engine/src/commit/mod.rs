@@ -66,7 +66,7 @@ mod visits;
 use attempt::SecondDryRun;
 pub(crate) use attempt::{Attempt, Status};
 pub(crate) use budget::{Budget, BudgetKey};
-use bytes::Bytes;
+use bytes::Buf;
 pub(crate) use context::Context;
 use copies::Copies;
 pub(crate) use copies::Copy;
@@ -96,7 +96,7 @@ use crate::step::escrow::{Grant, Totals};
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::sublanes::Sublane;
 use crate::tuning::TUNING;
-use crate::{Abort, Diagnostic, RequestHash, Sample, StepSummary, WorkerIndex};
+use crate::{Abort, Diagnostic, PeerBatch, RequestHash, Sample, StepSummary, WorkerIndex};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
@@ -124,7 +124,7 @@ pub(crate) enum Message<'a> {
 
 /// The entities whose large values should be in memory before these message batches are answered.
 pub(crate) fn awaited_values<'a>(
-    message_batches: &'a [Bytes],
+    message_batches: &'a [PeerBatch],
     is_replay: bool,
     state: &'a State,
 ) -> impl Iterator<Item = (EntityKey, CopyExtent)> + use<'a> {
@@ -143,16 +143,14 @@ pub(crate) fn send_offer(to: WorkerIndex, message_batch: &[u8], outbox: &mut Out
     outbox.send(to, &Message::Offer(message_batch));
 }
 
-/// The offers among these message batches, by sender.
-pub(crate) fn offers(message_batches: &[Bytes]) -> Vec<Bytes> {
-    let mut offers = vec![Bytes::new(); message_batches.len()];
-    for (offer, message_batch) in offers.iter_mut().zip(message_batches) {
+/// Leaves only the contents of the offers among these message batches.
+pub(crate) fn keep_offers(message_batches: &mut Vec<PeerBatch>) {
+    message_batches.retain_mut(|(_, message_batch)| {
         // A worker that offers sends nothing else.
-        if let Ok(Message::Offer(offered)) = postcard::from_bytes(message_batch) {
-            *offer = message_batch.slice_ref(offered);
-        }
-    }
-    offers
+        let Ok(Message::Offer(offered)) = postcard::from_bytes(message_batch) else { return false };
+        message_batch.advance(message_batch.len() - offered.len());
+        true
+    });
 }
 
 /// One worker's part in committing one epoch.
@@ -229,7 +227,7 @@ impl Commit {
 
     pub(crate) fn step(
         &mut self,
-        message_batches: &[Bytes],
+        message_batches: &[PeerBatch],
         summary: &StepSummary,
         cx: &mut Context,
     ) -> StepActivity {
@@ -399,7 +397,7 @@ impl Commit {
     /// Returns the peeks, with their senders.
     fn receive<'a>(
         &mut self,
-        message_batches: &'a [Bytes],
+        message_batches: &'a [PeerBatch],
         cx: &mut Context,
     ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>, Spans<'a>)> {
         let mut peeks = Vec::new();

@@ -4,7 +4,6 @@
 //! and writes nothing yet. If every worker made an offer, that step was the last. Otherwise the
 //! offers are ignored.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -25,7 +24,8 @@ use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::plan::{Exception, Hints, Started};
 use crate::step::sublanes::Sublanes;
 use crate::{
-    Answer, Diagnostic, Epoch, EpochStats, Outbox, Plan, Position, StepSummary, WorkerIndex,
+    Answer, Diagnostic, Epoch, EpochStats, Outbox, PeerBatch, Plan, Position, StepSummary,
+    WorkerIndex,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -144,9 +144,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
     }
     outbox.summary.serial_footprints.extend(serial_footprints.finish());
     let Outbox { message_batches, summary } = outbox.finish();
-    for (to, message_batch) in
-        (0..).zip(message_batches).filter(|(_, message_batch)| !message_batch.is_empty())
-    {
+    for (to, message_batch) in message_batches {
         commit::send_offer(to, &message_batch, cx.outbox);
     }
     cx.outbox.summary.merge(&summary);
@@ -193,7 +191,7 @@ fn ask_for_copies(attempt: &Attempt, lane: Lane, outbox: &mut OutboxBuilder, cx:
 
 /// Reads the last step's offers. `cancelled` are the calls that were not admitted.
 pub(crate) fn receive<'a>(
-    offers: &'a [Bytes],
+    offers: &'a [PeerBatch],
     summary: &StepSummary,
     cancelled: &[Order],
 ) -> Closing<'a> {

@@ -5,7 +5,6 @@
 //! [`dedup`](crate::epoch::dedup). Deferred calls come from the owners of their IDs, and the copies
 //! that they need from the owners of those entities.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Context;
@@ -14,7 +13,7 @@ use crate::model::request::CheckedCall;
 use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
 use crate::run::erasure::{ERASER, Erasure};
 use crate::step::outbox::{likely_messages, messages};
-use crate::{Action, Batch, Refusal, Refusals, Request, RequestHash};
+use crate::{Action, Batch, PeerBatch, Refusal, Refusals, Request, RequestHash};
 
 /// A request on its way to the owner of its ID, or an [`Erasure`] to the owner of its entity.
 #[derive(Serialize, Deserialize)]
@@ -105,7 +104,7 @@ pub(crate) fn send_copies(loans: Loans, cx: &mut Context) {
     loans.lend(cx, |cx, to, copy| cx.outbox.send(to, &Message::Copy(copy)));
 }
 
-pub(crate) fn receive(message_batches: &[Bytes]) -> Dispatched<'_> {
+pub(crate) fn receive(message_batches: &[PeerBatch]) -> Dispatched<'_> {
     let calls = likely_messages(message_batches) / 2;
     let (mut arrivals, mut transactions) = (Vec::with_capacity(calls), Vec::with_capacity(calls));
     let mut copies = Vec::new();

@@ -9,7 +9,7 @@ use crate::model::key::KeyRef;
 use crate::model::map::Spans;
 use crate::model::row::PackedRow;
 use crate::model::transaction::PackedTransaction;
-use crate::{Epoch, GatewayId};
+use crate::{Epoch, GatewayId, PeerBatch};
 
 /// Among one worker's reads in one view.
 pub(super) type ReadId = i64;
@@ -34,14 +34,18 @@ pub(super) enum Message<'a> {
     IsolatedRetry { gateway: GatewayId, ticket: u64, transaction: PackedTransaction<'a> },
 }
 
-/// Puts messages in front of a message batch, which is unchanged if there are none.
-pub(super) fn enclose(messages: &[u8], message_batch: &mut Bytes) {
-    if !messages.is_empty() {
-        let mut both = Vec::with_capacity(16 + messages.len() + message_batch.len());
-        append(&mut both, &(MARKER, serde_bytes::Bytes::new(messages)));
-        both.extend_from_slice(message_batch);
-        *message_batch = both.into();
+/// Puts the reads' messages in front of the epoch's own for the same worker.
+pub(super) fn enclose(of_reads: Vec<PeerBatch>, message_batches: &mut Vec<PeerBatch>) {
+    let mut of_epoch = std::mem::take(message_batches).into_iter().peekable();
+    for (to, messages) in of_reads {
+        message_batches.extend(std::iter::from_fn(|| of_epoch.next_if(|it| it.0 < to)));
+        let (_, rest) = of_epoch.next_if(|it| it.0 == to).unwrap_or_default();
+        let mut both = Vec::with_capacity(16 + messages.len() + rest.len());
+        append(&mut both, &(MARKER, serde_bytes::Bytes::new(&messages)));
+        both.extend_from_slice(&rest);
+        message_batches.push((to, both.into()));
     }
+    message_batches.extend(of_epoch);
 }
 
 pub(super) fn extract(message_batch: &mut Bytes) -> Option<Bytes> {

@@ -60,8 +60,8 @@ use crate::step::outbox::OutboxBuilder;
 pub(crate) use crate::step::pins::Pins;
 use crate::tuning::TUNING;
 use crate::{
-    Answer, Batch, CallReport, Epoch, GatewayId, Inbox, Outbox, Position, Refusal, RequestHash,
-    Reservation, Secret, Stamp, StatsByFunction, WorkerIndex,
+    Answer, Batch, CallReport, Epoch, GatewayId, Inbox, Outbox, PeerBatch, Position, Refusal,
+    RequestHash, Reservation, Secret, Stamp, StatsByFunction, WorkerIndex,
 };
 
 /// Identifies a read in crash reports, quarantine decisions and strikes, as its ID does a call. A
@@ -349,9 +349,9 @@ impl Reads {
     /// Takes the reads' part out of a step's inbox.
     pub(crate) fn receive(&mut self, inbox: &mut Inbox) {
         self.pins = inbox.summary.pins;
-        for (from, message_batch) in (0..).zip(&mut inbox.message_batches) {
+        for (from, message_batch) in &mut inbox.message_batches {
             let Some(ours) = messages::extract(message_batch) else { continue };
-            read_all(&ours).for_each(|message| self.hear(from, message));
+            read_all(&ours).for_each(|message| self.hear(*from, message));
         }
     }
 
@@ -406,11 +406,7 @@ impl Reads {
             sent += row.as_ref().map_or(0, PackedRow::entry_bytes);
             builder.send(to, &Message::Copy { read, key: key.as_ref(), extent, row });
         }
-        for (message_batch, ours) in
-            outbox.message_batches.iter_mut().zip(builder.finish().message_batches)
-        {
-            messages::enclose(&ours, message_batch);
-        }
+        messages::enclose(builder.finish().message_batches, &mut outbox.message_batches);
     }
 
     /// An entity as `epoch` left it, unless that is lost. A value that is only in the store is
@@ -472,8 +468,8 @@ impl Reads {
 }
 
 /// The part of a message batch that belongs to the epoch.
-pub(crate) fn without_reads(message_batch: &Bytes) -> Bytes {
+pub(crate) fn without_reads((from, message_batch): &PeerBatch) -> PeerBatch {
     let mut rest = message_batch.clone();
     messages::extract(&mut rest);
-    rest
+    (*from, rest)
 }

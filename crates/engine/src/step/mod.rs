@@ -20,7 +20,7 @@ use crate::step::failure::Failure;
 use crate::step::pins::Pins;
 use crate::{
     Batch, CallReport, CoolDown, EventChunk, FunctionId, GatewayId, Plan, QuarantineDecision,
-    Refusals, RequestHash, Sample, StatsByFunction,
+    Refusals, RequestHash, Sample, StatsByFunction, WorkerIndex,
 };
 
 /// One worker's part of an epoch's input.
@@ -136,21 +136,40 @@ impl StepSummary {
     }
 }
 
+/// The messages of one step to or from one worker. It is never empty.
+pub type PeerBatch = (WorkerIndex, Bytes);
+
 /// Everything that a worker sends in one step.
 #[derive(Debug)]
 pub struct Outbox {
-    /// One for each worker, this one included. Many are empty.
-    pub message_batches: Vec<Bytes>,
+    /// In order of receiver, which may be this worker too.
+    pub message_batches: Vec<PeerBatch>,
     pub summary: StepSummary,
 }
 
 /// Everything that a worker receives in one step.
 #[derive(Debug)]
 pub struct Inbox {
-    /// By sender.
-    pub message_batches: Vec<Bytes>,
+    /// In order of sender.
+    pub message_batches: Vec<PeerBatch>,
     /// Every worker's summary, merged.
     pub summary: StepSummary,
+}
+
+impl Inbox {
+    /// What each worker receives, if these are all workers' outboxes.
+    pub fn of_each(outboxes: Vec<Outbox>) -> impl Iterator<Item = Self> {
+        let (mut received, mut summary) =
+            (vec![Vec::new(); outboxes.len()], StepSummary::default());
+        for (from, outbox) in (0..).zip(outboxes) {
+            summary.merge(&outbox.summary);
+            for (to, message_batch) in outbox.message_batches {
+                received[usize::from(to)].push((from, message_batch));
+            }
+        }
+        (received.into_iter())
+            .map(move |message_batches| Self { message_batches, summary: summary.clone() })
+    }
 }
 
 /// Every worker finishes an epoch after the same step.

@@ -19,7 +19,6 @@ use std::error::Error;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use goldenscript::Command;
 use itertools::Itertools;
 use market::Market;
@@ -117,7 +116,7 @@ impl Script {
         text
     }
 
-    fn dispatched(&mut self, message_batches: &[Bytes]) -> Vec<String> {
+    fn dispatched(&mut self, message_batches: &[PeerBatch]) -> Vec<String> {
         let mut lines = Vec::new();
         for (to, message) in addressed(message_batches) {
             match message {
@@ -135,7 +134,7 @@ impl Script {
         lines
     }
 
-    fn activity(&self, message_batches: &[Bytes], summary: &StepSummary) -> Vec<String> {
+    fn activity(&self, message_batches: &[PeerBatch], summary: &StepSummary) -> Vec<String> {
         use commit::Message;
         let cancelled =
             summary.cancelled.iter().map(|it| format!("cancels a repeat of {}", self.names[it]));
@@ -165,8 +164,9 @@ impl Script {
         cancelled.chain(messages).chain(failures).chain(late_failures).collect()
     }
 
-    fn offered(&self, message_batches: &[Bytes]) -> Vec<String> {
-        let offers = commit::offers(message_batches);
+    fn offered(&self, message_batches: &[PeerBatch]) -> Vec<String> {
+        let mut offers = message_batches.to_vec();
+        commit::keep_offers(&mut offers);
         let deferred = addressed(&offers).filter_map(|(_, message)| match message {
             closing::Message::Disposition(order, dedup::Disposition::Deferred(lane, _)) => {
                 Some((order, lane))
@@ -196,12 +196,9 @@ fn escrow_lines(summary: &StepSummary, is_last_step: bool) -> impl Iterator<Item
 }
 
 fn addressed<'a, M: serde::Deserialize<'a>>(
-    message_batches: &'a [Bytes],
+    message_batches: &'a [PeerBatch],
 ) -> impl Iterator<Item = (usize, M)> {
-    message_batches
-        .iter()
-        .enumerate()
-        .flat_map(|(to, message_batch)| read_all(message_batch).map(move |it| (to, it)))
+    message_batches.iter().flat_map(|(to, batch)| read_all(batch).map(|it| (usize::from(*to), it)))
 }
 
 fn name(key: KeyRef) -> String {
