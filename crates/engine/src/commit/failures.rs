@@ -33,6 +33,13 @@ impl Default for Failures {
 }
 
 impl Failures {
+    /// Records all that the workers have announced in one step.
+    pub(super) fn note_all(&mut self, failures: &[Failure]) {
+        self.by_order.reserve(failures.len(), |it| of_order(it.0));
+        self.by_chain.reserve(failures.len(), |it| of_chain(it.chain));
+        failures.iter().for_each(|failure| self.note(*failure));
+    }
+
     /// Records a failure. An abort must be recorded only once, since with two it is unknown which
     /// came first.
     pub(super) fn note(&mut self, failure: Failure) {

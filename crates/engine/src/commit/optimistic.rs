@@ -257,7 +257,7 @@ impl Optimistic {
                 local.attempt.status = Status::Elsewhere;
             }
         }
-        summary.failures.iter().for_each(|failure| self.failures.note(*failure));
+        self.failures.note_all(&summary.failures);
         summary.end.into_iter().for_each(|order| self.end_at(order));
     }
 

@@ -50,7 +50,8 @@ impl SeenRequests {
         if self.recent.len() == TUNING.commit.seen_epochs {
             self.recent.pop_front();
         }
-        self.recent.push_back((epoch, Vec::new()));
+        let usual = self.recent.back().map_or(0, |(_, requests)| requests.len());
+        self.recent.push_back((epoch, Vec::with_capacity(usual + usual / 2)));
         self.is_listed = false;
         if epoch == 1 {
             // No call came before a cluster's first epoch.

@@ -20,6 +20,9 @@ pub(crate) struct Waiter {
     pub(crate) fingerprint: Option<Fingerprint>,
 }
 
+/// Room for a few replies, so that a frame does not grow from nothing in each epoch.
+const FIRST_BYTES: usize = 512;
+
 /// Frames of encoded [`Reply`](crate::Reply)s.
 pub(crate) struct Answers {
     open: BTreeMap<GatewayId, Vec<u8>>,
@@ -84,7 +87,8 @@ impl Answers {
     }
 
     fn begin(&mut self, waiter: Waiter) -> &mut Vec<u8> {
-        let frame = self.open.entry(waiter.gateway).or_default();
+        let frame =
+            self.open.entry(waiter.gateway).or_insert_with(|| Vec::with_capacity(FIRST_BYTES));
         if frame.len() >= TUNING.replies.frame_bytes {
             self.full.push((waiter.gateway, std::mem::take(frame).into()));
         }

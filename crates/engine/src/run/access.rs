@@ -104,6 +104,11 @@ impl Accesses {
         (self.kind, self.answered) = (if is_known { Kind::OnlyAdds } else { Kind::Unknown }, 0);
     }
 
+    /// The memory that it keeps when it is reset.
+    pub(super) fn capacity(&self) -> usize {
+        self.operations.capacity() + self.additions.capacity() * size_of::<Addition>()
+    }
+
     pub(super) fn give_up(&mut self) {
         self.kind = Kind::Unknown;
     }

@@ -11,6 +11,7 @@ use crate::model::event::Emissions;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
+use crate::tuning::TUNING;
 
 /// What a run did to one entity.
 #[derive(Debug, PartialEq)]
@@ -128,6 +129,16 @@ pub(super) struct Buffers {
 }
 
 impl Buffers {
+    /// Frees what an unusually large run has left. The rest stays, since an epoch may have only a few runs.
+    pub(super) fn trim(&mut self) {
+        let bytes = self.traces.iter().map(|(trace, accesses)| {
+            size_of::<TouchedEntity>() + trace.capacity() + accesses.capacity()
+        });
+        if bytes.sum::<usize>() > TUNING.commit.usual_step_bytes {
+            *self = Self::default();
+        }
+    }
+
     pub(super) fn take_back(&mut self, Run { outcome, mut touches, .. }: Run) -> Option<Outcome> {
         for touch in touches.values_mut() {
             touch.trace.clear();

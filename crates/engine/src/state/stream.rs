@@ -98,8 +98,8 @@ pub(super) struct Part<'a, R> {
 }
 
 impl Part<'_, ()> {
-    /// More than the numbers before a part's replies usually take.
-    const HEADER_BYTES: usize = 16;
+    /// More than the numbers before a part's replies, or before a record's bytes, usually take.
+    pub(super) const HEADER_BYTES: usize = 16;
 }
 
 impl<R> Part<'_, R> {

@@ -26,6 +26,7 @@ impl Partition {
             append(&mut passing, &Record::Deferred(&self.encode_deferred()));
         }
         if !self.seen.is_empty() {
+            passing.reserve(Part::HEADER_BYTES + self.seen.len());
             append(&mut passing, &Record::Seen(&self.seen));
             self.seen.clear();
         }
