@@ -76,7 +76,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         lend_whole_bytes: 4 << 10,
         usual_visits: 5,
         usual_trace_bytes: 48,
-        usual_step_bytes: 8 << 10,
+        usual_step_bytes: 128 << 10,
+        max_reused_bytes: 8 << 10,
     },
     budget: Budget {
         free_time: Duration::from_micros(30),
@@ -318,8 +319,12 @@ pub(crate) struct Commit {
     pub(crate) usual_visits: usize,
     /// The same for the trace of one visit.
     pub(crate) usual_trace_bytes: usize,
-    /// What a worker typically sends in one step. It only sizes allocations.
+    /// What a worker typically sends in one step. Each message batch starts with its share as
+    /// capacity, so that it is seldom reallocated.
     pub(crate) usual_step_bytes: usize,
+    /// Buffers with up to this much are used again. A larger message batch takes its buffer with it,
+    /// and larger buffers of runs are freed when the next epoch begins.
+    pub(crate) max_reused_bytes: usize,
 }
 
 /// The time budgets that bound one step on one worker.

@@ -113,6 +113,7 @@ impl Routes {
         self.me
     }
 
+    #[cfg(test)]
     pub(super) fn workers(&self) -> u16 {
         self.hub_of.len() as u16
     }

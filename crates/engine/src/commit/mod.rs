@@ -85,6 +85,7 @@ pub(crate) use serial_footprints::SerialFootprints;
 pub(crate) use topics::Emitter;
 use visits::PackedVisit;
 
+use crate::model::encoding::append;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::map::Spans;
@@ -139,8 +140,9 @@ pub(crate) fn awaited_values<'a>(
     })
 }
 
-pub(crate) fn send_offer(to: WorkerIndex, message_batch: &[u8], outbox: &mut OutboxBuilder) {
-    outbox.send(to, &Message::Offer(message_batch));
+/// Turns each message batch into an offer.
+pub(crate) fn make_offers(outbox: &mut OutboxBuilder) {
+    outbox.wrap(|offer, message_batch| append(offer, &Message::Offer(message_batch)));
 }
 
 /// Leaves only the contents of the offers among these message batches.

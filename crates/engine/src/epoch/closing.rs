@@ -24,8 +24,7 @@ use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::plan::{Exception, Hints, Started};
 use crate::step::sublanes::Sublanes;
 use crate::{
-    Answer, Diagnostic, Epoch, EpochStats, Outbox, PeerBatch, Plan, Position, StepSummary,
-    WorkerIndex,
+    Answer, Diagnostic, Epoch, EpochStats, PeerBatch, Plan, Position, StepSummary, WorkerIndex,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +61,8 @@ pub(crate) struct Closing<'a> {
 
 /// Offers this worker's part of the outcome.
 pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mut Context) {
-    let (mut outbox, mut encoded) = (OutboxBuilder::new(cx.state.placement.workers), Vec::new());
+    assert!(cx.outbox.is_empty(), "only an idle worker makes an offer");
+    let (mut outbox, mut encoded) = (std::mem::take(cx.outbox), Vec::new());
     commit.offer_writes(&mut outbox.summary);
     let (is_free, mut has_room) = (!cx.directives.is_replay(), Policy::room());
     let mut serial_footprints = SerialFootprints::default();
@@ -143,11 +143,8 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mu
         outbox.send(0, &Message::Timers(timers.clone()));
     }
     outbox.summary.serial_footprints.extend(serial_footprints.finish());
-    let Outbox { message_batches, summary } = outbox.finish();
-    for (to, message_batch) in message_batches {
-        commit::send_offer(to, &message_batch, cx.outbox);
-    }
-    cx.outbox.summary.merge(&summary);
+    commit::make_offers(&mut outbox);
+    *cx.outbox = outbox;
 }
 
 /// While the topic takes no events the timer is shed instead, and so runs again. It has had no effect.

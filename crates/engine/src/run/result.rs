@@ -134,7 +134,7 @@ impl Buffers {
         let bytes = self.traces.iter().map(|(trace, accesses)| {
             size_of::<TouchedEntity>() + trace.capacity() + accesses.capacity()
         });
-        if bytes.sum::<usize>() > TUNING.commit.usual_step_bytes {
+        if bytes.sum::<usize>() > TUNING.commit.max_reused_bytes {
             *self = Self::default();
         }
     }

@@ -1,6 +1,6 @@
 //! Writing a step's message batches, and reading them.
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
 use crate::model::encoding::append;
@@ -10,91 +10,63 @@ use crate::{Outbox, PeerBatch, StepSummary, WorkerIndex};
 /// An outbox that is being filled. The type of the messages depends on the phase, which all workers
 /// share.
 ///
-/// In a large cluster a worker has one message or none for most others. So all of a step's batches share
-/// one allocation, and an empty one is never made.
+/// In a large cluster a worker has one message or none for most others. So an engine keeps its builder
+/// and the buffers in it, a step's short batches share one allocation, and an empty one is never made.
+#[derive(Default)]
 pub(crate) struct OutboxBuilder {
-    workers: u16,
-    /// The messages in the order in which they were sent.
-    bytes: Vec<u8>,
-    /// Each one's place in `batches`, and its length.
-    messages: Vec<(u16, usize)>,
-    /// Each receiver so far, and the length of its messages.
-    batches: Vec<(WorkerIndex, usize)>,
-    /// By worker, its place in that list. Empty until the first message.
-    places: Vec<u16>,
+    /// By worker.
+    buffers: Vec<Vec<u8>>,
+    /// The workers whose buffers are not empty.
+    receivers: Vec<WorkerIndex>,
     pub(crate) summary: StepSummary,
 }
 
-const USUAL_MESSAGE_BYTES: usize = 48;
-const NO_PLACE: u16 = u16::MAX;
-
 impl OutboxBuilder {
     pub(crate) fn new(workers: u16) -> Self {
-        let (bytes, messages, batches, places, summary) = Default::default();
-        Self { workers, bytes, messages, batches, places, summary }
+        Self { buffers: vec![Vec::new(); workers.into()], ..Self::default() }
     }
 
     pub(crate) fn send(&mut self, to: WorkerIndex, message: &impl Serialize) {
-        let (place, start) = (self.place(to), self.bytes.len());
-        append(&mut self.bytes, message);
-        let length = self.bytes.len() - start;
-        self.batches[usize::from(place)].1 += length;
-        self.messages.push((place, length));
+        let (workers, buffer) = (self.buffers.len(), &mut self.buffers[usize::from(to)]);
+        if buffer.is_empty() {
+            buffer.reserve(TUNING.commit.usual_step_bytes / workers);
+            self.receivers.push(to);
+        }
+        append(buffer, message);
     }
 
-    #[inline]
-    fn place(&mut self, to: WorkerIndex) -> u16 {
-        if self.places.is_empty() {
-            self.open();
+    /// Replaces each batch so far with what `write` makes of it.
+    pub(crate) fn wrap(&mut self, write: impl Fn(&mut Vec<u8>, &[u8])) {
+        let mut plain = Vec::new();
+        for &to in &self.receivers {
+            let buffer = &mut self.buffers[usize::from(to)];
+            plain.clear();
+            plain.append(buffer);
+            write(buffer, &plain);
         }
-        let place = &mut self.places[usize::from(to)];
-        if *place == NO_PLACE {
-            *place = self.batches.len() as u16;
-            self.batches.push((to, 0));
-        }
-        *place
-    }
-
-    #[cold]
-    fn open(&mut self) {
-        let messages = TUNING.commit.usual_step_bytes / USUAL_MESSAGE_BYTES;
-        self.places = vec![NO_PLACE; self.workers.into()];
-        self.bytes = Vec::with_capacity(TUNING.commit.usual_step_bytes);
-        self.messages = Vec::with_capacity(messages);
-        self.batches = Vec::with_capacity(messages.min(self.workers.into()));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.messages.is_empty() && self.summary == StepSummary::default()
+        self.receivers.is_empty() && self.summary == StepSummary::default()
     }
 
-    pub(crate) fn finish(mut self) -> Outbox {
-        if self.messages.len() > self.batches.len() && self.batches.len() > 1 {
-            self.bytes = self.by_receiver();
-        }
-        let mut rest = Bytes::from(self.bytes);
-        let mut message_batches =
-            Vec::from_iter(self.batches.iter().map(|&(to, length)| (to, rest.split_to(length))));
-        message_batches.sort_unstable_by_key(|(to, _)| *to);
-        Outbox { message_batches, summary: self.summary }
-    }
-
-    /// The batches, end to end.
-    fn by_receiver(&self) -> Vec<u8> {
-        let mut sorted = vec![0; self.bytes.len()];
-        let (mut free, mut unsorted) = (&mut sorted[..], &self.bytes[..]);
-        let mut rooms = Vec::from_iter(
-            self.batches
-                .iter()
-                .map(|&(_, length)| free.split_off_mut(..length).expect("the lengths add up")),
-        );
-        for &(place, length) in &self.messages {
-            let room = rooms[usize::from(place)].split_off_mut(..length);
-            let (room, message) =
-                room.zip(unsorted.split_off(..length)).expect("the lengths add up");
-            room.copy_from_slice(message);
-        }
-        sorted
+    /// Leaves it empty, for the next step.
+    pub(crate) fn finish(&mut self) -> Outbox {
+        let Self { buffers, receivers, summary } = self;
+        receivers.sort_unstable();
+        let is_short = |length: &usize| *length <= TUNING.commit.max_reused_bytes;
+        let lengths = receivers.iter().map(|to| buffers[usize::from(*to)].len());
+        let mut short = BytesMut::with_capacity(lengths.filter(is_short).sum());
+        let message_batches = Vec::from_iter(receivers.drain(..).map(|to| {
+            let buffer = &mut buffers[usize::from(to)];
+            if !is_short(&buffer.len()) {
+                return (to, std::mem::take(buffer).into());
+            }
+            short.extend_from_slice(buffer);
+            buffer.clear();
+            (to, short.split().freeze())
+        }));
+        Outbox { message_batches, summary: std::mem::take(summary) }
     }
 }
 
@@ -118,5 +90,5 @@ pub(crate) fn messages<'a, M: Deserialize<'a>>(
 /// An estimate of the number of messages, for reserving capacity.
 pub(crate) fn likely_messages(message_batches: &[PeerBatch]) -> usize {
     let bytes = message_batches.iter().map(|(_, message_batch)| message_batch.len().min(1 << 20));
-    bytes.sum::<usize>() / USUAL_MESSAGE_BYTES
+    bytes.sum::<usize>() / 48
 }
