@@ -63,7 +63,7 @@ impl Sublanes {
             .for_each(|(first, it)| sizes[*first] += it.marks.len());
         let mut firsts =
             Vec::from_iter((0..serial_footprints.len()).filter(|at| components[*at] == *at));
-        if firsts.len() == 1 {
+        if firsts.len() <= 1 {
             return Self::default();
         }
         // Each component, largest first, goes to the sublane with the least work so far.
