@@ -15,6 +15,16 @@ pub fn try_append(buffer: &mut Vec<u8>, item: &impl Serialize) -> postcard::Resu
     postcard::serialize_with_flavor(item, Appending(buffer))
 }
 
+/// The same as [`append`] for bytes, for which postcard is not inlined.
+#[inline]
+pub(crate) fn append_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    match bytes.len() {
+        length @ ..0x80 => buffer.push(length as u8),
+        length => append(buffer, &length),
+    }
+    buffer.extend_from_slice(bytes);
+}
+
 struct Appending<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appending<'_> {

@@ -215,6 +215,10 @@ impl<V> KeyMap<V> {
     /// Adds a key that is not in the map.
     pub(crate) fn push(&mut self, key: EntityKey, value: V) -> usize {
         self.entries.push((key, value));
+        self.index_last()
+    }
+
+    fn index_last(&mut self) -> usize {
         let Self { entries, index } = self;
         if entries.len() > SCANNED {
             for at in index.len()..entries.len() {
@@ -226,7 +230,11 @@ impl<V> KeyMap<V> {
     }
 
     pub(crate) fn find_or_push(&mut self, key: &EntityKey, value: impl FnOnce() -> V) -> usize {
-        self.find(key).unwrap_or_else(|| self.push(key.clone(), value()))
+        self.find(key).unwrap_or_else(|| {
+            // This makes room first, so that a large value is built in its place.
+            self.entries.extend(std::iter::once_with(|| (key.clone(), value())));
+            self.index_last()
+        })
     }
 
     pub(crate) fn set(&mut self, key: &EntityKey, value: V) {

@@ -196,7 +196,11 @@ impl<'a> Check<'a> {
 impl Scope for Check<'_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
         // The value is still in the store, so the rest of the trace cannot be confirmed.
-        if matches!(self.copy.row.get(field), Value::Elsewhere) && self.next().is_some() {
+        let row = &self.copy.row;
+        if row.large.is_some()
+            && matches!(row.get(field), Value::Elsewhere)
+            && self.next().is_some()
+        {
             self.verdict = Some(Verdict::Different);
         }
         self.size += self.copy.weigh(field);

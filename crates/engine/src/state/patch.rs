@@ -8,9 +8,7 @@
 //! hunk  = bytes to keep, bytes to drop, the bytes to add   (postcard)
 //! ```
 
-use serde_bytes::Bytes;
-
-use crate::model::encoding::{append, read_all};
+use crate::model::encoding::{append, append_bytes, read_all};
 
 /// Bytes are compared this many at a time. A shorter gap is not worth another hunk.
 const WORD: usize = 8;
@@ -26,7 +24,8 @@ pub(super) fn write(old: &[u8], new: &[u8], patch: &mut Vec<u8>) {
             Some(at) => (at * WORD, at * WORD),
             None => (old.len(), new.len()),
         };
-        append(patch, &(kept, dropped, Bytes::new(&new[..added])));
+        append(patch, &(kept, dropped));
+        append_bytes(patch, &new[..added]);
         (old, new) = (&old[dropped..], &new[added..]);
     }
 }

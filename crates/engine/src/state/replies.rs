@@ -10,11 +10,10 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
-use serde_bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::table::{Hashed, Table};
-use crate::model::encoding::{append, read_all};
+use crate::model::encoding::{append_bytes, read_all};
 use crate::model::expiry::{self, Second};
 use crate::model::prefetch::prefetch_end;
 use crate::tuning::TUNING;
@@ -167,7 +166,9 @@ impl Replies {
         }
         let chunk = self.chunks.back_mut().expect("it was just made sure of");
         chunk.expiry = chunk.expiry.into_iter().chain(expiry::of(id)).min();
-        append(chunk.entries.open(), &(Bytes::new(id), Bytes::new(reply)));
+        let entries = chunk.entries.open();
+        append_bytes(entries, id);
+        append_bytes(entries, reply);
         self.end =
             Mark { bytes: chunk.start.bytes + chunk.entries.len(), replies: start.replies + 1 };
     }

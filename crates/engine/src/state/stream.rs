@@ -15,7 +15,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::model::encoding::{append, read_all};
+use crate::model::encoding::{append, append_bytes, read_all};
 use crate::model::prefetch::prefetch_end;
 use crate::tuning::TUNING;
 use crate::{Malformed, Partition, PartitionId};
@@ -148,7 +148,7 @@ pub(super) enum Write<'a> {
 impl Stretch {
     pub(super) fn push_row(&mut self, key: &[u8], old: &[u8], patch: &[u8]) {
         append(&mut self.records, &Record::Row(key, patch));
-        append(&mut self.old_rows, &serde_bytes::Bytes::new(old));
+        append_bytes(&mut self.old_rows, old);
     }
 
     /// Returns the function that adds the entries of this map.
