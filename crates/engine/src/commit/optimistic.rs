@@ -1,8 +1,6 @@
 //! One worker's two roles in the optimistic lanes: it runs the transactions whose roots it owns, and
 //! it keeps the visits to its entities for each [pass](super::pass).
 
-use std::iter::repeat_n;
-
 use super::attempt::{MissingInput, Scratch, View, dry_run_again};
 use super::budget::Budget;
 use super::copies::Copies;
@@ -345,10 +343,9 @@ impl Optimistic {
             .escrow
             .own()
             .map(|(entity, grant)| (entity, totals.0[&grant.entity].visits as usize));
-        let grouped =
-            self.groups.counts().chain(summed).flat_map(|(entity, count)| repeat_n(entity, count));
-        let sample = Sample::among(visits.map(|visit| visit.entity).chain(grouped), seed);
-        sample.map(|entity| Sample(entities.key(entity).clone())).collect()
+        let all = visits.map(|visit| (visit.entity, 1)).chain(self.groups.counts()).chain(summed);
+        let named = |(entity, visits)| Sample { key: entities.key(entity).clone(), visits };
+        Sample::among(all, seed).map(named).collect()
     }
 
     /// In a replay no transaction may pass one that has yet to finish.

@@ -161,9 +161,9 @@ impl StatusRecorder {
         drop(notes);
         (worker_stats.functions, worker_stats.function_seconds) = self.functions.recent();
 
-        let mut counts = BTreeMap::<_, u32>::new();
+        let mut counts = BTreeMap::<_, usize>::new();
         for sample in &samples {
-            *counts.entry(sample.entity(&*application)).or_default() += 1;
+            *counts.entry(sample.entity(&*application)).or_default() += sample.visits;
         }
         let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 2));
         counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
@@ -171,7 +171,7 @@ impl StatusRecorder {
             |((entity, key), count)| HotEntity {
                 entity: entity.into(),
                 key: key.into(),
-                visits_per_second: f64::from(count * Sample::ONE_IN) / length.as_secs_f64(),
+                visits_per_second: (count * Sample::ONE_IN) as f64 / length.as_secs_f64(),
             },
         ));
         worker_stats
