@@ -42,8 +42,8 @@ and in brackets the busiest worker's time as a multiple of the mean.
 The brackets are the steadier figure. The critical path takes the slowest worker of each step, so one disturbed worker in a thousand sets it. By the wall clock it was useless on this machine: 0.4 to 0.9 in
 both modes on 96 and 250 engines. With eight shards the readers of the input are the limit on 1,000 workers, so such a cluster needs more.
 
-**The path falls up to 250 workers, and not up to 1,000.** There the promoter's owner no longer stands out, but the path is 0.20 at best, 16 times the mean worker's time. Since no worker is
-that busy in most epochs, it must be another one that is slow in each. We have not found why. Tables that grow, page faults and the busy machine are all candidates.
+**By this measure the path falls up to 250 workers, and not up to 1,000.** There the promoter's owner no longer stands out, but the path is 0.20 at best, 16 times the mean worker's time.
+That turned out to be page faults and the busy machine. Without them it [keeps falling](small-epochs.md#the-critical-path-up-to-1000-workers).
 
 On 8 workers a purchase takes 30,773 instructions where it took 31,059, and 294 bytes of messages where it took 331. TPC-C has nothing in escrow, and pays 0.7% for looking: 923,852 against 917,383.
 
@@ -71,5 +71,5 @@ timers, events, and the replay of a crashed cluster of cd38d0cb.
 
 - Any visit that is not an addition ends the escrow for 16 epochs: a refund, a payout, a call that reads, and a traced call. A promoter with one of those in most epochs stays with groups.
 - Python's additions are reads and writes, so they never get here.
-- Every worker still hears every failure, and looks at one message batch for each other worker in each step. On 1,000 engines a call takes nearly twice the CPU time that it takes on 96.
+- Every worker still hears every failure. On 1,000 engines a call takes 1.5 times the CPU time that it takes on 100.
 - It has not been measured on separate machines.

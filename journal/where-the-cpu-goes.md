@@ -106,5 +106,5 @@ The snapshot crate's `restore` example, with `sale` on a folder, took 1.01, 0.95
 
 ## Not done
 
-- Writing rows in place, and arenas that outlast an epoch. Copying is 7% of the workers' time, and a part of that would stay.
+- Writing rows in place, and arenas that outlast an epoch. Copying is 7% of the workers' time, and a part of that would stay. [Small epochs](small-epochs.md) has what came of both.
 - An owner still makes eleven sends an epoch for its standbys.
