@@ -6,8 +6,9 @@
 //! planned view, which restarts every load. Once a spare has passed, its speed is no longer
 //! checked, since its own load may slow it.
 //!
-//! A worker that was relieved must be nearly as fast as the members, unless they need it. Its wait can
-//! grow to minutes, since some machines are slow only under load.
+//! A worker that was relieved must be nearly as fast as the members, unless they need it. Its first wait
+//! is short. After a relapse it is long, and can grow to minutes, since some machines are slow only under
+//! load. A machine that left whole returns whole, since every view pauses commits.
 //!
 //! Every spare fails for a moment after a new view, and that does not restart its time. Otherwise
 //! each worker that rejoined would make the others wait all over again.
@@ -54,6 +55,12 @@ struct Record {
     last_seen: Duration,
 }
 
+impl Record {
+    fn has_served(&self, now: Duration, extra: Duration) -> bool {
+        self.healthy_since.is_some_and(|since| now - since >= self.term + extra)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Probation {
     /// By incarnation.
@@ -77,7 +84,12 @@ impl Probation {
     ) {
         self.settles_at = now + TUNING.detection.standstill;
         for member in &view.members {
-            self.records.entry(member.incarnation).or_default().member_since.get_or_insert(now);
+            let record = self.records.entry(member.incarnation).or_default();
+            if record.was_relieved && record.member_since.is_none() {
+                // A failover may take it back early, and only the time that it has served is doubled.
+                record.term = record.term.min(now - record.healthy_since.unwrap_or(now));
+            }
+            record.member_since.get_or_insert(now);
         }
         for (worker, record) in &mut self.records {
             record.has_passed = false;
@@ -98,8 +110,10 @@ impl Probation {
                     tuning.max_probation
                 };
                 let has_relapsed = is_live && now - since < calm;
+                let is_relieved_again = record.was_relieved && departure == Departure::Relieved;
+                let floor = if is_relieved_again { tuning.max_probation } else { least };
                 let term =
-                    if has_relapsed { (2 * record.term).clamp(least, longest) } else { least };
+                    if has_relapsed { (2 * record.term).clamp(floor, longest) } else { least };
                 *record = Record {
                     term,
                     was_relieved,
@@ -135,7 +149,8 @@ impl Probation {
         now: Duration,
         health: &ClusterHealth<'a>,
     ) -> Vec<&'a Member> {
-        let (mut healthy, mut ready) = (Vec::new(), Vec::new());
+        let mut healthy = Vec::new();
+        let mut resting_machines = BTreeMap::<&str, Vec<&Member>>::new();
         let baseline = std::cell::LazyCell::new(|| Baseline::of(health));
         let is_short_handed = health
             .heard
@@ -153,17 +168,33 @@ impl Probation {
                 continue;
             }
             healthy.push(spare.member.incarnation);
+            let awaits_machine =
+                is_resting && !record.has_passed && health.machine_of(&spare.member).is_empty();
             if record.has_passed
                 || (baseline.keeps_up(spare) && (!is_resting || baseline.has_recovered(spare)))
             {
                 let is_needed = record.was_relieved && is_short_handed;
-                record.has_passed |=
-                    now - *record.healthy_since.get_or_insert(now) >= record.term || is_needed;
-                ready.extend(record.has_passed.then_some(&spare.member));
+                // One worker that stays slow does not keep its machine out for ever.
+                let extra = TUNING.detection.max_probation * u32::from(awaits_machine);
+                record.healthy_since.get_or_insert(now);
+                record.has_passed |= record.has_served(now, extra) || is_needed;
             } else if let Some(since) = &mut record.healthy_since {
                 // A crowded machine slows every worker now and then. So the term runs backwards
                 // meanwhile, and does not begin again.
                 *since = now.min(*since + 2 * elapsed);
+            }
+            if awaits_machine && !record.has_passed {
+                resting_machines.entry(spare.member.machine()).or_default().push(&spare.member);
+            }
+        }
+        for machine in resting_machines.into_values() {
+            if machine
+                .iter()
+                .all(|it| self.records[&it.incarnation].has_served(now, Duration::ZERO))
+            {
+                for spare in &machine {
+                    self.records.entry(spare.incarnation).or_default().has_passed = true;
+                }
             }
         }
         self.records.retain(|worker, record| {
@@ -180,7 +211,8 @@ impl Probation {
         // Once in each calm period is enough, and costs the members little.
         self.wants_cpu_probes =
             self.resting > 0 && now.as_secs().is_multiple_of(TUNING.detection.calm.as_secs());
-        ready
+        let spares = health.spares.iter().map(|it| &it.member);
+        spares.filter(|it| self.records[&it.incarnation].has_passed).collect()
     }
 }
 

@@ -90,6 +90,38 @@ fn a_worker_that_is_slow_only_under_load_returns_ever_more_rarely() {
 }
 
 #[test]
+fn a_machine_that_is_slow_only_under_load_costs_three_views_in_its_first_forty_seconds() {
+    let mut rig = Rig::running_on_machines(16, 4).quiet();
+    let second = |_| {
+        let share = if rig.members().contains(&0) { 0.5 } else { 1.0 };
+        give(&mut rig, 0..4, share);
+        rig.run(1000)
+    };
+    assert_eq!((0..40).map(second).sum::<u64>(), 3);
+}
+
+#[test]
+fn a_machine_returns_in_one_view_although_its_workers_recover_in_turn() {
+    let mut rig = Rig::running_on_machines(16, 4).quiet();
+    give(&mut rig, 0..4, 0.6);
+    assert_eq!(rig.run(5000), 1);
+    for worker in 0..4 {
+        give(&mut rig, worker..worker + 1, 1.0);
+        assert_eq!(rig.run(3000), 0);
+    }
+    assert_eq!((rig.run(4000), rig.members().len()), (1, 16));
+}
+
+#[test]
+fn a_worker_that_stays_slow_does_not_keep_its_machine_out() {
+    let mut rig = Rig::running_on_machines(16, 4).quiet();
+    give(&mut rig, 0..4, 0.6);
+    assert_eq!(rig.run(5000), 1);
+    give(&mut rig, 1..4, 1.0);
+    assert_eq!((rig.run(40_000), rig.members()), (1, Vec::from_iter(1..16)));
+}
+
+#[test]
 fn nobody_is_relieved_if_many_are_slow_or_one_is_only_busy() {
     for slow in 3..=6 {
         let mut rig = Rig::running(6).quiet();
