@@ -254,6 +254,45 @@ mod tests {
         });
     }
 
+    /// Loses a random zone's members one by one.
+    async fn lose_a_zone_in_parts(world: &World) {
+        let zone = world.below(3);
+        while let Some(worker) = members(world).into_iter().find(|it| it % 3 == zone) {
+            lose(world, &[worker]).await;
+            world.sleep_random(0..2500).await;
+        }
+    }
+
+    #[test]
+    fn a_zone_crumbles_around_a_relief_and_a_return_while_the_store_hangs() {
+        with_standbys_for(16, async |world| {
+            add_trouble(world, NetworkFault::StuckStore);
+            let slow = world.live_worker(2).unwrap();
+            let falter = async {
+                slow.slowdown.set(2);
+                world.sleep_random(1500..8000).await;
+                slow.slowdown.set(1);
+            };
+            let crumble = async {
+                world.sleep_random(0..6000).await;
+                lose_a_zone_in_parts(world).await;
+            };
+            join(falter, crumble).await;
+        });
+    }
+
+    #[test]
+    fn a_zone_crumbles_while_a_growth_waits_for_the_store() {
+        with_standbys_for(12, async |world| {
+            (WORKERS..WORKERS + 3).for_each(|worker| world.start_worker(worker));
+            world.sleep_random(0..1500).await;
+            let troubles = (0..2 * WORKERS).map(Node::Worker).map(NetworkFault::StuckStore);
+            world.network.borrow_mut().troubles.extend(troubles);
+            world.sleep_random(0..3000).await;
+            lose_a_zone_in_parts(world).await;
+        });
+    }
+
     #[test]
     fn standbys_that_are_behind_catch_up_from_the_log() {
         with_standbys(async |world| {
