@@ -40,3 +40,18 @@ Then we ran the sale on a quiet machine with 32 cores: twelve workers, the embed
 | the tenth | 1.31 s | 1.89 s | 88 / 217 | 14 to 17 | 23 to 60 | 5.5 s |
 
 Before the fault the p50 was 13 to 19 ms. Each run ended with all twelve workers stopped like that for 5 s. No view changed. A third of the CPU time could not carry the load, so 1.1 million calls were refused, all in that phase.
+
+## Flapping on separate machines
+
+On twelve VMs with 96 workers, several lost CPU time to their hosts under load, and probed well when idle. Along with a lost zone, that made 17 views in 64 s, and each cost 150 to 700 ms.
+Waits of 4, 8 and 16 s were too short to matter, and each worker served its own. So two machines came back in four views, of 81, 86, 91 and 92 workers, and one then left again in two.
+
+| option | |
+|---|---|
+| Always wait a minute. | Not built. A passing fault would cost a minute of capacity, and most are never seen again. |
+| Let a machine return once most of its workers have passed. | Not built. A machine near the threshold would return more often. |
+| **Wait 32 s after the first relapse, and double that.** | Chosen. In the coordinator's test, a machine that is slow only under load costs three views in its first 40 s. |
+| **A machine that left whole returns once all of its workers have passed.** | Chosen. They wait at most 32 s for one that stays slow. |
+
+A failover can take a relieved worker back before its time. Only the time that it has really served is then doubled, so a few failovers do not earn it minutes.
+We still do not weigh a relief's gain against the cost of its view.
