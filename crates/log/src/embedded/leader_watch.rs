@@ -3,8 +3,11 @@
 //! It keeps a connection to each replica, on which that one reports every election. So it leaves a
 //! frozen leader as soon as another is elected, without a timeout of its own. The reports also name
 //! the replicas' addresses, so it finds one that has been replaced.
+//!
+//! A client that cannot reach the leader asks a follower to take over. That costs everyone a pause, so it
+//! must be [sure](Doubt) that the leader is what is out of reach, and not the client itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -38,6 +41,7 @@ pub(super) struct Report {
     pub(super) in_sync: [bool; REPLICAS],
     pub(super) entries: u64,
     pub(super) unsynced_bytes: u64,
+    pub(super) hears_leader: bool,
 }
 
 /// What a client knows of the log's servers.
@@ -52,6 +56,39 @@ pub(super) struct Servers {
 
 /// By address, each replica's last report, unless its connection has failed since.
 type Reports = BTreeMap<String, Option<Report>>;
+
+/// The evidence that a client misses only the leader. After its own pause or outage, the replicas answer again
+/// one by one, and an attempt from before may yet fail. So it takes two failures after the last follower's return.
+struct Doubt {
+    /// Those that answer and hear the leader. One that is cut off along with the client proves nothing.
+    followers: BTreeSet<String>,
+    since: Instant,
+    failures: u32,
+}
+
+impl Doubt {
+    fn new() -> Doubt {
+        Doubt { followers: BTreeSet::new(), since: Instant::now(), failures: 0 }
+    }
+
+    /// Takes in the news from `source`, and returns the follower that should be asked to take over.
+    fn weigh(&mut self, reports: &Reports, leader: &str, source: &str) -> Option<String> {
+        let hearing =
+            reports.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it.hears_leader));
+        let followers = BTreeSet::from_iter(hearing.map(|(address, _)| address.clone()));
+        if matches!(reports.get(leader), Some(Some(_))) || !followers.is_subset(&self.followers) {
+            *self = Doubt::new();
+        }
+        self.followers = followers;
+        self.failures += u32::from(source == leader && reports[source].is_none());
+        if self.failures < 2 || self.since.elapsed() <= TUNING.replica.unreachable_leader {
+            return None;
+        }
+        self.since = Instant::now();
+        // At random, so that clients that miss different replicas settle on the third.
+        self.followers.iter().choose(&mut rand::rng()).cloned()
+    }
+}
 
 /// Follows the log at these addresses for as long as a receiver is left.
 pub(super) fn start(links: &Links, addresses: &[&str]) -> watch::Receiver<Servers> {
@@ -83,7 +120,7 @@ pub fn are_replicas_healthy(links: &Links, addresses: &str) -> bool {
 
 async fn follow(links: Links, mut addresses: Vec<String>, servers: &watch::Sender<Servers>) {
     let (sender, mut news) = mpsc::unbounded_channel();
-    let (mut reports, mut tasks, mut reached) = (Reports::new(), JoinSet::new(), Instant::now());
+    let (mut reports, mut tasks, mut doubt) = (Reports::new(), JoinSet::new(), Doubt::new());
     loop {
         for address in addresses.drain(..) {
             reports.entry(address).or_insert_with_key(|address| {
@@ -92,11 +129,11 @@ async fn follow(links: Links, mut addresses: Vec<String>, servers: &watch::Sende
             });
         }
         let Some((address, report)) = news.recv().await else { return };
-        reports.insert(address, report);
+        reports.insert(address.clone(), report);
         let Some(best) = best(&reports) else {
             let unreachable = |it: &mut ReplicaStatus| it.state = ReplicaState::Unreachable;
             servers.send_modify(|servers| servers.replicas.iter_mut().for_each(unreachable));
-            reached = Instant::now();
+            doubt = Doubt::new();
             continue;
         };
         addresses.extend(best.addresses.clone());
@@ -108,15 +145,8 @@ async fn follow(links: Links, mut addresses: Vec<String>, servers: &watch::Sende
                 std::mem::take(&mut servers.deposed).cancel();
             }
         });
-        if leader.is_none_or(|leader| matches!(reports.get(leader), Some(Some(_)))) {
-            reached = Instant::now();
-        } else if reached.elapsed() > TUNING.replica.unreachable_leader {
-            reached = Instant::now();
-            // At random, so that clients that miss different replicas settle on the third.
-            let followers = reports.iter().filter(|(_, report)| report.is_some());
-            if let Some((follower, _)) = followers.choose(&mut rand::rng()) {
-                tasks.spawn(ask_to_take_over(links.clone(), follower.clone()));
-            }
+        if let Some(follower) = leader.and_then(|it| doubt.weigh(&reports, it, &address)) {
+            tasks.spawn(ask_to_take_over(links.clone(), follower));
             while tasks.try_join_next().is_some() {}
         }
     }
@@ -208,4 +238,32 @@ async fn open(
     request: Request,
 ) -> Result<wire::Connection, LogError> {
     wire::open(links, address, CancellationToken::new(), &request, &Default::default()).await
+}
+
+#[test]
+fn only_a_client_that_misses_nothing_but_the_leader_asks_for_another() {
+    let report = |hears_leader| Report {
+        identity: None,
+        number: 1,
+        state: ReplicaState::Follower,
+        elected: Some((1, 0)),
+        addresses: Default::default(),
+        in_sync: Default::default(),
+        entries: 0,
+        unsynced_bytes: 0,
+        hears_leader,
+    };
+    let (mut doubt, mut reports) = (Doubt::new(), Reports::new());
+    let mut much_later = |source: &str, hears_leader: Option<bool>| {
+        doubt.since -= 2 * TUNING.replica.unreachable_leader;
+        reports.insert(source.into(), hears_leader.map(report));
+        doubt.weigh(&reports, "leader", source)
+    };
+    for _ in 0..3 {
+        assert_eq!(much_later("leader", None), None);
+        assert_eq!(much_later("near", Some(false)), None, "its zone is cut off");
+    }
+    assert_eq!(much_later("far", Some(true)), None, "its zone is back");
+    assert_eq!(much_later("leader", None), None, "that attempt may be older");
+    assert_eq!(much_later("leader", None).as_deref(), Some("far"));
 }

@@ -76,6 +76,12 @@ impl Replica {
 
     /// The answer to a canvass by a peer whose journal ends with `last`.
     pub(super) async fn would_vote_for(&self, last: Option<LogId>) -> bool {
+        // A replica that returns from an outage has missed a leader that may be well. If it agreed at once,
+        // the peer's briefest doubt would depose that one.
+        let is_behind = last > self.archive.journal.newest().1;
+        if is_behind && !self.silence.lock().has_heard_lately(Instant::now()) {
+            sleep(TUNING.replica.election_timeout.end / 2).await;
+        }
         self.gives_up().await && self.may_help(last) && last >= self.archive.journal.newest().1
     }
 

@@ -173,6 +173,7 @@ impl Replica {
             in_sync: std::array::from_fn(|number| self.is_in_sync(number)),
             entries: self.archive.journal.newest().1.next_index(),
             unsynced_bytes: self.archive.journal.unsynced_bytes() as u64,
+            hears_leader: self.silence.lock().has_heard_lately(Instant::now()),
         }
     }
 

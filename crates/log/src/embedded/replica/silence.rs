@@ -47,6 +47,11 @@ impl Silence {
         self.since = self.since.max(at);
     }
 
+    /// Whether a leader was heard within the longest limit.
+    pub(super) fn has_heard_lately(&self, now: Instant) -> bool {
+        self.heard.iter().flatten().any(|(_, at)| now - *at < TUNING.replica.election_timeout.end)
+    }
+
     /// When this replica gives up on its leader. A leader gives its followers the longest time.
     pub(super) fn deadline(&self, leads: bool) -> Instant {
         self.since + if leads { TUNING.replica.election_timeout.end } else { self.limit }
