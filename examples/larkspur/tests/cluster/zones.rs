@@ -155,3 +155,18 @@ fn a_settled_cluster_sells_without_a_zone_and_the_store() {
 fn a_cluster_sells_without_a_zone_and_the_store_just_after_a_relief() {
     lose_each_zone(|cluster, zone| relieve(cluster, &format!("worker-{}", zone + 1)));
 }
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_cluster_sells_without_the_store_if_a_zone_goes_in_two_views_after_a_relief() {
+    lose_each_zone(|cluster, zone| {
+        relieve(cluster, &format!("worker-{}", zone + 1));
+        let first = format!("worker-{zone}");
+        for node in &cluster.manifest().processes {
+            if node.name == first || node.name.starts_with("store-gateway") {
+                processes::signal(cluster.pid(&node.name).unwrap(), "SIGSTOP".parse().unwrap());
+            }
+        }
+        eventually("the first view", || (!members(cluster).contains(&first)).then_some(()));
+    });
+}
