@@ -168,6 +168,14 @@ def test_workers_join_when_they_are_ready_and_leave_gracefully(release: Release)
     wait_for("the rest", lambda: release.members() == {pod.name for pod in release.workers})
 
 
+def test_the_backup_pod_follows_the_cluster(release: Release) -> None:
+    to = "s3://development/chart-backups?endpoint=http://store:7070"
+    owner = find(render("sales", VALUES | {"backups": {"to": to}}), "Deployment", "backup")
+    pod = Pod(release.network, owner, "first-0", release.secrets, "machine-0")
+    wait_for("the first backup", pod.is_ready)
+    assert pod.delete() == 0
+
+
 def test_actions_run_with_a_secret_that_only_the_runners_have(release: Release) -> None:
     assert release.post("first") == "blue"
     assert not any("STAMP" in pod.environment for pod in release.workers + release.gateways)
