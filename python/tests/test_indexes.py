@@ -3,11 +3,13 @@
 import asyncio
 import enum
 import json
+import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime, timedelta, timezone
+from datetime import UTC, date, datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
+from uuid import UUID
 
 import pytest
 
@@ -95,6 +97,43 @@ def test_times_are_ordered_as_instants() -> None:
         kit.entity(Order, "f").place("lear", datetime(2030, 1, 1))
     with pytest.raises(Aborted, match="bad_query"):
         kit.entity(Order, "x").page(-1)
+
+
+class Pass(Entity):
+    day: date | None = None
+    code: UUID | None = None
+    by_day = Index("day")
+    by_code = Index("code")
+
+    def issue(self, day: date, code: UUID) -> None:
+        self.day, self.code = day, code
+
+    def revoke(self) -> None:
+        self.delete()
+
+    def revoke_all(self) -> None:
+        self.for_each(Pass.by_day).revoke()
+        self.delete()
+
+
+def test_a_query_reads_dates_and_uuids_as_such() -> None:
+    kit, code = Kit(Pass), UUID(int=0xABCDEF << 100)
+    kit.entity(Pass, "a").issue(NOON.date(), code)
+    by_day, by_code = kit.index(Pass.by_day), kit.index(Pass.by_code)
+    assert [by_code.get(it) for it in (code, str(code).upper(), code.hex)] == ["a"] * 3
+    assert by_day.get(NOON.date()) == by_day.starts_with("2030-01").get() == "a"
+    for query in (by_day.range(NOON), by_day.range("1/1/2031"), by_code.prefix("abc")):
+        with pytest.raises(Rejected, match=r"must be a (date|UUID)"):
+            query.ascending(1)
+
+
+def test_a_job_over_an_index_outlives_its_starter() -> None:
+    kit = Kit(Pass)
+    for number in range(40):
+        kit.entity(Pass, str(number)).issue(NOON.date(), UUID(int=number))
+    kit.entity(Pass, "0").revoke_all()
+    kit.run_jobs()
+    assert kit.index(Pass.by_day).get() is None
 
 
 def test_a_job_takes_a_range() -> None:
@@ -215,8 +254,32 @@ def test_upgrades_build_and_drop_indexes_while_calls_go_on(tmp_path: Path) -> No
         with urllib.request.urlopen(url) as response:
             assert json.load(response)["result"] == command("indexes", "list")
 
+        edited = tmp_path / "edited.py"
+        edited.write_text(indexed.read_text().replace(".lower()", ".upper()"))
+        assert "another value than the index" in run("upgrade", edited, "--dir", data).stderr
+        edited.write_text(indexed.read_text().replace(".lower()", ".casefold()"))
+        command("upgrade", edited, "--check")
+
         upgrade(version('email: str = field("", convert=[in_lower_case])'))
         assert command("indexes", "list") == []
         client.entity("fan", "1").leave()
         upgrade(indexed)
         assert [client.index("fan.by_email").get(f"fan{it}@x") for it in (1, 2)] == [None, "2"]
+
+
+@pytest.mark.parametrize("release", ["3d6868b", "cd38d0cb"])
+def test_an_index_is_built_over_an_earlier_releases_backup(release: str, tmp_path: Path) -> None:
+    fixture, data = Path(__file__).parents[2] / "testing/apps/fixture", tmp_path / "restored"
+    archive = fixture / f"fixtures/python/{release}.tar.gz"
+    subprocess.run(["tar", "xzf", archive, "-C", tmp_path, "backup"], check=True)
+    old, new, line = fixture / "app.py", tmp_path / "app.py", "    balance: int = 0"
+    source = old.read_text().replace(line, f'{line}; by_balance = Index("balance")')
+    new.write_text(source.replace("import Abort", "import Index, Abort"))
+    assert run("restore", old, "--from", tmp_path / "backup", "--dir", data).returncode == 0
+    with up(old, data) as cluster, Client(cluster.gateways, timeout=120) as client:
+        assert run("upgrade", new, "--dir", data).returncode == 0
+        found = client.index("account.by_balance").ascending(1000).entries
+        lines = run("export", new, "--dir", data, "--entity=account").stdout.splitlines()[:-1]
+    scan = sorted((it["fields"]["balance"], it["key"]) for it in map(json.loads, lines))
+    assert len(scan) == 3
+    assert [(*it.values, it.key) for it in found] == scan

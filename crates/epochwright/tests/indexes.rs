@@ -110,6 +110,12 @@ fan!(
     String
 );
 fan!(converted, #[field(unique, convert = [in_lower_case])] Option<String>);
+fan!(numbered, u32);
+fan!(
+    uniquely_numbered,
+    #[field(unique)]
+    u32
+);
 use unique::Fan;
 
 fn orders(rows: &[(&str, &str, Option<i64>)]) -> Kit {
@@ -292,4 +298,33 @@ fn upgrades_build_change_and_drop_an_index() {
     assert_eq!(listed(&kit)[0]["state"], "dropping");
     wait();
     assert_eq!(listed(&kit), json!([]));
+}
+
+#[test]
+fn an_index_that_comes_back_grants_nobody_its_former_value() {
+    let kit = Kit::new(application!(Fan));
+    let register = |key: &str, email: &str| kit.queue::<Fan>(key).register(email.into());
+    register("ada", "a@x").outcome().unwrap();
+    kit.take_over(application!(plain::Fan));
+    register("ada", "b@x");
+    register("bo", "a@x").outcome().unwrap();
+
+    kit.take_over(application!(Fan));
+    assert_eq!(register("ada", "a@x").outcome().unwrap_err().code, "unavailable");
+    kit.advance(Duration::from_secs(1));
+    assert_eq!(register("ada", "a@x").outcome().unwrap_err().code, "duplicate");
+}
+
+#[test]
+fn a_new_entity_gets_no_unique_default_during_a_build() {
+    let kit = Kit::new(application!(numbered::Fan));
+    let fan = |key| kit.entity::<numbered::Fan>(key);
+    fan("ada").register(0).unwrap();
+    fan("bo").register(1).unwrap();
+
+    kit.take_over(application!(uniquely_numbered::Fan));
+    fan("bo").visit().unwrap();
+    assert_eq!(fan("new").visit().unwrap_err().code, "unavailable");
+    kit.advance(Duration::from_secs(1));
+    assert_eq!(fan("new").visit().unwrap_err().code, "duplicate");
 }

@@ -10,6 +10,7 @@
 
 mod build;
 mod catalog;
+mod conversions;
 mod definition;
 mod functions;
 mod query;
@@ -20,6 +21,7 @@ mod values;
 pub(crate) use self::build::{Walk, is_walk};
 pub use self::catalog::{CATALOG, ListedIndex};
 pub(crate) use self::catalog::{Declared, Edit};
+pub(crate) use self::conversions::Converted;
 pub use self::definition::check;
 pub(crate) use self::functions::{Indexes, function_count, is_declared};
 pub use self::functions::{job_source, query_function};

@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use serde_json::Value;
 
+use super::ValueKind::{Alias, Date, Text, Uuid};
 use super::definition::{Index, SHARDS};
 use super::functions::{Builtin, Indexes};
 use super::shard::ENTRIES;
-use super::{ValueKind, values};
+use super::values;
 use crate::{Scope, Span, Stop, limits};
 
 const DEFAULT_LIMIT: u32 = 100;
@@ -102,11 +103,12 @@ impl Bounds {
         }
         if let Some(text) = &query.starts_with {
             let kind = index.fields.get(given).map(|(field, _)| field.kind);
-            if !matches!(kind, None | Some(ValueKind::Text | ValueKind::Alias)) {
+            if !matches!(kind, None | Some(Text | Alias | Date | Uuid)) {
                 return Err("`starts_with` needs a field that holds strings".into());
             }
             // The last byte only ends the text, and no character begins with 0xff.
-            let mut stem = bound(&text.as_str().into())?;
+            let mut stem = prefix.clone();
+            encode_text(&text.as_str().into(), &mut stem)?;
             stem.pop();
             high = high.min([&stem[..], &[0xff]].concat());
             low = low.max(stem);
@@ -121,13 +123,17 @@ impl Bounds {
 }
 
 fn encode_part(index: &Index, at: usize, value: &Value, out: &mut Vec<u8>) -> Result<(), String> {
-    let Some((field, _)) = index.fields.get(at) else {
-        let key = value.as_str().filter(|key| key.len() <= 1 << 10);
-        foundationdb_tuple::pack_into(&key.ok_or("a key must be a string of at most 1 KiB")?, out);
-        return Ok(());
-    };
+    let Some((field, _)) = index.fields.get(at) else { return encode_text(value, out) };
     values::encode_json(field.kind, value, out)
         .map_err(|problem| format!("in `{}`, a value of `{}` {problem}", index.name, field.name))
+}
+
+fn encode_text(value: &Value, out: &mut Vec<u8>) -> Result<(), String> {
+    let text = value.as_str().filter(|text| text.len() <= 1 << 10);
+    let text =
+        text.ok_or("a key, or the text of `starts_with`, must be a string of at most 1 KiB")?;
+    foundationdb_tuple::pack_into(&text, out);
+    Ok(())
 }
 
 fn parse_cursor(text: &str) -> Result<Vec<u8>, String> {

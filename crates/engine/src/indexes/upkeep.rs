@@ -43,6 +43,12 @@ struct NotedEntry {
     values: ByteBuf,
 }
 
+/// The encoded values that an entity with this stored note has in an index.
+pub(super) fn noted_values(note: &[u8], index: IndexId) -> Option<ByteBuf> {
+    let Noted { entries, .. } = postcard::from_bytes(note).ok()?;
+    entries.into_iter().find(|it| it.index == index).map(|it| it.values)
+}
+
 /// What a function has done since the entries were last moved.
 #[derive(Default)]
 struct Changes {
@@ -109,9 +115,14 @@ impl<'a> Upkeep<'a> {
                 continue;
             }
             let new = if exists { self.entry(index)? } else { None };
-            if self.replace(&mut noted, index.id, new.as_ref())?
-                && let Some(new) = &new
-            {
+            let is_moved = self.replace(&mut noted, index.id, new.as_ref())?;
+            let Some(new) = &new else { continue };
+            // Only a complete index can tell that a value is free. Until then the note may be stale or missing,
+            // so any assigned value may be new, and so may the defaults of an entity without an entry.
+            if index.is_unique && (is_assigned || is_moved && self.has_only_defaults(index)?) {
+                self.indexes.require_ready(self.scope, index)?;
+            }
+            if is_moved {
                 self.insert(index, new, is_assigned)?;
             }
         }
@@ -168,6 +179,11 @@ impl<'a> Upkeep<'a> {
         Ok(exists)
     }
 
+    fn has_only_defaults(&mut self, index: &Index) -> Result<bool, Stop> {
+        let mut ids = index.fields.iter().flat_map(|(_, ids)| ids);
+        ids.try_fold(true, |so_far, id| Ok(so_far && self.scope.read(*id)?.is_none()))
+    }
+
     /// The entry that the fields call for now.
     fn entry(&mut self, index: &Index) -> Result<Option<NotedEntry>, Stop> {
         let (mut encoded, mut first_end, mut is_blank) = (Vec::with_capacity(48), None, false);
@@ -214,10 +230,8 @@ impl<'a> Upkeep<'a> {
         if !index.is_unique {
             return self.send(Edit::Insert, entry);
         }
-        // Only a complete index can tell that a new value is free. An old value need not wait for that.
-        if is_assigned {
-            self.indexes.require_ready(self.scope, index)?;
-        } else if !self.indexes.is_ready(self.scope, index)? {
+        // A value from before the index need not wait for its build.
+        if !is_assigned && !self.indexes.is_ready(self.scope, index)? {
             return self.send(Edit::Adopt, entry);
         }
         // A reply may be kept for ever, so it has neither the value nor the other entity's key.

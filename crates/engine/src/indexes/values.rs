@@ -1,11 +1,13 @@
 //! Indexed values, as bytes that sort in their order. The encoding is that of sorted maps' keys.
 
-use chrono::{DateTime, SecondsFormat};
+use std::str::FromStr;
+
+use chrono::{DateTime, NaiveDate, SecondsFormat};
 use foundationdb_tuple::{TuplePack, pack_into};
 use rmpv::ValueRef;
 use serde_json::Value;
 
-use super::ValueKind::{self, Alias, Boolean, Float, Integer, Text, Time};
+use super::ValueKind::{self, Alias, Boolean, Date, Float, Integer, Text, Time, Uuid};
 use crate::{decode_part, limits};
 
 const NULL: u8 = 0;
@@ -61,6 +63,8 @@ fn encode(kind: ValueKind, value: &ValueRef, out: &mut Vec<u8>) -> Result<(), St
         (Float, ValueRef::F32(it)) => float((*it).into(), out),
         (Float, ValueRef::F64(it)) => float(*it, out),
         (Text | Alias, ValueRef::String(it)) => it.as_str().map(|it| pack(&it, out)),
+        (Date, ValueRef::String(it)) => respell::<NaiveDate>(it.as_str()).map(|it| pack(&it, out)),
+        (Uuid, ValueRef::String(it)) => respell::<uuid::Uuid>(it.as_str()).map(|it| pack(&it, out)),
         (Time, time) => nanoseconds(time).map(|it| pack(&it, out)),
         _ => None,
     };
@@ -71,12 +75,18 @@ fn encode(kind: ValueKind, value: &ValueRef, out: &mut Vec<u8>) -> Result<(), St
     Ok(())
 }
 
+fn respell<T: FromStr + ToString>(text: Option<&str>) -> Option<String> {
+    text?.parse().ok().as_ref().map(T::to_string)
+}
+
 fn expected(kind: ValueKind) -> String {
     let what = match kind {
         Integer => "an integer",
         Float => "a finite number",
         Boolean => "true or false",
         Text | Alias => "a string",
+        Date => "a date, such as 2030-01-31",
+        Uuid => "a UUID",
         Time => "a time with a time zone, such as 2030-01-31T20:00:00Z",
     };
     format!("must be {what}")
@@ -109,7 +119,7 @@ pub(super) fn decode(kind: ValueKind, bytes: &mut &[u8]) -> Option<Value> {
         Integer => serde_json::Number::from_i128(decode_part(bytes)?)?.into(),
         Float => decode_part::<f64>(bytes)?.into(),
         Boolean => decode_part::<bool>(bytes)?.into(),
-        Text | Alias => decode_part::<String>(bytes)?.into(),
+        Text | Alias | Date | Uuid => decode_part::<String>(bytes)?.into(),
         Time => {
             let time = decode_part::<i128>(bytes)?;
             let (seconds, fraction) = (time.div_euclid(NANOSECONDS), time.rem_euclid(NANOSECONDS));

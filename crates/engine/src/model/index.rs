@@ -39,4 +39,7 @@ pub enum ValueKind {
     Time,
     /// Text that the field's type may read as another, such as an enum with aliases.
     Alias,
+    /// These two are text, in one of the spellings that a query may use.
+    Date,
+    Uuid,
 }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::indexes::Converted;
 use crate::model::action::{PENDING, STUCK, TYPE};
 use crate::model::application::live_types;
 use crate::model::encoding::read_all;
@@ -51,6 +52,8 @@ pub struct SchemaCheck {
     placed_anew: BTreeSet<String>,
     /// Whether the application is to run the timers. An export only prints them.
     runs_timers: bool,
+    /// An export reads no index.
+    indexes: Option<Converted>,
 }
 
 struct StoredType {
@@ -111,7 +114,8 @@ impl SchemaCheck {
             let old = history.types.iter().find(|it| it.is_live() && it.name == *name);
             old.and_then(|it| separator(&it.parts)) != application.place_by_prefix(name)
         }));
-        Self { by_type: by_type.collect(), placed_anew, application, runs_timers: true }
+        let indexes = Some(Converted::of(&*application));
+        Self { by_type: by_type.collect(), placed_anew, application, runs_timers: true, indexes }
     }
 
     /// For reading the type `entity` while another version is in charge. An upgrade may drop data, and
@@ -132,7 +136,8 @@ impl SchemaCheck {
         if separator(&theirs.parts) != application.place_by_prefix(entity) {
             return Err(format!("the two versions give `{entity}` different `place_by_prefix`"));
         }
-        let mut check = Self { runs_timers: false, ..Self::new(application, history) };
+        let mut check =
+            Self { runs_timers: false, indexes: None, ..Self::new(application, history) };
         let stored = check.by_type.get_mut(&Catalog::tag(&ours)).expect("it is in the history");
         for old in fields(&theirs.parts) {
             for id in old.ids() {
@@ -150,10 +155,7 @@ impl SchemaCheck {
     pub fn check(&self, key: &[u8], value: &[u8]) -> Result<(), Unreadable> {
         let entity = |key| EntityKey::from_bytes(&Secret::PUBLIC, key);
         match key {
-            [ENTITY, key @ ..] => {
-                let key = entity(key);
-                small_fields(value).try_for_each(|(id, value)| self.check_field(&key, id, value))
-            }
+            [ENTITY, key @ ..] => self.check_small_fields(&entity(key), value),
             [FIELD, rest @ ..] => split_field_key(&Secret::PUBLIC, rest)
                 .map_or(Ok(()), |(key, id)| self.check_field(&key, id, value)),
             [ENTRY, rest @ ..] => EntryKey::parse(rest)
@@ -182,7 +184,7 @@ impl SchemaCheck {
     /// Checks what a partition holds in memory.
     pub fn check_partition(&self, partition: &Partition) -> Result<(), Unreadable> {
         partition.rows().try_for_each(|(key, row)| {
-            small_fields(&row.small).try_for_each(|(id, it)| self.check_field(&key, id, it))?;
+            self.check_small_fields(&key, &row.small)?;
             for (id, large) in row.large_fields() {
                 large.value().map_or(Ok(()), |value| self.check_field(&key, *id, &value))?;
             }
@@ -190,6 +192,13 @@ impl SchemaCheck {
                 tree.iter().try_for_each(|(entry, value)| self.check_entry(&key, id, entry, value))
             })
         })
+    }
+
+    fn check_small_fields(&self, key: &EntityKey, small: &[u8]) -> Result<(), Unreadable> {
+        small_fields(small).try_for_each(|(id, value)| self.check_field(key, id, value))?;
+        let Some(indexes) = &self.indexes else { return Ok(()) };
+        let checked = indexes.check(&*self.application, key.tag(), small);
+        checked.or_else(|problem| self.with_type(key, |_| Err(problem)))
     }
 
     fn check_field(&self, key: &EntityKey, id: FieldId, value: &[u8]) -> Result<(), Unreadable> {

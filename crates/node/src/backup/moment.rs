@@ -37,6 +37,12 @@ fn parse_at(text: &str, now: &ZonedDateTime) -> anyhow::Result<Timestamp> {
 /// A time of day, perhaps with a day before it and a zone after it.
 fn on_a_clock(text: &str, now: &ZonedDateTime) -> anyhow::Result<Timestamp> {
     let zoned = text.rsplit_once(' ').and_then(|(rest, it)| Some((rest, TimeZone::get(it).ok()?)));
+    // The zone `CET` has summer time and the zone `EST` has none. People mean either by both.
+    let name = zoned.as_ref().and_then(|(_, zone)| zone.iana_name());
+    ensure!(
+        name.is_none_or(|it| it.contains('/') || ["UTC", "GMT"].contains(&it)),
+        "that zone may or may not mean summer time; give a place such as `Europe/Paris`, or an offset"
+    );
     let (text, zone) = zoned.unwrap_or((text, now.time_zone().clone()));
     let (text, today) = (text.to_lowercase(), now.with_time_zone(zone.clone()).date());
     ensure!(text.contains(':'), "it has no time of day; {FORMS}");
@@ -100,6 +106,7 @@ mod tests {
             ("14:30 Mars/Olympus", "write a time"),
             ("14:30+05:00", "write a time"),
             ("2026-10-25 02:30", "clocks were changed"),
+            ("2026-07-01 12:00 EST", "summer time"),
             ("16:01", "in the future"),
         ] {
             assert!(in_paris(text).expect_err(text).to_string().contains(reason), "{text}");
