@@ -106,7 +106,7 @@ mod tests {
             ("14:30 Mars/Olympus", "write a time"),
             ("14:30+05:00", "write a time"),
             ("2026-10-25 02:30", "clocks were changed"),
-            ("2026-07-01 12:00 EST", "summer time"),
+            ("2026-07-01 12:00 EST", "Europe/Paris"),
             ("16:01", "in the future"),
         ] {
             assert!(in_paris(text).expect_err(text).to_string().contains(reason), "{text}");
