@@ -20,6 +20,10 @@ use epochwright_engine::{Answer, Function};
 
 use crate::mix::Mix;
 
+/// Beyond its surplus, a flow may pass this many calls a second, or kilobytes if its calls are larger.
+/// Those cost a worker nothing to shed.
+const MIN_RATE: f64 = 1000.0;
+
 const TUNING: Tuning = Tuning::DEFAULT;
 
 /// The rate limiters, which the connection threads consult for each call.
@@ -224,11 +228,11 @@ impl Rate {
     }
 
     fn adjust(&mut self, now: Instant) {
-        let Tuning { rate_window, surplus, min_rate, .. } = TUNING;
+        let Tuning { rate_window, surplus, .. } = TUNING;
         let passed = (now - std::mem::replace(&mut self.updated, now)).min(rate_window);
         self.seconds += passed.as_secs_f64();
         let surplus = if now - self.last_shed < rate_window { surplus.0 } else { surplus.1 };
-        let min_rate = min_rate / (self.bytes / 1024.0).max(1.0);
+        let min_rate = MIN_RATE / (self.bytes / 1024.0).max(1.0);
         self.limit = self.calls / self.seconds * surplus + min_rate;
         let kept = (rate_window.as_secs_f64() / self.seconds).min(1.0);
         (self.calls, self.seconds, self.has_replies) =

@@ -1,7 +1,7 @@
 //! The gateway's timeouts, thresholds and sizes, each with its reason.
 //!
 //! The limits on what a client may send are part of the API, and are in `limits.rs`. The thresholds
-//! of overload control are in the cluster crate.
+//! of overload control are beside their use, or in the cluster crate if they are shared.
 
 use std::time::Duration;
 

@@ -16,7 +16,6 @@ use crate::world::World;
 
 /// Takes even a short queue for overload, if a gateway says that its calls are old.
 const EAGER_TO_SHED: Tuning = Tuning {
-    overload_wait: Duration::from_millis(1),
     queue_wait: Duration::from_millis(2),
     hold: Duration::from_millis(20),
     overloaded_flow_refusals: 0.5,

@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 use super::topics::TopicChange;
 use crate::tuning::TUNING;
 
+/// A topic's reported ends are forgotten once they have not moved for this long. Its record has
+/// them by then.
+const TOPIC_ENDS_MICROS: u64 = 3_600_000_000;
+
 /// The end that is reported for a partition which has gone back to an older copy. No topic grows that
 /// far, so it counts as having lost events until an operator accepts that.
 pub(crate) const WENT_BACK: u64 = u64::MAX;
@@ -74,10 +78,8 @@ impl TopicEnds {
     pub(crate) fn forget_old(&mut self, now: u64) {
         let mut times = Vec::from_iter(self.0.values().map(|(_, moved_at)| *moved_at));
         times.sort_unstable_by(|a, b| b.cmp(a));
-        let too_old = times
-            .get(TUNING.worker.max_topics)
-            .copied()
-            .max(now.checked_sub(TUNING.worker.topic_ends_micros));
+        let too_old =
+            times.get(TUNING.worker.max_topics).copied().max(now.checked_sub(TOPIC_ENDS_MICROS));
         self.0.retain(|_, (_, moved_at)| Some(*moved_at) > too_old);
     }
 }

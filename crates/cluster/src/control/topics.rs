@@ -20,6 +20,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::tuning::TUNING;
 
+/// The topics share this many notes of their events' ages, since a checkpoint's cut must hold them all.
+const AGE_NOTES: usize = 4096;
+/// The fewest and the most that one topic gets. With 72, a day's retention is 20 minutes late.
+const AGE_NOTES_OF_A_TOPIC: [usize; 2] = [2, 72];
+/// The most that events age from one cut to the next. It is over twice the gap between idle epochs.
+const MAX_AGING_MICROS: u64 = 1_000_000;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TopicLedger {
@@ -127,7 +134,7 @@ impl TopicLedger {
         changes: impl IntoIterator<Item = &'a TopicChange>,
     ) -> Vec<TopicChange> {
         let step = time.saturating_sub(std::mem::replace(&mut self.time, time));
-        self.running_micros += step.min(TUNING.worker.max_aging_micros);
+        self.running_micros += step.min(MAX_AGING_MICROS);
         changes.into_iter().filter(|change| self.make(change)).cloned().collect()
     }
 
@@ -158,8 +165,8 @@ impl TopicLedger {
         let expired = record.ages.drain(..record.ages.partition_point(is_old)).next_back();
         let ends = Vec::from_iter(bounds.iter().map(|kept| kept.end));
         if ends != record.ends {
-            let [fewest, most] = TUNING.worker.ages_of_a_topic;
-            let share = (TUNING.worker.ages / self.records.len().max(1)).clamp(fewest, most);
+            let [fewest, most] = AGE_NOTES_OF_A_TOPIC;
+            let share = (AGE_NOTES / self.records.len().max(1)).clamp(fewest, most);
             if let [.., (before, _), (last, _)] = record.ages[..]
                 && last - before < retention / share as u64
             {

@@ -17,6 +17,21 @@ use crate::control::placement::{
 use crate::tuning::TUNING;
 use crate::{Member, View, next_view};
 
+/// The weight of each sample in the moving averages, so that one spike moves nothing.
+const SMOOTHING: f64 = 0.3;
+/// A partition's weight for its memory alone, relative to the mean partition's load. It keeps
+/// idle partitions spread out.
+const IDLE_WEIGHT: f64 = 0.05;
+/// Partitions move by load only if the busiest worker has more than this multiple of the mean
+/// load.
+const TOO_HEAVY: f64 = 1.2;
+/// Equal counts return if they would leave the busiest worker at most this multiple of the
+/// mean. The gap to `TOO_HEAVY` prevents oscillation.
+const TOLERABLE: f64 = 1.1;
+/// A move is worth its pause only if it leaves the busiest worker at most this fraction of its
+/// load.
+const WORTHWHILE: f64 = 0.9;
+
 /// What a new placement with the same members would improve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Imbalance {
@@ -113,14 +128,14 @@ impl Balance {
         if now < self.next_sample || !is_whole {
             return;
         }
-        self.next_sample = now + TUNING.placement.sample_gap;
+        self.next_sample = now + TUNING.worker.load_window;
         let busiest = loads().map(|load| load.busy).fold(0.0, f32::max);
-        self.busiest += TUNING.placement.smoothing * (f64::from(busiest) - self.busiest);
+        self.busiest += SMOOTHING * (f64::from(busiest) - self.busiest);
         self.work.resize(view.placement.owners.len(), 0.0);
-        self.work.iter_mut().for_each(|work| *work *= 1.0 - TUNING.placement.smoothing);
+        self.work.iter_mut().for_each(|work| *work *= 1.0 - SMOOTHING);
         for &(partition, work) in loads().flat_map(|load| &load.work) {
             if let Some(average) = self.work.get_mut(partition as usize) {
-                *average += TUNING.placement.smoothing * f64::from(work);
+                *average += SMOOTHING * f64::from(work);
             }
         }
         self.imbalance = self.diagnose(view);
@@ -185,8 +200,7 @@ impl Balance {
         let [by_load, by_count] =
             [Imbalance::Load, Imbalance::Counts].map(|it| self.rebalanced(view, it));
         if !has_equal_counts(&view.placement)
-            && heaviest(&by_count, &weights)
-                <= heaviest(&by_load, &weights).max(TUNING.placement.tolerable)
+            && heaviest(&by_count, &weights) <= heaviest(&by_load, &weights).max(TOLERABLE)
         {
             return Some(Imbalance::Counts);
         }
@@ -202,13 +216,12 @@ impl Balance {
             return vec![1.0; view.placement.owners.len()];
         }
         let mean = self.work.iter().sum::<f64>() / self.work.len() as f64;
-        self.work.iter().map(|work| work / mean + TUNING.placement.idle_weight).collect()
+        self.work.iter().map(|work| work / mean + IDLE_WEIGHT).collect()
     }
 }
 
 fn relieves(better: &View, worse: &View, weights: &[f64]) -> bool {
-    heaviest(worse, weights)
-        > TUNING.placement.too_heavy.max(heaviest(better, weights) / TUNING.placement.worthwhile)
+    heaviest(worse, weights) > TOO_HEAVY.max(heaviest(better, weights) / WORTHWHILE)
 }
 
 /// The load of the busiest worker, as a multiple of the mean.

@@ -10,6 +10,22 @@ use super::{Coordinator, Fault, Imbalance, Reason};
 use crate::tuning::TUNING;
 use crate::{Activity, Member};
 
+/// The wait before the view of a fresh start, so that workers that started together are all in
+/// it.
+const START_DELAY: Duration = Duration::from_millis(30);
+/// The wait before renewing the view for a member that needs a new one. That member has often
+/// just lost a peer, whose eviction brings a new view anyway.
+const RENEWAL_DELAY: Duration = Duration::from_millis(150);
+/// How long load must be uneven before partitions move, since even a prepared move causes a
+/// pause.
+const REBALANCE_DELAY: Duration = Duration::from_secs(10);
+/// The wait for further spares after the last one arrived, if their number is unknown or one of
+/// them outlived the members.
+const BOOTSTRAP_DELAY: Duration = Duration::from_secs(1);
+/// How long a bootstrap waits for expected workers, or for a cut from members that may still be
+/// alive.
+const BOOTSTRAP_TIMEOUT: Duration = BOOTSTRAP_DELAY.saturating_mul(3);
+
 type Faults<'a> = Vec<(&'a Member, Symptom)>;
 
 #[derive(Debug, PartialEq)]
@@ -37,7 +53,7 @@ impl Gathering {
     pub(super) fn last_arrival(&mut self, now: Duration, bootstrap: &Change) -> Duration {
         let known = self.names.len();
         self.names.extend(bootstrap.members.iter().map(|member| member.name.clone()));
-        if self.names.len() > known && now - self.began < 4 * TUNING.views.bootstrap_timeout {
+        if self.names.len() > known && now - self.began < 4 * BOOTSTRAP_TIMEOUT {
             self.last_arrival = now;
         }
         self.last_arrival
@@ -92,18 +108,16 @@ impl Coordinator {
         let has_outlived =
             |spare: &Member| self.heartbeats.was_heard_before(spare, self.progressed);
         let delay = match self.settings.expected_workers {
-            _ if !is_fresh_start && is_over => TUNING.views.bootstrap_timeout,
+            _ if !is_fresh_start && is_over => BOOTSTRAP_TIMEOUT,
             // The sides of a network partition may take over from each other in turns, so takeovers
             // back off. Evictions do not indicate that.
-            _ if !is_fresh_start => {
-                backed_off(TUNING.views.bootstrap_timeout, self.takeovers_since_cut)
-            }
-            _ if is_over && self.has_seen_live_record => TUNING.views.start_delay,
-            Some(expected) if members.len() >= expected => TUNING.views.start_delay,
+            _ if !is_fresh_start => backed_off(BOOTSTRAP_TIMEOUT, self.takeovers_since_cut),
+            _ if is_over && self.has_seen_live_record => START_DELAY,
+            Some(expected) if members.len() >= expected => START_DELAY,
             Some(_) if health.members.is_empty() || !members.iter().any(has_outlived) => {
-                TUNING.views.bootstrap_timeout
+                BOOTSTRAP_TIMEOUT
             }
-            _ => TUNING.views.bootstrap_delay,
+            _ => BOOTSTRAP_DELAY,
         };
         (!members.is_empty()).then_some(Change { members, reason: Reason::Bootstrap, delay })
     }
@@ -214,7 +228,7 @@ impl Coordinator {
         (health.any_is(Activity::NeedsView) && !self.detector.suspects_a_link()).then(|| Change {
             members: health.members.to_vec(),
             reason: Reason::Renewal,
-            delay: backed_off(TUNING.views.renewal_delay, self.views_since_cut),
+            delay: backed_off(RENEWAL_DELAY, self.views_since_cut),
         })
     }
 
@@ -243,11 +257,8 @@ impl Coordinator {
     fn rebalance(&self, health: &ClusterHealth<'_>) -> Option<Change> {
         let imbalance = self.balance.imbalance.filter(|_| self.is_settled())?;
         // A return to equal counts gains less.
-        let delay = if imbalance == Imbalance::Load {
-            TUNING.views.rebalance_delay
-        } else {
-            2 * TUNING.views.rebalance_delay
-        };
+        let delay =
+            if imbalance == Imbalance::Load { REBALANCE_DELAY } else { 2 * REBALANCE_DELAY };
         Some(Change {
             members: health.members.to_vec(),
             reason: Reason::Imbalance(imbalance),

@@ -55,6 +55,9 @@ use crate::health::awake::AwakeClock;
 use crate::tuning::TUNING;
 use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
 
+/// How often a coordinator examines the heartbeats. It is well below the shortest timeout.
+const POLL_INTERVAL: Duration = TUNING.detection.tick.saturating_mul(2);
+
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// The number of partitions in the first view. Later views keep that number.
@@ -105,7 +108,7 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(settings: Settings) -> Self {
         let mut clock = AwakeClock::default();
-        clock.sleep = TUNING.views.poll_interval;
+        clock.sleep = POLL_INTERVAL;
         Self {
             settings,
             clock,
@@ -299,8 +302,7 @@ impl Coordinator {
     /// How soon to [`poll`](Self::poll) again, unless a death is reported first.
     pub fn poll_interval(&self) -> Duration {
         let delay = self.pending.as_ref().map(|(change, _)| change.delay);
-        let usual =
-            TUNING.views.poll_interval / if self.detector.noise.is_anyone_silent() { 4 } else { 1 };
+        let usual = POLL_INTERVAL / if self.detector.noise.is_anyone_silent() { 4 } else { 1 };
         delay.map_or(usual, |delay| delay.min(usual))
     }
 

@@ -27,6 +27,12 @@ use crate::control::placement::farthest;
 use crate::tuning::TUNING;
 use crate::{ControlRecord, Intent, Member, View};
 
+/// A newcomer whose load has made no progress for this long lets the other changes go ahead.
+const STUCK_NEWCOMER: Duration = Duration::from_secs(45);
+/// A member whose load has made none for this long leaves its gains to the others. That is
+/// sooner, since a mistake costs only some balance.
+const STUCK_MEMBER: Duration = Duration::from_secs(20);
+
 #[derive(Debug, Default)]
 pub(super) struct Moves {
     current: Option<SeenIntent>,
@@ -153,7 +159,7 @@ impl SeenIntent {
         let advanced = health.lately(member).map_or(now, |it| it.advanced);
         !health.members.contains(member)
             && !self.is_prepared(member, health)
-            && (now - advanced.max(self.first_read) >= TUNING.views.stuck_newcomer
+            && (now - advanced.max(self.first_read) >= STUCK_NEWCOMER
                 || self.is_overdue(now, health) && self.may_not_fit(member, health))
     }
 
@@ -174,7 +180,7 @@ impl SeenIntent {
         let is_stuck = |member: &Member| {
             let standbys_advanced = health.lately(member).map_or(now, |it| it.standbys_advanced);
             old.members.contains(member)
-                && now - standbys_advanced.max(self.first_read) >= TUNING.views.stuck_member
+                && now - standbys_advanced.max(self.first_read) >= STUCK_MEMBER
         };
         let is_resize = planned.version() == old.version()
             && (planned.adds_to(&old.members) || old.adds_to(&planned.members));

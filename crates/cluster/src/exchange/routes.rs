@@ -9,7 +9,15 @@ use epochwright_engine::WorkerIndex;
 
 use super::Hop;
 use crate::View;
-use crate::tuning::TUNING;
+
+/// Up to this many hubs, one hop with more frames is faster than two hops with fewer.
+const MAX_HUBS_IN_ONE_ROW: usize = 24;
+/// The same limit where hubs have spokes. It is higher, because each hub then saves its spokes
+/// their frames.
+const MAX_SHARED_HUBS_IN_ONE_ROW: usize = 32;
+/// A machine with more workers gets several hubs, so that no hub's load grows with the size of
+/// its machine.
+const MAX_WORKERS_PER_HUB: usize = 16;
 
 /// One worker's routes in one view.
 #[derive(Clone, Debug)]
@@ -50,18 +58,15 @@ impl Routes {
     /// list.
     pub(crate) fn new(machines: &[impl PartialEq], me: WorkerIndex) -> Self {
         let has_network = machines.iter().any(|machine| *machine != machines[0]);
-        let largest = if has_network { TUNING.exchange.max_workers_per_hub } else { 1 };
+        let largest = if has_network { MAX_WORKERS_PER_HUB } else { 1 };
         let (mut hub_of, mut hubs) = (Vec::new(), Vec::new());
         for spokes in machines.chunk_by(PartialEq::eq).flat_map(|all| all.chunks(largest)) {
             hubs.push(hub_of.len() as WorkerIndex);
             hub_of.extend(spokes.iter().map(|_| hubs.len() - 1));
         }
         let places = hubs.len();
-        let row = if places < hub_of.len() {
-            TUNING.exchange.max_shared_hubs_in_one_row
-        } else {
-            TUNING.exchange.max_hubs_in_one_row
-        };
+        let row =
+            if places < hub_of.len() { MAX_SHARED_HUBS_IN_ONE_ROW } else { MAX_HUBS_IN_ONE_ROW };
         let columns = if places <= row { places } else { (places - 1).isqrt() + 1 };
         let grid = Grid { places, columns };
 

@@ -20,6 +20,13 @@ use crate::{
     Activity, Condition, EngineState, Heartbeat, Load, Member, ProbeReport, SelfCheck, View,
 };
 
+/// The mean time between a worker's pings, and between its heartbeats.
+const INTERVAL: Duration = Duration::from_millis(100);
+/// Timers on an idle machine are less late than this.
+const LATE_TIMER: Duration = Duration::from_millis(3);
+/// How many peers on its own machine a worker pings in a round, while nothing is late.
+const LOCAL_PINGS: usize = 3;
+
 /// Rises whenever a recovery gets further, or more of a large frame arrives. Clones share it, so that
 /// it reaches the heartbeats from any thread, also in the middle of a long piece of work.
 #[derive(Clone, Debug, Default)]
@@ -177,7 +184,7 @@ impl Liveness {
             // At a fixed interval, pings could fall in step with the time slices of a throttled peer.
             let percent =
                 60 + xxh3_64_with_seed(&self.beat.to_le_bytes(), self.me.incarnation) % 80;
-            self.next_round = now + TUNING.detection.interval * percent as u32 / 100;
+            self.next_round = now + INTERVAL * percent as u32 / 100;
         }
         let is_waiting = wait >= Some(TUNING.detection.tick);
         let ping = is_round || (is_waiting && now >= self.pinged + 2 * TUNING.detection.tick);
@@ -190,7 +197,7 @@ impl Liveness {
             let is_silent = watch.refused || watch.silence(now) >= TUNING.detection.stall;
             (!std::mem::replace(&mut watch.is_silent, is_silent) && is_silent).then_some(*peer)
         }));
-        let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.detection.interval;
+        let is_idle = !ping && wait.is_none() && now - self.step.1 >= INTERVAL;
         self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.detection.tick };
         // The first heartbeat after a pause tells the coordinators how long it was.
         let has_woken = std::mem::take(&mut self.clock.pause) >= TUNING.detection.tick;
@@ -222,7 +229,7 @@ impl Liveness {
     /// While epochs run and nothing is late, the peers on this machine take turns. No network lies between
     /// them, and any fault of theirs stalls a step, which brings pings to all.
     fn begin_pings(&mut self, now: Duration, is_calm: bool) {
-        let (machine, most) = (self.me.machine(), TUNING.detection.local_pings);
+        let (machine, most) = (self.me.machine(), LOCAL_PINGS);
         let mut local =
             Vec::from_iter(self.watches.values_mut().filter(|it| it.member.machine() == machine));
         let count = local.len();
@@ -339,7 +346,7 @@ impl Liveness {
     /// Records how late a tick was. That reveals a process that is often stopped, even if it has
     /// little to do.
     pub fn overslept(&mut self, now: Duration, by: Duration) {
-        let is_late = by > TUNING.detection.late_timer;
+        let is_late = by > LATE_TIMER;
         self.lost_time[1].add(now, if is_late { by } else { Duration::ZERO });
         self.late_ticks = self.late_ticks << 1 | u8::from(is_late);
         if self.late_ticks.count_ones() >= u8::BITS / 2 {

@@ -14,6 +14,9 @@ use epochwright_engine::Epoch;
 use crate::tuning::TUNING;
 use crate::{Activity, Condition, StoreTest, ViewNumber};
 
+/// The time until a failed test with a large object may be repeated. Such tests make a slow store slower.
+const LARGE_TEST_PAUSE: Duration = Duration::from_secs(100);
+
 #[derive(Debug, Default)]
 pub(super) struct StoreTests {
     /// The last finished epoch and the checkpoint in flight, each with the time when it changed.
@@ -81,8 +84,7 @@ impl StoreTests {
     }
 
     fn expire_large_failure(&mut self, now: Duration) {
-        let expires =
-            self.large_failure_expires.take().unwrap_or(now + TUNING.detection.large_test_pause);
+        let expires = self.large_failure_expires.take().unwrap_or(now + LARGE_TEST_PAUSE);
         if matches!(self.large, Some((StoreTest::Failed, _))) {
             self.large_failure_expires = Some(expires).filter(|it| now < *it);
             self.large.take_if(|_| now >= expires);

@@ -1,8 +1,14 @@
 //! Chooses the peers that each worker pings. No list grows faster than the square root of the
 //! view's size.
 
-use crate::tuning::TUNING;
 use crate::{Member, Routes, View};
+
+/// A spare pings all members of a view up to this size, and about this many of a larger one, so
+/// that its pings stay few.
+const SPARE_SAMPLE: usize = 24;
+/// How many members on other machines ping each member, besides its neighbours. An eviction
+/// needs two probers.
+const REMOTE_PROBERS: usize = 2;
 
 /// A member probes its neighbours in the exchange. Those may all be on its own machine and die with
 /// it, so each member also has probers on other machines.
@@ -25,8 +31,8 @@ fn remote_probers(
     has_zones: bool,
 ) -> impl Iterator<Item = &Member> {
     let member = &members[place];
-    (1..=TUNING.detection.remote_probers).filter_map(move |nth| {
-        let first = place + members.len() * nth / (TUNING.detection.remote_probers + 1);
+    (1..=REMOTE_PROBERS).filter_map(move |nth| {
+        let first = place + members.len() * nth / (REMOTE_PROBERS + 1);
         let onwards = (first..first + members.len()).map(|other| &members[other % members.len()]);
         let is_remote = |other: &&Member| other.machine() != member.machine();
         let is_far =
@@ -41,7 +47,7 @@ pub(crate) fn sample<'a>(
     members: &'a [Member],
     spare: &'a Member,
 ) -> impl Iterator<Item = &'a Member> {
-    let stride = members.len().div_ceil(TUNING.detection.spare_sample).max(1) as u64;
+    let stride = members.len().div_ceil(SPARE_SAMPLE).max(1) as u64;
     (0..).zip(members).filter_map(move |(place, member)| {
         let is_drawn = place % stride == spare.incarnation % stride;
         (is_drawn || member.name == spare.name || member.address == spare.address).then_some(member)
@@ -88,10 +94,7 @@ mod tests {
         let view = next_view(None, (0..1000).map(|n| worker(n, 1)).collect(), 1024, Secret::PUBLIC);
         let successor = Member { incarnation: 4242, ..worker(17, 1) };
         let watched = to_watch(&view, &successor);
-        assert!(
-            (TUNING.detection.spare_sample - 1..=TUNING.detection.spare_sample + 1)
-                .contains(&watched.len())
-        );
+        assert!((SPARE_SAMPLE - 1..=SPARE_SAMPLE + 1).contains(&watched.len()));
         assert!(watched.contains(&&worker(17, 1)));
     }
 

@@ -18,7 +18,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ViewNumber;
-use crate::tuning::TUNING;
+
+/// For how long an owner keeps its outputs, for standbys that connect late or have been frozen. The
+/// logs keep about as much.
+const FEED_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscription {
@@ -94,9 +97,10 @@ impl Feed {
     }
 
     pub fn expire(&mut self, now: Duration) {
-        while let Some((oldest, _)) = self.outputs.pop_front_if(|(_, added)| {
-            self.bytes > self.max_bytes || *added + TUNING.standbys.feed_time < now
-        }) {
+        while let Some((oldest, _)) = self
+            .outputs
+            .pop_front_if(|(_, added)| self.bytes > self.max_bytes || *added + FEED_TIME < now)
+        {
             (self.first, self.bytes) = (self.first + 1, self.bytes - oldest.output.writes.bytes());
         }
     }

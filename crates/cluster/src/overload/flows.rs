@@ -11,7 +11,8 @@ use std::time::Duration;
 use epochwright_engine::{Action, Batch};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::Tuning;
+/// An entity with this part of all calls is a flow of its own.
+const HOT_SHARE: f64 = 0.125;
 
 /// The hash of a function's or an entity's name. It needs no secret, because a client that makes
 /// two names collide could as well have called the other.
@@ -81,7 +82,7 @@ impl Waiting {
         self.batch.clone()
     }
 
-    pub(super) fn sort(&mut self, entities: &mut HotEntities, tuning: &Tuning) {
+    pub(super) fn sort(&mut self, entities: &mut HotEntities) {
         if self.is_sorted() {
             return;
         }
@@ -90,7 +91,7 @@ impl Waiting {
             _ => (Flows { entity: NO_FLOW, function: NO_FLOW }, bytes),
         });
         let (calls, mut groups) = (Vec::from_iter(calls), BTreeMap::<_, VecDeque<_>>::new());
-        let hot = entities.count(&calls, tuning);
+        let hot = entities.count(&calls);
         for (Flows { entity, function }, bytes) in calls {
             let flow = if hot.contains(&entity) { entity } else { function };
             groups.entry((flow, function)).or_default().push_back(bytes);
@@ -134,7 +135,7 @@ pub(super) struct HotEntities {
 
 impl HotEntities {
     /// Adds a sample of one record's calls, and returns the hot entities.
-    fn count(&mut self, calls: &[(Flows, Range<usize>)], tuning: &Tuning) -> Vec<Flow> {
+    fn count(&mut self, calls: &[(Flows, Range<usize>)]) -> Vec<Flow> {
         // The stride is odd, so that it does not fall in step with clients that take turns.
         let sample = calls.iter().step_by((4 * calls.len() / SAMPLES) | 1);
         let kept = (-(sample.len() as f64) / SAMPLES as f64).exp();
@@ -142,7 +143,7 @@ impl HotEntities {
         self.counts.values_mut().for_each(|count| *count *= kept);
         self.counts.retain(|_, count| *count > 0.9);
         sample.for_each(|(flows, _)| *self.counts.entry(flows.entity).or_default() += 1.0);
-        let min = self.total.max(MIN_SAMPLES) * tuning.hot_share;
+        let min = self.total.max(MIN_SAMPLES) * HOT_SHARE;
         let hot = self.counts.iter().filter(|(_, count)| **count > min);
         hot.map(|(entity, _)| *entity).collect()
     }

@@ -42,8 +42,10 @@ pub use usage::Usage;
 
 pub use crate::tuning::overload::Tuning;
 
-/// How much of a moving average is left after one more epoch.
-const KEPT: f64 = 0.875;
+/// An epoch may use the quota of up to this many before it that could take no input.
+const SAVED_EPOCHS: u32 = 3;
+/// A flow's late calls are shed only if its queue is at least this part of the longest one.
+const HEAVY_SHARE: f64 = 0.25;
 
 /// What a shard gives to one epoch.
 #[derive(Default)]
@@ -112,7 +114,7 @@ impl Scheduler {
         // The count of backlogged shards is two epochs old, so only then does it include this one.
         let shards =
             if self.backlogged_epochs > 2 { sizer.backlogged_shards } else { sizer.shards };
-        let missed = std::mem::take(&mut self.missed_epochs).min(sizer.tuning.saved_epochs);
+        let missed = std::mem::take(&mut self.missed_epochs).min(SAVED_EPOCHS);
         let part = f64::from(1 + missed) / shards;
         let quota = sizer.quota(false) * part;
         let fits = queue.iter().map(|record| record.requests).sum::<usize>() as f64 <= quota
@@ -125,7 +127,7 @@ impl Scheduler {
             usage.started += queue.iter().map(|record| record.requests as u64).sum::<u64>();
             selection.parts.extend(queue.iter_mut().map(|record| vec![record.take_all()]));
         } else {
-            queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities, &sizer.tuning));
+            queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities));
             let limit = sizer.quota(sizer.has_overloaded_flow(now)) * part;
             let max_wait = if now < self.shedding_until { queue_wait } else { 2 * queue_wait };
             // A record is late if the next epoch would find that it has waited too long.
@@ -181,14 +183,14 @@ impl Scheduler {
         }
 
         let earlier = std::mem::take(&mut self.shares);
-        self.backlogs.values_mut().for_each(|backlog| *backlog *= KEPT);
+        self.backlogs.values_mut().for_each(|backlog| *backlog *= size::KEPT);
         for (flow, [_, all, share]) in flows {
             let debt = earlier.get(&flow).map_or(0.0, |left| (-left).clamp(0.0, max_debt));
             self.shares.insert(flow, if share < all - 1e-6 { share - debt } else { f64::MAX });
             *self.backlogs.entry(flow).or_default() += all - share;
         }
         self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-6);
-        let min = self.longest().1 * sizer.tuning.heavy_share;
+        let min = self.longest().1 * HEAVY_SHARE;
         self.heavy = self.backlogs.iter().filter(|it| *it.1 >= min).map(|it| *it.0).collect();
     }
 

@@ -3,7 +3,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Flow, KEPT, Tuning, Usage};
+use super::{Flow, Tuning, Usage};
+
+/// The busiest worker's time for the calls in progress is at least [`Tuning::min_work`]. It is at most
+/// this, plus an epoch's wait for the network.
+const MAX_WORK: Duration = Duration::from_millis(40);
+/// Between those, it is so many times that wait, if nothing conflicts.
+const WORK_PER_WAIT: f64 = 16.0;
+/// The seconds of work that a byte of a large value counts as. A purchase runs for about as long
+/// for each of its bytes. It is also the most of an epoch's wait that one byte can explain.
+const BYTE_COST: f64 = 40e-9;
+/// The calls that a worker expects of each second of that time, until it has seen any.
+const FIRST_RATE: f64 = 20_000.0;
+/// So many calls may be in progress, except in a flood. Time budgets hold them if they are slow.
+const MIN_CALLS: f64 = 128.0;
+/// How much of a moving average is left after one more epoch.
+pub(super) const KEPT: f64 = 0.875;
 
 /// What any call costs beyond its runs, in seconds.
 const MIN_COST: f64 = 0.5e-6;
@@ -51,13 +66,13 @@ impl EpochSizer {
         Self {
             tuning,
             shards: shards.into(),
-            last_rate: tuning.first_rate,
-            rate: tuning.first_rate,
+            last_rate: FIRST_RATE,
+            rate: FIRST_RATE,
             unit: MIN_COST,
             runs: 1.0,
             finished: 1.0,
             least_runs: 1.0,
-            wait: tuning.max_work.as_secs_f64(),
+            wait: MAX_WORK.as_secs_f64(),
             ..Self::default()
         }
     }
@@ -65,7 +80,7 @@ impl EpochSizer {
     /// Takes what an epoch `took` and `deferred`, and the whole cluster's `usage` in the one before.
     pub fn epoch_finished(&mut self, usage: &Usage, took: Duration, deferred: u64, now: Duration) {
         // What goes far beyond the last epoch's time was a pause.
-        let usual = self.tuning.max_work.max(2 * self.last_epoch);
+        let usual = MAX_WORK.max(2 * self.last_epoch);
         // Calls that were left over have also waited between the epochs, perhaps for the log.
         let idle = now.saturating_sub(std::mem::replace(&mut self.finished_at, now) + took);
         let gap = if self.deferred + usage.queued > 0 { idle } else { Duration::ZERO };
@@ -81,10 +96,10 @@ impl EpochSizer {
             return;
         }
         // Large values make workers wait for the network. That time grows with the epoch, so it is work.
-        let (Tuning { byte_cost, hold, .. }, costs) = (self.tuning, usage.costs.values());
+        let (hold, costs) = (self.tuning.hold, usage.costs.values());
         let wait = (usage.took.saturating_sub(usage.work) + gap).as_secs_f64();
         let transfer =
-            (wait - self.wait).clamp(0.0, costs.map(|it| it.bytes as f64 * byte_cost).sum());
+            (wait - self.wait).clamp(0.0, costs.map(|it| it.bytes as f64 * BYTE_COST).sum());
         let work = usage.work.min(usage.took).as_secs_f64() + transfer;
         let (mut spent, mut usual_cost, mut ran, mut longest_run) = (0.0, 0.0, 0.0, Duration::ZERO);
         for (function, cost) in &usage.costs {
@@ -92,7 +107,7 @@ impl EpochSizer {
             let finished = f64::from(cost.finished).max(f64::from(cost.runs) / MAX_RUNS);
             let [time, calls] = self.costs.entry(*function).or_default();
             let seconds =
-                cost.time.as_secs_f64() + MIN_COST * finished + byte_cost * cost.bytes as f64;
+                cost.time.as_secs_f64() + MIN_COST * finished + BYTE_COST * cost.bytes as f64;
             average(time, seconds);
             average(calls, finished);
             (usual_cost, ran) = (usual_cost + self.cost(*function) * finished, ran + finished);
@@ -149,19 +164,17 @@ impl EpochSizer {
 
     /// How many calls all shards together may add to those in progress.
     pub(super) fn quota(&self, has_overloaded_flow: bool) -> f64 {
-        let [min, max] = [self.tuning.min_work, self.tuning.max_work].map(|it| it.as_secs_f64());
+        let [min, max] = [self.tuning.min_work, MAX_WORK].map(|it| it.as_secs_f64());
         // Larger epochs spread the wait over more calls, but their conflicts grow with the square of
         // their size. Most calls finish when those conflicts take as long as the wait.
-        let wasted = (1.0 - self.least_runs * self.finished / self.runs)
-            .max(1.0 / self.tuning.work_per_wait);
+        let wasted = (1.0 - self.least_runs * self.finished / self.runs).max(1.0 / WORK_PER_WAIT);
         let work = match has_overloaded_flow {
             true => (min / 4.0).max(self.wait / 2.0),
             false => (self.wait / wasted).min(max + self.wait).max(min),
         };
         // No size would make an epoch shorter than one run.
         let work = work.max(2.0 * self.longest_run);
-        let in_progress =
-            (self.rate * work).max(if has_overloaded_flow { 1.0 } else { self.tuning.min_calls });
+        let in_progress = (self.rate * work).max(if has_overloaded_flow { 1.0 } else { MIN_CALLS });
         // Deferred calls may be waiting for the store, so they do not keep all others out.
         (in_progress - self.deferred as f64).max(in_progress / 4.0).min(1e9)
     }

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
+use super::Now;
+
+/// Two clocks agree if they differ by no more than this, and a message about the time is fresh if
+/// it took no longer. It is half of what is promised, and longer than the gap between idle epochs.
+pub(super) const MAX_SKEW: Duration = Duration::from_secs(1);
+/// For how long an operator's confirmation and a coordinator's answer count. It outlasts a slow epoch.
+pub(super) const WORD_LIFETIME: Duration = Duration::from_secs(30);
 use super::{TOLERANCE, agreed, is_close, micros};
-use crate::tuning::TUNING;
-use crate::worker::Now;
 
 /// A time that was known, with this process's clocks at that moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,7 +34,7 @@ impl CarriedTime {
     /// What a worker tells the coordinators. Only a time that an epoch has just shown is passed on, so
     /// a worker whose clocks have jumped since its last epoch misleads nobody.
     pub fn news(&self, now: Now) -> Option<u64> {
-        self.read_within(TUNING.time.tolerance, now)
+        self.read_within(MAX_SKEW, now)
     }
 
     /// A coordinator takes the news in a heartbeat, and returns the time for its answer. `answers` are
@@ -53,7 +58,7 @@ impl CarriedTime {
     /// The time on which most carriers agree, of this worker and the coordinators that answer it. Old
     /// answers count only if there is nothing else, so that a dead coordinator cannot dissent for ever.
     pub(crate) fn with(&self, coordinators: &[Self], now: Now) -> Option<u64> {
-        let theirs = coordinators.iter().map(|it| it.read_within(TUNING.time.word_lifetime, now));
+        let theirs = coordinators.iter().map(|it| it.read_within(WORD_LIFETIME, now));
         let mut times = Vec::from_iter(theirs.chain([self.read(now)]).flatten());
         if times.is_empty() {
             times.extend(coordinators.iter().filter_map(|it| it.read(now)));

@@ -15,6 +15,7 @@
 //! the last epoch left. Every worker then comes to the same [`Verdict`].
 
 mod carried;
+mod now;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -26,11 +27,17 @@ use epochwright_engine::WorkerIndex;
 use serde::{Deserialize, Serialize};
 
 pub use self::carried::{CarriedTime, LastSends};
+use self::carried::{MAX_SKEW, WORD_LIFETIME};
+pub use self::now::Now;
 pub use self::record::{Date, Standstill, TimeConfirmation, TimeRecord};
 use crate::Member;
-use crate::tuning::TUNING;
 
-const TOLERANCE: u64 = micros(TUNING.time.tolerance);
+/// A longer jump needs an operator. A stop over a long weekend does not.
+const MAX_JUMP: Duration = Duration::from_secs(7 * 86_400);
+/// Machines that have left count until the others' clocks have been right for this long.
+const MACHINE_MEMORY: Duration = Duration::from_secs(600);
+
+const TOLERANCE: u64 = micros(MAX_SKEW);
 
 /// One worker's wall clock and carried time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,12 +77,12 @@ pub(crate) fn decide(previous: Previous, members: &[Member], readings: &[Reading
 
     let confirmation = confirmation.filter(|it| {
         let age = clocks.and_then(|clocks| (clocks + TOLERANCE).checked_sub(it.clocks));
-        before.standstill.is_some() && age.is_some_and(|it| it <= micros(TUNING.time.word_lifetime))
+        before.standstill.is_some() && age.is_some_and(|it| it <= micros(WORD_LIFETIME))
     });
     let shown = confirmation.and(clocks).or(agreed(&walls, machines.into()));
     let evidence = shown.or(carried);
     let is_behind = |time: u64| time + 2 * TOLERANCE < last;
-    let is_far = |time: u64| last > 0 && time > last + micros(TUNING.time.max_jump);
+    let is_far = |time: u64| last > 0 && time > last + micros(MAX_JUMP);
     let runs_ahead = (before.runs_ahead || confirmation.is_some_and(|it| it.may_run_ahead))
         && shown.is_none_or(is_behind);
 
@@ -100,7 +107,7 @@ pub(crate) fn decide(previous: Previous, members: &[Member], readings: &[Reading
     let fewer_since = (time.filter(|_| present < machines && is_sound))
         .map(|time| before.fewer_since.filter(|_| before.present == present).unwrap_or(time));
     let mut record = TimeRecord { machines, present, fewer_since, runs_ahead, standstill };
-    if fewer_since.is_some_and(|since| last >= since + micros(TUNING.time.machine_memory)) {
+    if fewer_since.is_some_and(|since| last >= since + micros(MACHINE_MEMORY)) {
         (record.machines, record.fewer_since) = (present, None);
     }
     Verdict { time, proven, record }

@@ -20,16 +20,12 @@ impl Service {
 }
 
 pub struct Detection {
-    /// The mean time between a worker's pings, and between its heartbeats.
-    pub(crate) interval: Duration,
     /// The time between pings during a stall, and the resolution of all timing.
     pub(crate) tick: Duration,
     /// A step or a ping that has waited this long is reported at once.
     pub(crate) stall: Duration,
     /// Older evidence is ignored.
     pub fresh: Duration,
-    /// The timeout for a worker that nobody hears, on quiet machines.
-    pub(crate) silence: Duration,
     /// The timeout for a link between peers. It is longer than TCP takes to recover from two lost
     /// packets.
     pub(crate) broken_link: Duration,
@@ -49,10 +45,6 @@ pub struct Detection {
     pub overdue: Duration,
     /// The longest that an evicted worker must be healthy before it returns.
     pub(crate) max_probation: Duration,
-    /// The longest failure of a witness, as a share of the time for which the suspect has failed.
-    pub(crate) witness_slack: f32,
-    /// No timeout is less than this many times the longest recent stall.
-    pub(crate) noise_factor: u32,
     /// After this long without trouble, a backoff starts again from its base.
     pub(crate) calm: Duration,
     /// How long stalls, evictions and unused connections are remembered.
@@ -69,51 +61,37 @@ pub struct Detection {
     /// A machine is also relieved if the others wait for it alone for this share of their time, and most
     /// of its workers lose half as much of their own, beyond `held_back` times the usual share.
     pub(crate) late: f32,
-    /// Timers on an idle machine are less late than this.
-    pub(crate) late_timer: Duration,
     /// The CPU time of a CPU probe: several time slices of a scheduler, and more than two periods'
     /// quota at a tenth of a CPU.
     pub cpu_probe: Duration,
-    /// A spare pings all members of a view up to this size, and about this many of a larger one, so
-    /// that its pings stay few.
-    pub(crate) spare_sample: usize,
-    /// How many members on other machines ping each member, besides its neighbours. An eviction
-    /// needs two probers.
-    pub(crate) remote_probers: usize,
-    /// How many peers on its own machine a worker pings in a round, while nothing is late.
-    pub(crate) local_pings: usize,
-    /// The size of that test's object, and of an evicted worker's first pings. It exceeds any packet.
+    /// The size of the object that tests the store, and of an evicted worker's first pings. It exceeds any packet.
     pub test_bytes: usize,
     /// A worker gets one more second to save its part of a checkpoint for each this many bytes.
     pub(crate) min_save_rate: u64,
     /// The most that such a test writes, since its worker may have little memory to spare.
     pub(crate) max_large_test_bytes: u64,
-    /// The time until a failed one may be repeated. Such tests make a slow store slower.
-    pub(crate) large_test_pause: Duration,
-    /// After long stalls, the timeout of the next is only this share of its usual length.
-    pub(crate) min_stall_share: f32,
 }
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+const TICK: Duration = ms(10);
+const STANDSTILL: Duration = ms(1000);
+const BLOCKING: Duration = ms(6000);
+
 pub(super) const DETECTION: Detection = Detection {
-    interval: ms(100),
-    tick: ms(10),
-    stall: ms(30),
+    tick: TICK,
+    stall: TICK.saturating_mul(3),
     fresh: ms(400),
     broken_link: ms(850),
-    silence: ms(70),
     failed_probes: ms(1500),
-    blocking: ms(6000),
+    blocking: BLOCKING,
     pulse: ms(250),
-    standstill: ms(1000),
-    overdue: ms(2000),
+    standstill: STANDSTILL,
+    overdue: STANDSTILL.saturating_mul(2),
     max_probation: ms(32_000),
-    witness_slack: 0.125,
-    noise_factor: 3,
-    calm: ms(12_000),
+    calm: BLOCKING.saturating_mul(2),
     memory: ms(300_000),
     lag_margin: ms(20),
     lag_factor: 4,
@@ -121,16 +99,10 @@ pub(super) const DETECTION: Detection = Detection {
     lost_time: 0.15,
     held_back: 1.5,
     late: 0.07,
-    late_timer: ms(3),
     cpu_probe: ms(25),
-    spare_sample: 24,
-    remote_probers: 2,
-    local_pings: 3,
     test_bytes: 10_000,
     min_save_rate: 10 << 20,
     max_large_test_bytes: 32 << 20,
-    large_test_pause: ms(100_000),
-    min_stall_share: 0.08,
 };
 
 impl Detection {

@@ -1,18 +1,15 @@
-//! The cluster's tuning values, each with its reason.
+//! The tuning values that several modules must agree on, or that somebody sets. Any other value is a
+//! constant beside its use. This module imports nothing from the crate, so every module may import it.
 //!
 //! They decide how soon the cluster reacts and how much memory it uses, but never an answer.
 //! [`TUNING`] holds the fixed ones. A worker is given [`Settings`] when it starts, so that operators
 //! and the simulator can vary those, and they include the values of [`overload`] control.
 
 mod detection;
-mod exchange;
-mod outputs;
 pub(crate) mod overload;
 mod placement;
 mod quarantine;
 mod settings;
-mod standbys;
-mod time;
 mod views;
 mod worker;
 
@@ -25,10 +22,6 @@ pub struct Tuning {
     pub views: views::Views,
     pub(crate) placement: placement::Placement,
     pub(crate) quarantine: quarantine::Quarantine,
-    pub(crate) exchange: exchange::Exchange,
-    pub(crate) outputs: outputs::Outputs,
-    pub(crate) standbys: standbys::Standbys,
-    pub(crate) time: time::Time,
     pub(crate) worker: worker::Worker,
 }
 
@@ -37,9 +30,5 @@ pub const TUNING: Tuning = Tuning {
     views: views::VIEWS,
     placement: placement::PLACEMENT,
     quarantine: quarantine::QUARANTINE,
-    exchange: exchange::EXCHANGE,
-    outputs: outputs::OUTPUTS,
-    standbys: standbys::STANDBYS,
-    time: time::TIME,
     worker: worker::WORKER,
 };

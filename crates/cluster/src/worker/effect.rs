@@ -6,6 +6,7 @@
 //! or are cancelled.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
@@ -13,7 +14,7 @@ use epochwright_engine::{
     Topic, WorkerIndex,
 };
 
-use super::{LoadTicket, Observation, PeerFrame, PeerMessage, PieceAppend, Replies, Snapshot};
+use super::{Observation, PeerFrame, PeerMessage, Replies, Snapshot, TrimPoint};
 use crate::{Checkpoint, FedOutput, Member, Subscription, View, ViewNumber};
 
 #[allow(clippy::large_enum_variant, reason = "most effects are frames")]
@@ -141,14 +142,20 @@ pub enum Effect {
     Exit,
 }
 
-/// The oldest things that recovery from an announced checkpoint needs.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TrimPoint {
-    pub checkpoint: Checkpoint,
-    /// Older checkpoints that commands are reading, and that the store must keep too.
-    pub pinned: Vec<Checkpoint>,
-    /// The first offset to keep in the control log.
-    pub control: u64,
-    /// The first offset to keep in each shard.
-    pub shards: Vec<u64>,
+/// Names a load, so that a late answer to a cancelled one is recognised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoadTicket {
+    pub(super) number: u64,
+    pub(super) checkpoint: Epoch,
+    pub(super) is_urgent: bool,
+}
+
+/// One attempt to append one piece of an output.
+#[derive(Clone, Copy, Debug)]
+pub struct PieceAppend {
+    pub shard: u16,
+    pub(crate) view: ViewNumber,
+    pub(super) epoch: Epoch,
+    pub(super) index: usize,
+    pub(super) began: Duration,
 }

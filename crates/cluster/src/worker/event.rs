@@ -12,14 +12,6 @@ use super::{LoadTicket, Loss, LostStack, PeerFrame, PeerMessage, PieceAppend, Pr
 use crate::time::CarriedTime;
 use crate::{FedParts, Member, Preview, ReadBatch, ViewNumber};
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Now {
-    /// A monotonic clock, from any origin.
-    pub elapsed: Duration,
-    /// The wall clock, which may jump. It is only this worker's vote on the cluster's time.
-    pub unix_micros: u64,
-}
-
 #[allow(clippy::large_enum_variant, reason = "most events are frames")]
 pub enum Event {
     /// The operator wants this worker to hand its partitions over, and stop.

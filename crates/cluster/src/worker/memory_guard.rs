@@ -15,11 +15,17 @@
 
 use std::time::Duration;
 
-use crate::tuning::TUNING;
 use epochwright_engine::Partition;
 
 use super::replicas::{Allowance, Replicas};
 use super::{Context, Effect, Observation, Wake};
+
+/// Standbys that did not fit wait this many times as long as a load, since they are not urgent and
+/// each attempt may get calls refused for a moment.
+const PAUSE_FACTOR: u32 = 6;
+/// Large values get at least this fraction of the memory for state, however large the rows are,
+/// so that calls can still read them.
+const MIN_VALUE_DIVISOR: usize = 8;
 
 /// How near the process is to its memory limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,7 +67,7 @@ impl MemoryGuard {
         replicas: &mut Replicas,
     ) -> Wake {
         let now = cx.now.elapsed;
-        let long_pause = cx.settings.load_pause * TUNING.standbys.pause_factor;
+        let long_pause = cx.settings.load_pause * PAUSE_FACTOR;
         // A member that is short of memory makes every worker refuse calls. A spare may be short for
         // as long as its loads need buffers.
         let is_short = self.pressure >= Pressure::Short && is_settled;
@@ -115,7 +121,7 @@ impl MemoryGuard {
         cx.settings
             .state_bytes
             .saturating_sub(fixed + self.standby_bytes)
-            .max(cx.settings.state_bytes / TUNING.worker.min_value_divisor)
+            .max(cx.settings.state_bytes / MIN_VALUE_DIVISOR)
     }
 
     /// Whether values that nobody requested can be cached without evicting others. They may not use the

@@ -43,19 +43,19 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch, Partition, Secret, WorkerIndex};
 
 use crate::time::CarriedTime;
+pub use crate::time::Now;
 pub use crate::tuning::Settings;
+pub use checkpoint::history::TrimPoint;
 pub use checkpoint::store_watch::{Loss, LostStack, Witness};
 pub use context::Identity;
-pub use effect::{Effect, TrimPoint};
+pub use effect::{Effect, LoadTicket, PieceAppend};
 pub use epoch::confirm::{Replies, Snapshot};
-pub use epoch::recorder::PieceAppend;
 pub use epoch::status::{PeerFrame, PeerSummary};
-pub use event::{Event, Now};
+pub use event::Event;
 pub use halt::Halt;
 pub use memory_guard::Pressure;
-pub use observation::{Observation, RecoveryTimes};
+pub use observation::{Observation, RecoveryTimes, StandbyCount};
 pub use peer_message::PeerMessage;
-pub use replicas::{LoadTicket, StandbyCount};
 
 use crate::overload::EpochSizer;
 use crate::{Activity, Condition, Hop, ProgressCounter, View, ViewNumber, Wait};

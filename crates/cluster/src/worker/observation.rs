@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use epochwright_engine::{CallReport, Epoch, EpochStats, GatewayId};
 
-use super::StandbyCount;
 use crate::{Load, StepId, View, ViewNumber};
 
 /// For metrics, logs and heartbeats.
@@ -97,4 +96,15 @@ pub struct RecoveryTimes {
     /// It includes waiting for the peer with the longest load.
     pub replay: Duration,
     pub replayed_epochs: u64,
+}
+
+/// The standbys of one worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StandbyCount {
+    /// How many the view gives it.
+    pub assigned: usize,
+    /// How many of those could be promoted without the store.
+    pub ready: usize,
+    /// An estimate of the memory that all its replicas take.
+    pub bytes: usize,
 }

@@ -1,12 +1,10 @@
 //! A message from one worker to another outside the steps. It may be lost, which only costs time.
 
 use bytes::Bytes;
-use epochwright_engine::{Malformed, WorkerIndex};
+use epochwright_engine::{Epoch, Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use super::epoch::input_reader::Logged;
-use super::epoch::recorder::Recorded;
-use crate::ViewNumber;
+use crate::{InputRecord, Output, ViewNumber};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -23,6 +21,27 @@ pub(super) enum Payload {
     Control { offset: u64, bytes: Bytes },
     /// From members to worker 0, by way of hubs: what the cuts need.
     Logged { view: ViewNumber, inputs: Vec<Logged>, outputs: Vec<Recorded> },
+}
+
+/// What one shard gave one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Logged {
+    pub(crate) epoch: Epoch,
+    pub(crate) shard: u16,
+    pub(crate) records: Vec<InputRecord>,
+    /// Every record before this offset has run, in that epoch or an earlier one.
+    pub(crate) end: u64,
+}
+
+/// One worker's report for one epoch's cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Recorded {
+    pub(crate) epoch: Epoch,
+    pub(crate) worker: WorkerIndex,
+    /// `None` if it wrote nothing.
+    pub(crate) output: Option<Output>,
+    /// Its bytes, if it is to be attached.
+    pub(crate) attachment: Option<Bytes>,
 }
 
 impl PeerMessage {

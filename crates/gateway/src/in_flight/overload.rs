@@ -20,13 +20,28 @@ use epochwright_engine::{Answer, Reply, Trend};
 use super::{InFlight, Pending, Stage, TICKETS_EACH};
 use crate::tuning::TUNING;
 
+/// A backlog's growth counts only once a call has waited this long, and each new high counts for at
+/// most this long. A longer time without replies is a pause.
+const OVERLOAD_WAIT: Duration = Duration::from_millis(100);
+/// This much growth is overload. A burst that has arrived within this time is served whole.
+/// A pause adds its own length, since a cluster is often slow just after one.
+const OVERLOAD_GROWTH: Duration = Duration::from_millis(500);
+/// The most calls that a gateway sheds in a second. Refusing a large backlog at once would delay
+/// every other reply.
+const SHED_RATE: f64 = 500_000.0;
+/// An idle gateway appends this many calls at once, and each reply allows the second `surplus`
+/// more. It covers the first round trip of a sudden peak load.
+const IDLE_CREDIT: f64 = 16_384.0;
+/// There, a large call counts as this many for each of its kilobytes.
+const CALLS_PER_KILOBYTE: usize = 8;
+
 const OVERLOAD: Tuning = Tuning::DEFAULT;
 
 /// How much of the [credit](Queue::credit) a call of this size takes. A large value counts as the
 /// small calls that would fit in it. The bound keeps one call from holding back all others.
 pub(super) fn weight(bytes: usize) -> f64 {
-    let calls = bytes / 1024 * OVERLOAD.calls_per_kilobyte;
-    (calls as f64).clamp(1.0, OVERLOAD.idle_credit / 4.0)
+    let calls = bytes / 1024 * CALLS_PER_KILOBYTE;
+    (calls as f64).clamp(1.0, IDLE_CREDIT / 4.0)
 }
 
 pub(super) struct Detector {
@@ -57,7 +72,7 @@ impl Detector {
         let is_working = now - self.sampled < OVERLOAD.queue_wait.max(2 * self.gap);
         if self.since_shed < 2 * OVERLOAD.rate_window {
             Trend::Overloaded
-        } else if self.since_high < 2 * OVERLOAD.overload_wait + self.growth / 4 && is_working {
+        } else if self.since_high < 2 * OVERLOAD_WAIT + self.growth / 4 && is_working {
             Trend::Growing
         } else {
             Trend::Steady
@@ -66,30 +81,30 @@ impl Detector {
 
     /// Takes the backlog and the wait of its oldest call. Returns whether this shows an overload.
     fn sample(&mut self, backlog: f64, wait: Duration, now: Instant) -> bool {
-        let Tuning { overload_wait, overload_growth, high_margin, .. } = OVERLOAD;
+        let high_margin = OVERLOAD.high_margin;
         if !std::mem::take(&mut self.has_replies) && backlog > 0.0 {
             return false;
         }
         let gap = now - std::mem::replace(&mut self.sampled, now);
-        let is_pause = gap > overload_wait.max(2 * self.gap);
+        let is_pause = gap > OVERLOAD_WAIT.max(2 * self.gap);
         self.gap = gap.max(self.gap * 7 / 8);
         if is_pause {
             (self.high, self.since_high) = (self.high.max(backlog), OVERLOAD.hold);
-            self.paused = (self.paused + gap).min(2 * overload_growth);
+            self.paused = (self.paused + gap).min(2 * OVERLOAD_GROWTH);
             return false;
         }
-        self.since_high += gap.min(overload_wait);
-        self.since_shed += gap.min(overload_wait);
+        self.since_high += gap.min(OVERLOAD_WAIT);
+        self.since_shed += gap.min(OVERLOAD_WAIT);
         if backlog < self.high / 2.0 {
             (self.high, self.growth, self.since_high) = (backlog, Duration::ZERO, OVERLOAD.hold);
         } else if backlog > (self.high * high_margin).min(0.98) {
             self.high = backlog;
-            self.growth += std::mem::take(&mut self.since_high).min(overload_wait.max(gap));
+            self.growth += std::mem::take(&mut self.since_high).min(OVERLOAD_WAIT.max(gap));
         }
         // A backlog that is half full will soon have every call refused, so there is less time.
         let is_overloaded =
-            self.growth * if backlog > 0.5 { 3 } else { 1 } > overload_growth + self.paused;
-        if is_overloaded || wait < overload_wait {
+            self.growth * if backlog > 0.5 { 3 } else { 1 } > OVERLOAD_GROWTH + self.paused;
+        if is_overloaded || wait < OVERLOAD_WAIT {
             (self.growth, self.paused) = Default::default();
         }
         if is_overloaded {
@@ -120,7 +135,7 @@ struct FlowQueue {
 
 impl Queue {
     pub(super) fn new() -> Self {
-        Self { credit: OVERLOAD.idle_credit, ..Self::default() }
+        Self { credit: IDLE_CREDIT, ..Self::default() }
     }
 
     /// The bytes that are not held back.
@@ -130,8 +145,7 @@ impl Queue {
 
     pub(super) fn held(&self) -> Option<Flow> {
         // Large calls leave half of the credit, so that small ones never wait for their replies.
-        let reserve =
-            |flow: &Flow| if self.flows[flow].is_large { OVERLOAD.idle_credit / 2.0 } else { 0.0 };
+        let reserve = |flow: &Flow| if self.flows[flow].is_large { IDLE_CREDIT / 2.0 } else { 0.0 };
         self.longest().filter(|flow| self.credit <= reserve(flow))
     }
 
@@ -194,7 +208,7 @@ impl InFlight {
     /// Updates the trend, and sheds the throttled flows' calls that have waited too long for the log.
     pub(super) fn control_overload(&mut self, now: Instant) {
         let renewed = TUNING.replies.sweep_interval.div_duration_f64(2 * OVERLOAD.rate_window);
-        self.queue.credit += (OVERLOAD.idle_credit - self.queue.credit) * renewed;
+        self.queue.credit += (IDLE_CREDIT - self.queue.credit) * renewed;
         let late = |queue: &FlowQueue| {
             let pending = queue.sizes.keys().map(|number| (*number, &self.pending[number]));
             let late = pending.take_while(|(_, it)| now - it.entered > OVERLOAD.queue_wait);
@@ -213,7 +227,7 @@ impl InFlight {
             self.queue.late.push_back(number);
         }
 
-        let max = (OVERLOAD.shed_rate * TUNING.replies.sweep_interval.as_secs_f64()) as usize;
+        let max = (SHED_RATE * TUNING.replies.sweep_interval.as_secs_f64()) as usize;
         let mut replies = Vec::new();
         while replies.len() < max
             && let Some(number) = self.queue.late.pop_front()

@@ -51,7 +51,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "stalls do not lengthen timeouts",
-        edits: &[("cluster/src/coordinator/detector/mod.rs", ".max(TUNING.detection.noise_factor * self.noise.level)", "")],
+        edits: &[("cluster/src/coordinator/detector/mod.rs", ".max(NOISE_FACTOR * self.noise.level)", "")],
     },
     Mutant {
         bug: "false alarms do not lengthen timeouts",
@@ -103,7 +103,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a worker that has missed a probe is never a witness",
-        edits: &[("cluster/src/coordinator/detector/witnesses.rs", "TUNING.detection.witness_slack", "0.0")],
+        edits: &[("cluster/src/coordinator/detector/witnesses.rs", "=> WITNESS_SLACK", "=> 0.0")],
     },
     Mutant {
         bug: "a late upload is blamed although nobody has written as much",

@@ -17,6 +17,6 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a lost report with an attachment is never repeated",
-        edits: &[("cluster/src/worker/epoch/recorder.rs", "Some(_) => TUNING.outputs.repeated_reports / 2", "Some(_) => 0")],
+        edits: &[("cluster/src/worker/epoch/recorder.rs", "Some(_) => REPEATED_REPORTS / 2", "Some(_) => 0")],
     },
 ];

@@ -6,8 +6,17 @@
 //! the median weight are interchangeable, so each worker gets adjacent ones, which load in fewer
 //! requests.
 
-use crate::tuning::TUNING;
 use epochwright_engine::{Placement, WorkerIndex};
+
+/// No worker gets more than this multiple of the mean number of partitions, because memory use
+/// follows that number.
+const MAX_COUNT_RATIO: f64 = 1.2;
+/// A difference between two workers of less than this fraction of the mean load is not worth a
+/// move.
+const SLACK: f64 = 0.05;
+/// Partitions within this factor of the median weight are interchangeable, so a worker can be
+/// given adjacent ones, which load in fewer requests.
+const USUAL_WEIGHT_RATIO: f64 = 1.25;
 
 /// Which workers may be given a partition that already has an owner.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,8 +53,7 @@ pub(crate) fn deal(
         Takers::Anyone => true,
     });
 
-    let max_count =
-        (TUNING.placement.max_count_ratio * holders.len() as f64 / workers as f64) as usize;
+    let max_count = (MAX_COUNT_RATIO * holders.len() as f64 / workers as f64) as usize;
     let max_count = max_count.max(holders.len().div_ceil(workers));
     let lightest = |assignments: &[Assignment], among: &[usize]| {
         let with_room =
@@ -57,10 +65,7 @@ pub(crate) fn deal(
     for &orphan in partitions.iter().rev().filter(|(_, id)| holders[*id].is_none()) {
         let successor = lightest(&planned, &everyone).expect("there is room for every partition");
         planned[successor].add(orphan);
-        if (median / TUNING.placement.usual_weight_ratio
-            ..median * TUNING.placement.usual_weight_ratio)
-            .contains(&orphan.0)
-        {
+        if (median / USUAL_WEIGHT_RATIO..median * USUAL_WEIGHT_RATIO).contains(&orphan.0) {
             successors.push(successor);
             usual.push(orphan);
         } else {
@@ -75,7 +80,7 @@ pub(crate) fn deal(
         .for_each(|(successor, orphan)| assignments[successor].add(orphan));
 
     // Every move lowers the sum of the squares of the workers' weights, so the loop ends.
-    let slack = TUNING.placement.slack * weights.iter().sum::<f64>() / workers as f64;
+    let slack = SLACK * weights.iter().sum::<f64>() / workers as f64;
     while let Some(taker) = lightest(&assignments, &may_take) {
         let offers = (0..workers).filter_map(|giver| {
             let gap = assignments[giver].weight - assignments[taker].weight;

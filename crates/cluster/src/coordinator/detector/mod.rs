@@ -47,6 +47,11 @@ use super::heartbeats::ClusterHealth;
 use crate::tuning::TUNING;
 use crate::{Cut, Member, View};
 
+/// No timeout is less than this many times the longest recent stall.
+const NOISE_FACTOR: u32 = 3;
+/// After long stalls, the timeout of the next is only this share of its usual length.
+const MIN_STALL_SHARE: f32 = 0.08;
+
 /// A worker's incarnation, and one of its symptoms.
 type Case = (u64, Symptom);
 
@@ -204,11 +209,11 @@ impl Detector {
         if symptom.is_stall() {
             let used = self.stalled_for.div_duration_f32(3 * TUNING.detection.blocking);
             let left = if self.earlier_stalls.contains_key(&case) { 0.0 } else { 1.0 - used };
-            timeout = timeout.mul_f32(left.max(TUNING.detection.min_stall_share));
+            timeout = timeout.mul_f32(left.max(MIN_STALL_SHARE));
         }
         if symptom.evidence == Evidence::LongWork {
             timeout = timeout.max(self.since[&case].saturating_sub(self.view_began));
         }
-        timeout.max(TUNING.detection.noise_factor * self.noise.level).min(longest)
+        timeout.max(NOISE_FACTOR * self.noise.level).min(longest)
     }
 }

@@ -7,6 +7,9 @@ use std::time::Duration;
 use crate::Member;
 use crate::tuning::TUNING;
 
+/// The timeout for a worker that nobody hears, on quiet machines.
+const SILENCE: Duration = Duration::from_millis(70);
+
 /// Why a worker is evicted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -90,7 +93,7 @@ impl Symptom {
         let blocking = |times| times * tuning.blocking..=times * tuning.blocking;
         match (self.evidence, self.fault) {
             (Evidence::Refusal, _) => Duration::ZERO..=Duration::ZERO,
-            (Evidence::Silence, _) => tuning.silence..=tuning.broken_link,
+            (Evidence::Silence, _) => SILENCE..=tuning.broken_link,
             (Evidence::BrokenLink, _) => tuning.broken_link..=tuning.broken_link,
             // Longer than one stall affects the mean of the pings, and than three CPU probes take.
             (Evidence::Probe, Fault::Slow) => tuning.broken_link..=2 * tuning.blocking,

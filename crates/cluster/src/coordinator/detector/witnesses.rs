@@ -20,6 +20,9 @@ use crate::coordinator::heartbeats::ClusterHealth;
 use crate::tuning::TUNING;
 use crate::{EngineState, Heartbeat};
 
+/// The longest failure of a witness, as a share of the time for which the suspect has failed.
+const WITNESS_SLACK: f32 = 0.125;
+
 /// The faults that all workers can have at once, for a cause that no eviction removes. The others
 /// rest on the reports of a member's peers.
 const SHAREABLE: [Fault; 5] =
@@ -172,7 +175,7 @@ impl History {
     /// The longest span up to now, of at most `limit`, for which this worker is a witness.
     fn witnessed(&self, now: Duration, limit: Duration, standard: Standard) -> Duration {
         let slack = match standard {
-            Standard::Better => TUNING.detection.witness_slack,
+            Standard::Better => WITNESS_SLACK,
             _ if self.relapsed_after.is_some_and(|at| now - at < TUNING.detection.calm) => {
                 return Duration::ZERO;
             }

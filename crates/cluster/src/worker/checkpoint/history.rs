@@ -8,7 +8,7 @@ use epochwright_engine::{Epoch, PartitionId};
 
 use crate::control::lease::Leases;
 use crate::control::output::Location;
-use crate::worker::{Halt, TrimPoint};
+use crate::worker::Halt;
 use crate::{
     Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Seal, UnreadableRecord, View,
     ViewNumber,
@@ -36,6 +36,18 @@ impl AcceptedCut {
     pub(crate) fn offset(&self) -> u64 {
         self.2
     }
+}
+
+/// The oldest things that recovery from an announced checkpoint needs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrimPoint {
+    pub checkpoint: Checkpoint,
+    /// Older checkpoints that commands are reading, and that the store must keep too.
+    pub pinned: Vec<Checkpoint>,
+    /// The first offset to keep in the control log.
+    pub control: u64,
+    /// The first offset to keep in each shard.
+    pub shards: Vec<u64>,
 }
 
 /// What a record turned out to be.

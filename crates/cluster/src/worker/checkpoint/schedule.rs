@@ -15,9 +15,26 @@ use std::time::Duration;
 use epochwright_engine::Epoch;
 
 use crate::CheckpointPart;
-use crate::tuning::TUNING;
 use crate::worker::epoch::status::EpochStatus;
 use crate::worker::{Context, Pressure, Settings};
+
+/// After an outage of the store, the epochs after the checkpoint that holds it may take this fraction of
+/// [`Settings::unsaved_time`](crate::worker::Settings::unsaved_time), however much that checkpoint holds.
+/// It is about twice as long as the largest such checkpoint takes to encode and store.
+const CATCH_UP_DIVISOR: u32 = 4;
+/// A checkpoint is due once this fraction of [`Settings::unsaved_time`](crate::worker::Settings::unsaved_time)
+/// or of any worker's [`unsaved_bytes`](crate::worker::Settings::unsaved_bytes) is used. The rest is for an
+/// outage of the store. `journal/checkpoints-by-work.md` has the measurements.
+const CHECKPOINT_DIVISOR: u32 = 8;
+/// It is also due after this many epochs, since every worker holds their cuts. An idle cluster runs fewer.
+const CHECKPOINT_EPOCHS: u32 = 500;
+/// Changes wait for a checkpoint at most this fraction of the view's age.
+const VIEW_AGE_DIVISOR: u32 = 2;
+/// The longest time between checkpoints while a command waits for them, whatever gap the
+/// operator has set. It is the usual shortest gap.
+const MAX_LEASE_GAP: Duration = Duration::from_millis(500);
+/// The time between checkpoints just before an upgrade.
+const HANDOVER_GAP: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct CheckpointSchedule {
@@ -70,23 +87,20 @@ impl CheckpointSchedule {
     /// When to take the next, unless one is in flight.
     pub(crate) fn due(&self, settings: &Settings) -> Option<Duration> {
         // Reads change nothing, but a recovery would still have to go through their epochs.
-        let has_much_work = self.epochs_since > TUNING.worker.checkpoint_epochs
-            || (self.changed
-                && self.time_since > settings.unsaved_time / TUNING.worker.checkpoint_divisor);
+        let has_much_work = self.epochs_since > CHECKPOINT_EPOCHS
+            || (self.changed && self.time_since > settings.unsaved_time / CHECKPOINT_DIVISOR);
         let gap = if has_much_work || self.is_asked_for || self.is_wanted_by_lease {
             settings.checkpoint_gap
         } else if self.changed {
             let age = self.last_taken.unwrap_or_default() - self.first_taken.unwrap_or_default();
-            (age / TUNING.worker.view_age_divisor)
-                .min(settings.max_checkpoint_gap)
-                .max(settings.checkpoint_gap)
+            (age / VIEW_AGE_DIVISOR).min(settings.max_checkpoint_gap).max(settings.checkpoint_gap)
         } else {
             settings.idle_checkpoint_gap
         };
         let gap = if self.is_wanted_for_change || self.is_wanted_for_memory {
-            gap.min(settings.handover_gap)
+            gap.min(HANDOVER_GAP)
         } else if self.is_wanted_by_lease || (self.is_wanted_by_standbys && self.changed) {
-            gap.min(TUNING.worker.max_lease_gap)
+            gap.min(MAX_LEASE_GAP)
         } else {
             gap
         };
@@ -114,7 +128,7 @@ impl CheckpointSchedule {
     /// Whether this worker should ask for a checkpoint to free memory. It cannot tell until the last
     /// one has freed its own.
     pub(crate) fn would_free_memory(&self, cx: &Context, pressure: Pressure) -> bool {
-        let share = cx.settings.unsaved_bytes / TUNING.worker.checkpoint_divisor as usize;
+        let share = cx.settings.unsaved_bytes / CHECKPOINT_DIVISOR as usize;
         let allowed = if pressure == Pressure::Low { share } else { 0 };
         cx.history.base() >= self.last_epoch && cx.engine.unsaved_bytes() > allowed
     }
@@ -133,7 +147,7 @@ impl CheckpointSchedule {
     /// checkpoint in flight can hold that much by itself. But the one before it has just got through, so
     /// input goes on for a while instead of waiting for it.
     pub(crate) fn has_run_too_long(&self, settings: &Settings) -> bool {
-        let allowance = settings.unsaved_time / TUNING.worker.catch_up_divisor;
+        let allowance = settings.unsaved_time / CATCH_UP_DIVISOR;
         let follows_outage = self.backlog > allowance.max(settings.checkpoint_gap);
         self.unsaved_time() > settings.unsaved_time
             && !(follows_outage && self.time_since <= allowance)

@@ -11,8 +11,14 @@ use epochwright_engine::EpochReport;
 use super::carryover::Carryover;
 use super::status::EpochStatus;
 use crate::overload::{EpochSizer, Usage};
-use crate::tuning::TUNING;
 use crate::worker::Context;
+
+/// No input is taken while more transactions than this are deferred, since each adds to every
+/// cut.
+const MAX_DEFERRED: u64 = 500_000;
+/// Input waits at most this long for compactions that are behind, since their store may be slow or
+/// hang. The store then grows instead, and input waits again only for one that falls behind anew.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -44,7 +50,7 @@ impl Admission {
             && !self.differs_from_log
             && !is_draining
             && (cx.history.checkpoint().is_some() || !cx.settings.awaits_first_checkpoint)
-            && self.deferred <= TUNING.worker.max_deferred
+            && self.deferred <= MAX_DEFERRED
             && cx.now.elapsed >= self.began
     }
 
@@ -90,7 +96,7 @@ impl Admission {
         // The workers reported before this epoch's checkpoint was complete. Waiting for a newer
         // report could take many checkpoints, since deferred calls keep adding to what is unsaved.
         self.anyone_full = (status.full && !has_saved) || status.awaits_compaction;
-        let deadline = self.compaction_deadline.unwrap_or(now + TUNING.worker.compaction_timeout);
+        let deadline = self.compaction_deadline.unwrap_or(now + COMPACTION_TIMEOUT);
         self.compaction_deadline = status.awaits_compaction.then_some(deadline);
     }
 

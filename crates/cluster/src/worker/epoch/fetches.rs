@@ -20,9 +20,25 @@ use std::time::Duration;
 
 use epochwright_engine::{Absent, Found};
 
-use crate::tuning::TUNING;
 use crate::worker::memory_guard::MemoryGuard;
 use crate::worker::{Context, Effect, Pressure, Wake};
+
+/// The most requests for large values in flight, which bounds the load on the store.
+const MAX_FETCHES: usize = 128;
+/// A request gives up its place in the window after this long, so that others do not wait
+/// behind it.
+const SLOW_FETCH: Duration = Duration::from_millis(50);
+/// The engine counts a call's wait for the store in epochs, but at most one in this time.
+/// Otherwise quick epochs would shed calls before a healthy store can answer.
+const MIN_STORE_WAIT: Duration = Duration::from_millis(2);
+/// A value that is missing or damaged is asked for again after this long. Each try is logged,
+/// and only an operator can repair it, so there is no hurry.
+const UNREADABLE_VALUE_PAUSE: Duration = Duration::from_secs(2);
+/// Slow requests give up at most this much of the window, since a stalled store may answer them
+/// all at once.
+const MAX_SLOW_FETCH_BYTES: usize = epochwright_engine::limits::FIELD_BYTES;
+/// If the store answers no request for this long, the calls that wait for it get `retry`.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Fetches {
@@ -62,11 +78,11 @@ impl Fetches {
 
     /// Whether requests are out, and none has been answered for a long time.
     pub(crate) fn is_store_late(&self, cx: &Context) -> bool {
-        self.late_at(cx).is_some_and(|late_at| late_at <= cx.now.elapsed)
+        self.late_at().is_some_and(|late_at| late_at <= cx.now.elapsed)
     }
 
-    fn late_at(&self, cx: &Context) -> Wake {
-        (!self.asked.is_empty()).then(|| self.last_heard + cx.settings.fetch_timeout)
+    fn late_at(&self) -> Wake {
+        (!self.asked.is_empty()).then(|| self.last_heard + FETCH_TIMEOUT)
     }
 
     /// Whether a step that can do without this value should wait for it.
@@ -85,7 +101,7 @@ impl Fetches {
     pub(crate) fn count_wait(&mut self, now: Duration) -> bool {
         let counts = now >= self.next_wait;
         if counts {
-            self.next_wait = now + TUNING.worker.min_store_wait;
+            self.next_wait = now + MIN_STORE_WAIT;
         }
         counts
     }
@@ -99,7 +115,7 @@ impl Fetches {
 
     /// Pauses the requests for a value that is missing or damaged.
     pub(crate) fn retry_later(&mut self, cx: &Context, wanted: Absent) {
-        self.unreadable.insert(wanted.key, cx.now.elapsed + TUNING.worker.unreadable_value_pause);
+        self.unreadable.insert(wanted.key, cx.now.elapsed + UNREADABLE_VALUE_PAUSE);
     }
 
     /// Gives the engine the value that was wanted, and its neighbours if they displace nothing.
@@ -118,7 +134,7 @@ impl Fetches {
     /// Also wakes the worker when the store becomes late, since a step may be waiting.
     pub(crate) fn advance(&mut self, cx: &mut Context, memory: &MemoryGuard) -> Wake {
         let next_request = self.request(cx, memory);
-        let late_at = self.late_at(cx).filter(|late_at| *late_at > cx.now.elapsed);
+        let late_at = self.late_at().filter(|late_at| *late_at > cx.now.elapsed);
         next_request.into_iter().chain(late_at).min()
     }
 
@@ -126,7 +142,7 @@ impl Fetches {
         self.queue.front()?;
         let now = cx.now.elapsed;
         let mut bytes = self.bytes_in_window(now);
-        while self.asked.len() < TUNING.worker.max_fetches
+        while self.asked.len() < MAX_FETCHES
             && bytes < cx.settings.fetch_bytes
             && let Some(wanted) = self.queue.pop_front()
         {
@@ -137,7 +153,7 @@ impl Fetches {
                 self.last_heard = now;
             }
             bytes += wanted.bytes();
-            self.asked.insert(wanted.key.clone(), (wanted.clone(), now + TUNING.worker.slow_fetch));
+            self.asked.insert(wanted.key.clone(), (wanted.clone(), now + SLOW_FETCH));
             let with_neighbours = memory.has_room_for_values(cx);
             cx.effects.push_back(Effect::Fetch { wanted, with_neighbours });
         }
@@ -149,6 +165,6 @@ impl Fetches {
         let bytes = |(wanted, _): &(Absent, _)| wanted.bytes();
         let slow = self.asked.values().filter(|(_, slow_at)| *slow_at <= now);
         self.asked.values().map(bytes).sum::<usize>()
-            - TUNING.worker.max_slow_fetch_bytes.min(slow.map(bytes).sum())
+            - MAX_SLOW_FETCH_BYTES.min(slow.map(bytes).sum())
     }
 }

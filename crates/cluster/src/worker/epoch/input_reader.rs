@@ -20,25 +20,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Batch, Epoch, Refusals, WorkerIndex};
-use serde::{Deserialize, Serialize};
 
 use super::shard::Shard;
 use crate::overload::{EpochSizer, Usage};
+use crate::worker::peer_message::Logged;
 use crate::worker::{Context, Effect, Halt, Wake};
-use crate::{Cut, InputRecord, Preview, View, Wait, shard_reader};
+use crate::{Cut, Preview, View, Wait, shard_reader};
 
 /// An epoch's records, by shard.
 pub(crate) type Input = Vec<(u16, Vec<Batch>)>;
-
-/// What one shard gave one epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Logged {
-    pub(crate) epoch: Epoch,
-    pub(crate) shard: u16,
-    pub(crate) records: Vec<InputRecord>,
-    /// Every record before this offset has run, in that epoch or an earlier one.
-    pub(crate) end: u64,
-}
 
 #[derive(Default)]
 pub(crate) struct InputReader {

@@ -16,8 +16,19 @@ use std::time::Duration;
 use epochwright_engine::Batch;
 
 use crate::ReadBatch;
-use crate::tuning::TUNING;
 use crate::worker::Context;
+
+/// Reads are shed once their queue is larger than this, which bounds its memory.
+const READ_QUEUE_BYTES: usize = 8 << 20;
+/// The time after each step in which reads may begin, so that too many reads cannot stop the
+/// calls.
+const READ_TIME_PER_STEP: Duration = Duration::from_millis(4);
+/// A read is dropped after this long in the queue, since its gateway has given up on it.
+const MAX_READ_WAIT: Duration = Duration::from_secs(5);
+/// A read sees the time of the last epoch. If that epoch may have begun more than this long
+/// before the read arrived, the read waits for the next. It is over twice the gap between idle
+/// epochs, so that reads of an idle cluster do not wait.
+const MAX_READ_CLOCK_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ReadQueue {
@@ -38,14 +49,10 @@ pub(crate) struct ReadQueue {
 impl ReadQueue {
     pub(crate) fn arrive(&mut self, cx: &mut Context, reads: ReadBatch) {
         let now = cx.now.elapsed;
-        while self
-            .batches
-            .front()
-            .is_some_and(|(_, arrived)| now - *arrived > TUNING.worker.max_read_wait)
-        {
+        while self.batches.front().is_some_and(|(_, arrived)| now - *arrived > MAX_READ_WAIT) {
             self.pop();
         }
-        if self.bytes > TUNING.worker.read_queue_bytes {
+        if self.bytes > READ_QUEUE_BYTES {
             return cx.engine.shed_reads(&reads.batch);
         }
         self.bytes += reads.batch.bytes();
@@ -81,10 +88,8 @@ impl ReadQueue {
         let (reads, arrived) = self.batches.front()?;
         let may_begin = (self.eligible > 0 || is_between_epochs)
             && reads.view <= cx.history.view_number()
-            && self
-                .state_time
-                .is_some_and(|time| time + TUNING.worker.max_read_clock_age >= *arrived)
-            && now - *self.running_since.get_or_insert(now) < TUNING.worker.read_time_per_step;
+            && self.state_time.is_some_and(|time| time + MAX_READ_CLOCK_AGE >= *arrived)
+            && now - *self.running_since.get_or_insert(now) < READ_TIME_PER_STEP;
         may_begin.then(|| self.pop())
     }
 

@@ -15,33 +15,30 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Epoch, WorkerIndex, Writes};
-use serde::{Deserialize, Serialize};
 
 use crate::control::output::{self, Place, Seal};
-use crate::tuning::TUNING;
-use crate::worker::{Context, Effect, Wake};
+use crate::worker::peer_message::Recorded;
+use crate::worker::{Context, Effect, PieceAppend, Wake};
 use crate::{FedOutput, Output, View, ViewNumber, Wait};
 
-/// One worker's report for one epoch's cut.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Recorded {
-    pub(crate) epoch: Epoch,
-    pub(crate) worker: WorkerIndex,
-    /// `None` if it wrote nothing.
-    pub(crate) output: Option<Output>,
-    /// Its bytes, if it is to be attached.
-    pub(crate) attachment: Option<Bytes>,
-}
-
-/// One attempt to append one piece of an output.
-#[derive(Clone, Copy, Debug)]
-pub struct PieceAppend {
-    pub shard: u16,
-    pub(crate) view: ViewNumber,
-    epoch: Epoch,
-    index: usize,
-    began: Duration,
-}
+/// Outputs whose shard has stalled may take this fraction of the largest cut. The rest is for its plan
+/// and its late input.
+const LATE_INLINE_DIVISOR: usize = 8;
+/// The size of an output's records in a shard. Calls share the shard, and wait behind each.
+const PIECE_BYTES: usize = 512 << 10;
+/// The most records that one worker appends at a time.
+const PIECES_IN_FLIGHT: usize = 16;
+/// The longest that a worker waits for a shard that takes no record, however slow the log has been.
+const MAX_PATIENCE: Duration = Duration::from_secs(2);
+/// For how many epochs a worker repeats its reports. They may contain outputs, so repeating all would
+/// flood worker 0 whenever the log is slow.
+const REPEATED_REPORTS: u64 = 8;
+/// Reports with attachments are large. They are repeated for half as many epochs, and only each time that
+/// no cut has been accepted for this many of the pauses between repeats.
+const ATTACHMENT_PAUSES: u32 = 4;
+/// A worker's attachments to cuts that are not accepted yet take at most this many of its shares. So
+/// worker 0's appends stay within what the log's client queues.
+const ATTACHED_SHARES: usize = 8;
 
 pub(crate) struct Recorder {
     view: ViewNumber,
@@ -111,7 +108,7 @@ impl Recorder {
             return self.add_report(cx, epoch, None);
         }
         let encoded = writes.encoded().clone();
-        let room = cx.settings.record_bytes / TUNING.outputs.late_inline_divisor / self.workers;
+        let room = cx.settings.record_bytes / LATE_INLINE_DIVISOR / self.workers;
         if encoded.len() <= room.min(cx.settings.inline_output_bytes / self.workers) {
             return self.add_report(cx, epoch, Some(Output::Inline(encoded)));
         }
@@ -124,7 +121,7 @@ impl Recorder {
             return self
                 .push(cx, Recorded { epoch, worker: self.me, output, attachment: Some(whole) });
         }
-        let piece_bytes = TUNING.outputs.piece_bytes.min(cx.settings.shard_record_bytes);
+        let piece_bytes = PIECE_BYTES.min(cx.settings.shard_record_bytes);
         let pieces = output::divide(&whole, piece_bytes).into_iter().map(Piece::Unsent).collect();
         let fallback = (encoded.len() <= room).then_some(encoded);
         self.appending.push_back(Appending { epoch, fallback, pieces, seal });
@@ -133,7 +130,7 @@ impl Recorder {
     fn can_attach(&self, bytes: usize, share: usize) -> bool {
         let attached = self.reports.iter().filter_map(|(report, _)| report.attachment.as_ref());
         let unaccepted = bytes + attached.map(Bytes::len).sum::<usize>();
-        bytes <= share && unaccepted <= share * TUNING.outputs.attached_shares
+        bytes <= share && unaccepted <= share * ATTACHED_SHARES
     }
 
     /// Takes the result of an append, which has no offset if it failed.
@@ -175,13 +172,13 @@ impl Recorder {
         }
         let pauses =
             if self.stuck_at.0 == accepted { self.stuck_at.1 + u32::from(repeats) } else { 0 };
-        self.stuck_at = (accepted, pauses % TUNING.outputs.attachment_pauses);
+        self.stuck_at = (accepted, pauses % ATTACHMENT_PAUSES);
         // Cuts are complete in order, so only the oldest reports can be holding one up.
         let is_repeated = |report: &Recorded| {
             let epochs = match report.attachment {
-                None => TUNING.outputs.repeated_reports,
-                Some(_) if pauses < TUNING.outputs.attachment_pauses => 0,
-                Some(_) => TUNING.outputs.repeated_reports / 2,
+                None => REPEATED_REPORTS,
+                Some(_) if pauses < ATTACHMENT_PAUSES => 0,
+                Some(_) => REPEATED_REPORTS / 2,
             };
             repeats && report.epoch <= accepted + epochs
         };
@@ -205,7 +202,7 @@ impl Recorder {
         for Appending { epoch, pieces, .. } in &mut self.appending {
             for (index, piece) in pieces.iter_mut().enumerate() {
                 if let Piece::Unsent(record) = piece
-                    && in_flight < TUNING.outputs.pieces_in_flight
+                    && in_flight < PIECES_IN_FLIGHT
                 {
                     let append = PieceAppend { shard, view, epoch: *epoch, index, began };
                     cx.effects.push_back(Effect::AppendPiece { append, record: record.clone() });
@@ -235,7 +232,7 @@ impl Recorder {
     }
 
     fn set_patience(&mut self, cx: &Context, wanted: Duration) {
-        self.patience = wanted.min(TUNING.outputs.max_patience).max(least_patience(cx));
+        self.patience = wanted.min(MAX_PATIENCE).max(least_patience(cx));
     }
 
     fn add_report(&mut self, cx: &Context, epoch: Epoch, output: Option<Output>) {
@@ -263,7 +260,7 @@ fn share(room: usize, workers: usize, last: u64, last_total: u64) -> usize {
 fn least_patience(cx: &Context) -> Duration {
     match cx.settings.attached_output_bytes {
         0 => cx.settings.preview_timeout,
-        _ => TUNING.outputs.max_patience,
+        _ => MAX_PATIENCE,
     }
 }
 

@@ -4,8 +4,21 @@ use std::time::Duration;
 
 use epochwright_engine::TimerStats;
 
-use crate::tuning::TUNING;
 use crate::worker::Wake;
+
+/// A worker spends about this share of an epoch's time on its timers, and of the time for which
+/// they had waited for it. Calls then wait about a third longer while timers have a backlog.
+const TIMER_SHARE: f64 = 0.25;
+/// The least that it may spend, which is what a backlog gets where epochs are short or calls queue.
+const MIN_TIMER_BUDGET: Duration = Duration::from_millis(2);
+/// The most, so that the epoch after a stall is not a long one too.
+const MAX_TIMER_BUDGET: Duration = Duration::from_millis(20);
+/// Timers that are later than this get more. At twice this they get as much time as calls take.
+const USUAL_TIMER_LATENESS: Duration = Duration::from_secs(3);
+/// They get at most this many times as much, so that timers that multiply do not stop calls.
+const MAX_LATE_TIMER_FACTOR: f64 = 3.0;
+/// The most in one epoch. One call may take as long.
+const MAX_LATE_TIMER_BUDGET: Duration = Duration::from_secs(2);
 
 pub(crate) struct TimerBudget {
     /// When an epoch could start the next timer.
@@ -22,7 +35,7 @@ pub(crate) struct TimerBudget {
 impl TimerBudget {
     pub(crate) fn new(due: Wake, now: Duration) -> Self {
         let (late_time, lateness) = Default::default();
-        Self { due, time: TUNING.worker.min_timer_budget, late_time, lateness, last_finish: now }
+        Self { due, time: MIN_TIMER_BUDGET, late_time, lateness, last_finish: now }
     }
 
     /// The later timers are, the more they get for each second that calls take. `call_time` is that of
@@ -30,10 +43,10 @@ impl TimerBudget {
     pub(crate) fn note_lateness(&mut self, stats: &TimerStats, call_time: Duration) {
         let newest = stats.lateness.iter().max().copied();
         self.lateness = newest.unwrap_or(self.lateness / 2).min(stats.overdue);
-        let excess = self.lateness.saturating_sub(TUNING.worker.usual_timer_lateness);
-        let factor = excess.div_duration_f64(TUNING.worker.usual_timer_lateness);
-        self.late_time = (call_time.mul_f64(factor.min(TUNING.worker.max_late_timer_factor)))
-            .min(TUNING.worker.max_late_timer_budget);
+        let excess = self.lateness.saturating_sub(USUAL_TIMER_LATENESS);
+        let factor = excess.div_duration_f64(USUAL_TIMER_LATENESS);
+        self.late_time =
+            (call_time.mul_f64(factor.min(MAX_LATE_TIMER_FACTOR))).min(MAX_LATE_TIMER_BUDGET);
     }
 
     /// Takes the times of an epoch, and when the next timer is `due` after it.
@@ -46,9 +59,9 @@ impl TimerBudget {
         // Timers that were due have also waited between the epochs, perhaps for the log.
         let since = self.due.map_or(start, |due| due.max(self.last_finish).min(start));
         // Timers give way while calls queue, since a late timer only waits and a late call is refused.
-        let share = if calls_queue { 0.0 } else { TUNING.worker.timer_share };
+        let share = if calls_queue { 0.0 } else { TIMER_SHARE };
         self.time = ((now - since).mul_f64(share).min(2 * self.time))
-            .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
+            .clamp(MIN_TIMER_BUDGET, MAX_TIMER_BUDGET);
         (self.due, self.last_finish) = (due, now);
     }
 }

@@ -9,11 +9,13 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Writes};
 
 use crate::control::output::{self, Location, Place, Seal};
-use crate::tuning::TUNING;
 use crate::worker::checkpoint::history::AcceptedCut;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::{Effect, Halt};
 use crate::{Wait, shard_reader};
+
+/// How many members read attachments in a recovery. More would only wait for the log's leader.
+const ATTACHMENT_READERS: usize = 8;
 
 pub(super) type LoggedOutput<'a> = (&'a AcceptedCut, Location<'a>, Seal);
 
@@ -39,7 +41,7 @@ impl OutputReader {
         effects: &mut VecDeque<Effect>,
     ) -> Self {
         let (mut reader, members, view) = (Self::default(), view.members.len(), view.number);
-        let readers = members.min(TUNING.outputs.attachment_readers) as u64;
+        let readers = members.min(ATTACHMENT_READERS) as u64;
         let [first, last] =
             [outputs.first(), outputs.last()].map(|it| it.map_or(0, |it| it.0.offset()));
         for (accepted, location, seal) in outputs {

@@ -25,6 +25,18 @@ use crate::worker::epoch::input_reader;
 use crate::worker::{Context, Effect};
 use crate::{Intent, View};
 
+/// How long a worker keeps the standbys for an intent after its last repeat. They are expensive, so they
+/// outlast a coordinator's hesitation.
+const PLANNED_VIEW_TTL: Duration = TUNING.views.repeat_interval.saturating_mul(10);
+/// Worker 0 appends a planned view this long after it is ready, so that the members have connected to
+/// their new shards. It tries again as often.
+const HANDOVER_DELAY: Duration = Duration::from_millis(100);
+/// Each second of waiting for a recent checkpoint raises the acceptable age by this many
+/// seconds, so that the wait ends.
+const HANDOVER_RELAXATION: f64 = 0.1;
+/// An upgrade waits until the second newest checkpoint is at most this old.
+const HANDOVER_SPAN: Duration = Duration::from_millis(70);
+
 pub(crate) struct PlannedView {
     view: View,
     pub(crate) fingerprint: u64,
@@ -85,7 +97,7 @@ impl PlannedView {
     }
 
     pub(crate) fn is_forgotten(&self, now: Duration) -> bool {
-        now - self.last_read >= TUNING.views.planned_view_ttl
+        now - self.last_read >= PLANNED_VIEW_TTL
     }
 
     /// For how long the view has been waiting only for worker 0.
@@ -116,8 +128,7 @@ impl PlannedView {
         let now = cx.now.elapsed;
         let waited = self.ready_for(now)?;
         let is_due = if self.is_upgrade {
-            let quick =
-                cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
+            let quick = HANDOVER_SPAN + waited.mul_f64(HANDOVER_RELAXATION);
             self.is_draining |=
                 span.is_some_and(|span| span <= quick || waited >= TUNING.views.ready_timeout / 2);
             quiesced
@@ -126,7 +137,7 @@ impl PlannedView {
             // bad input has killed came back at once, there would be twice as many views.
             false
         } else {
-            self.handed_over.map_or(waited, |at| now - at) >= TUNING.views.handover_delay
+            self.handed_over.map_or(waited, |at| now - at) >= HANDOVER_DELAY
         };
         self.handed_over = is_due.then_some(now).or(self.handed_over);
         is_due.then(|| self.view.clone())

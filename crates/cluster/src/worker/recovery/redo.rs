@@ -20,12 +20,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::output_reader::{LoggedOutput, OutputReader};
 use crate::exchange::Mailbox;
-use crate::tuning::TUNING;
 use crate::worker::checkpoint::history::History;
 use crate::worker::epoch::membership::Membership;
 use crate::worker::replicas::Replicas;
 use crate::worker::{Context, Halt, PeerSummary, Settings};
 use crate::{ProgressCounter, Wait};
+
+/// A recovery holds about one of the log's largest records of outputs for each member at a time, since
+/// each is copied several times on its way. It holds at most this many, since few members read them.
+const RECORDS_IN_A_ROUND: usize = 16;
 
 /// The partitions of all members that lack some writes, each with the last epoch that it has.
 type Gaps = BTreeMap<PartitionId, Epoch>;
@@ -212,7 +215,7 @@ fn next_round<'a>(
     gaps: &Gaps,
     epochs: RangeInclusive<Epoch>,
 ) -> (RangeInclusive<Epoch>, Vec<LoggedOutput<'a>>) {
-    let records = members.min(TUNING.outputs.records_in_a_round);
+    let records = members.min(RECORDS_IN_A_ROUND);
     let room = settings.shard_record_bytes.saturating_mul(records);
     let (mut outputs, mut bytes) = (Vec::new(), 0);
     for accepted in epochs.clone().map_while(|epoch| history.accepted(epoch)) {

@@ -7,6 +7,12 @@ use std::time::Duration;
 use crate::Activity;
 use crate::tuning::TUNING;
 
+/// How long a worker that should stop waits for a coordinator to plan its release, or to repeat
+/// that plan.
+const SHUTDOWN_TIMEOUT: Duration = TUNING.views.repeat_interval.saturating_mul(5);
+/// The same limit during a recovery. It is longer, because coordinators plan no release then.
+const SHUTDOWN_RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+
 pub(crate) struct Shutdown {
     requested_at: Duration,
     recovered: Duration,
@@ -25,7 +31,6 @@ impl Shutdown {
             Activity::Loading | Activity::Replaying => self.recovered = now,
             Activity::Running => {}
         }
-        (self.recovered + TUNING.views.shutdown_timeout)
-            .min(self.requested_at + TUNING.views.shutdown_recovery_timeout)
+        (self.recovered + SHUTDOWN_TIMEOUT).min(self.requested_at + SHUTDOWN_RECOVERY_TIMEOUT)
     }
 }

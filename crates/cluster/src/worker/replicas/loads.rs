@@ -9,16 +9,16 @@ use epochwright_engine::{Epoch, Partition, PartitionId, Standby};
 use super::replica::{Contents, Role};
 use super::{Replicas, discard};
 use crate::ProgressCounter;
-use crate::tuning::TUNING;
-use crate::worker::{Context, Effect};
+use crate::worker::{Context, Effect, LoadTicket};
 
-/// Names a load, so that a late answer to a cancelled one is recognised.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LoadTicket {
-    number: u64,
-    checkpoint: Epoch,
-    is_urgent: bool,
-}
+/// A background load takes this fraction of [`Settings::load_bytes`](crate::worker::Settings::load_bytes), and
+/// at least one partition. The writes that arrive meanwhile have to be kept.
+const BATCH_DIVISOR: usize = 8;
+/// The bytes a second at which a worker reads the partitions that a planned view will give it, as their
+/// owner or their standby.
+const MOVE_RATE: f64 = 64e6;
+/// The same for other standbys. After a failure all workers make some at once, beside their calls.
+const STANDBY_RATE: f64 = 16e6;
 
 #[derive(Default)]
 pub(super) struct Loads {
@@ -57,10 +57,10 @@ impl Replicas {
             })
         };
         let Some(role) = due().map(|(_, replica)| replica.role).min() else { return };
-        let room = cx.settings.load_bytes / TUNING.standbys.batch_divisor;
+        let room = cx.settings.load_bytes / BATCH_DIVISOR;
         let count = self.usual_bytes(cx).map_or(1, |bytes| (room / bytes.max(1)).max(1));
         let batch = due().filter(|(_, it)| it.role == role).map(|(id, _)| *id).take(count);
-        let rate = if role.is_planned() { TUNING.standbys.move_rate } else { TUNING.standbys.rate };
+        let rate = if role.is_planned() { MOVE_RATE } else { STANDBY_RATE };
         self.load(cx, batch.collect(), Some(rate));
     }
 

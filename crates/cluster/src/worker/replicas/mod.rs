@@ -29,16 +29,14 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, Standby};
 
 use self::checks::Checks;
-pub use self::loads::LoadTicket;
 use self::loads::Loads;
 use self::replica::{Contents, Replica, Role};
 pub(super) use self::roles::Allowance;
-use self::sweep::Sweep;
+use self::sweep::{SWEEP_GAP, Sweep, URGENT_SLICE_BYTES};
 use super::checkpoint::history::History;
 use super::recovery::planned_view::PlannedView;
-use super::{Context, Effect};
+use super::{Context, Effect, StandbyCount};
 use crate::control::output;
-use crate::tuning::TUNING;
 use crate::{Cut, FedParts, Output, ViewNumber};
 
 #[derive(Default)]
@@ -56,17 +54,6 @@ pub(super) struct Replicas {
     loads: Loads,
     checks: Checks,
     sweep: Sweep,
-}
-
-/// The standbys of one worker.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StandbyCount {
-    /// How many the view gives it.
-    pub assigned: usize,
-    /// How many of those could be promoted without the store.
-    pub ready: usize,
-    /// An estimate of the memory that all its replicas take.
-    pub bytes: usize,
 }
 
 impl Replicas {
@@ -106,7 +93,7 @@ impl Replicas {
         self.checks.schema.take_if(|_| cx.is_clusters_version());
         if !self.all.is_empty() {
             self.read_cut(cx.history.last_cut().expect("one was just accepted"));
-            self.sweep.wake_by(cx.now.elapsed + TUNING.standbys.sweep_gap);
+            self.sweep.wake_by(cx.now.elapsed + SWEEP_GAP);
         }
     }
 
@@ -136,7 +123,7 @@ impl Replicas {
                 self.all.entry(id).and_modify(|replica| replica.unfed_since = None);
             }
         }
-        self.sweep.wake_by(cx.now.elapsed + TUNING.standbys.sweep_gap);
+        self.sweep.wake_by(cx.now.elapsed + SWEEP_GAP);
     }
 
     pub(super) fn add(&mut self, id: PartitionId, epoch: Epoch, view: ViewNumber, part: Bytes) {
@@ -181,7 +168,7 @@ impl Replicas {
 
     /// Applies some writes to the owned partitions, and returns whether there were any.
     pub(super) fn catch_up(&mut self, cx: &mut Context) -> bool {
-        let (mut room, mut has_applied) = (TUNING.standbys.urgent_slice_bytes, false);
+        let (mut room, mut has_applied) = (URGENT_SLICE_BYTES, false);
         for replica in self.all.values_mut().filter(|replica| replica.role == Role::Owner) {
             while room > 0 && replica.can_apply() {
                 self.checks.add(replica.apply(&cx.history, &mut cx.engine, &mut room));

@@ -7,8 +7,11 @@ use bytes::Bytes;
 use epochwright_engine::{Changes, Engine, Epoch, PartitionId, Standby};
 
 use crate::ViewNumber;
-use crate::tuning::TUNING;
 use crate::worker::checkpoint::history::History;
+
+/// A planned move no longer waits for a feed that has brought nothing for this long. By then its
+/// connection has been replaced twice.
+const FEED_PATIENCE: Duration = Duration::from_secs(8);
 
 /// Why a worker holds a partition, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,8 +92,7 @@ impl Replica {
     /// falls behind, to show that the planned view fits. That view then takes as long as a failover
     /// without standbys.
     pub(super) fn is_unfed_heir(&self, now: Duration) -> bool {
-        self.role.is_planned()
-            && self.unfed_since.is_some_and(|since| now - since >= TUNING.standbys.feed_patience)
+        self.role.is_planned() && self.unfed_since.is_some_and(|since| now - since >= FEED_PATIENCE)
     }
 
     pub(super) fn take_standby(&mut self) -> Option<Standby> {

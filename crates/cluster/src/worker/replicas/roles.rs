@@ -12,8 +12,10 @@ use epochwright_engine::{Partition, PartitionId, Standby};
 use super::replica::{Contents, Replica, Role};
 use super::{Replicas, discard};
 use crate::View;
-use crate::tuning::TUNING;
 use crate::worker::Context;
+
+/// A new standby must leave this fraction of the memory for state free, or it would soon go again.
+const HEADROOM_DIVISOR: usize = 16;
 
 /// What the worker's memory allows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +116,7 @@ impl Replicas {
             cx.engine.partitions().map(Partition::fixed_bytes).chain(roles.keys().map(bytes)).sum();
         let mut has_room = cx.settings.keeps_standbys && self.allowance.standbys && can_follow;
         let mut fits = |id: PartitionId| {
-            let headroom = held(&id).map_or(limit / TUNING.standbys.headroom_divisor, |_| 0);
+            let headroom = held(&id).map_or(limit / HEADROOM_DIVISOR, |_| 0);
             used += bytes(&id);
             used < limit - headroom
         };

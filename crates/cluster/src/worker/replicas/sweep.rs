@@ -10,10 +10,22 @@ use epochwright_engine::{Partition, PartitionId};
 
 use super::Replicas;
 use super::replica::Role;
-use crate::tuning::TUNING;
 use crate::worker::epoch::load_meter::LoadMeter;
 use crate::worker::{Context, Effect, Wake};
 use crate::{FedParts, PartitionSet, Subscription};
+
+/// Writes gather for this long before they are applied, since a batch has fewer cache misses. It is
+/// also about what a promotion has left to apply.
+pub(super) const SWEEP_GAP: Duration = Duration::from_millis(20);
+/// The writes that a worker applies at a time while it waits for a step. They take about 0.2 ms.
+const SLICE_BYTES: usize = 32 << 10;
+/// A worker that has been too busy for its standbys for this long lets its steps wait for them.
+const MAX_DELAY: Duration = SWEEP_GAP.saturating_mul(5);
+/// What it then applies at a time, as a recovery does.
+pub(super) const URGENT_SLICE_BYTES: usize = 8 * SLICE_BYTES;
+/// A standby that is behind the newest checkpoint is loaded again once it has waited this long for
+/// one epoch's writes.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -74,9 +86,9 @@ impl Replicas {
         let Some(delay) = self.sweep.due.and_then(|due| cx.now.elapsed.checked_sub(due)) else {
             return;
         };
-        let mut room = match delay >= TUNING.standbys.max_delay {
-            true => TUNING.standbys.urgent_slice_bytes,
-            false if is_idle => TUNING.standbys.slice_bytes,
+        let mut room = match delay >= MAX_DELAY {
+            true => URGENT_SLICE_BYTES,
+            false if is_idle => SLICE_BYTES,
             false => return,
         };
         meter.is_side_work |= is_idle;
@@ -93,7 +105,7 @@ impl Replicas {
         }
         // The first replicas have not seen what arrived during the sweep.
         let was_divided = std::mem::take(&mut self.sweep.next) > 0;
-        self.sweep.due = was_divided.then(|| cx.now.elapsed + TUNING.standbys.sweep_gap);
+        self.sweep.due = was_divided.then(|| cx.now.elapsed + SWEEP_GAP);
         self.finish_sweep(cx);
     }
 
@@ -109,8 +121,7 @@ impl Replicas {
             }
         }
         self.give_up(cx, |it| {
-            it.stuck_since.is_some_and(|at| now - at >= TUNING.standbys.patience)
-                && !it.is_unfed_heir(now)
+            it.stuck_since.is_some_and(|at| now - at >= PATIENCE) && !it.is_unfed_heir(now)
         });
         self.checks.advance(&mut cx.effects);
         self.subscribe(cx);
