@@ -30,6 +30,7 @@ pub(crate) mod drain;
 pub(crate) mod encoding;
 pub(crate) mod events;
 pub(crate) mod intent;
+mod invariants;
 pub(crate) mod lease;
 mod legacy;
 pub(crate) mod output;

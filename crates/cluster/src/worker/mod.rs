@@ -371,6 +371,7 @@ impl Worker {
                 if !self.store.is_log_current() {
                     return Ok((phase, None));
                 }
+                assert!(self.entered < cx.history.view_number(), "a view is entered twice");
                 self.entered = cx.history.view_number();
                 let recovery = Recovery::begin(cx, &mut self.replicas, since)?;
                 self.relay.serve(&recovery.membership.view, recovery.membership.me);

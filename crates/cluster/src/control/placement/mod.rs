@@ -107,7 +107,11 @@ fn build_next(
         Vec::from_iter(owners.map(|(id, owner)| claimant(id).or_else(|| successor(owner))));
     let placement = place(&holders, &members);
     let standbys = standbys::choose(Some(previous), &members, &placement, Keep::FairShares);
-    View { number: previous.number + 1, members, placement, secret: previous.secret, standbys }
+    let view =
+        View { number: previous.number + 1, members, placement, secret: previous.secret, standbys };
+    view.assert_places_every_partition();
+    assert_eq!(view.placement.owners.len(), holders.len(), "the number of partitions changed");
+    view
 }
 
 /// Keeps the old order, and puts each newcomer after the others on its machine, so that they

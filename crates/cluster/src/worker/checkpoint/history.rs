@@ -123,6 +123,12 @@ impl History {
             ControlRecord::Drain(drain) => return Entry::Drain(*drain),
         };
         assert!(cuts.back().is_none_or(|last| last.0.epoch + 1 == cut.epoch), "a gap in the cuts");
+        // An accepted cut cannot be taken back, so in production this would stop every worker for good.
+        if cfg!(debug_assertions)
+            && let Some(AcceptedCut(last, ..)) = cuts.back()
+        {
+            cut.assert_follows(last.epoch, last.stamp.time, &last.ends);
+        }
         cuts.push_back(AcceptedCut(cut.clone(), bytes, offset));
         cut.checkpoint.as_ref().map_or(Entry::Cut, |it| Entry::Announcement(it.epoch))
     }

@@ -185,6 +185,7 @@ impl Replicas {
             return false;
         }
         let base = cx.history.base();
+        assert!((base..=cx.history.last_epoch()).contains(&epoch), "a promotion outside the log");
         for (id, mut replica) in self.all.extract_if(.., |_, it| it.role == Role::Owner) {
             assert_eq!(replica.at, epoch, "partition {id} is ahead of its view");
             cx.engine.promote(replica.take_standby().expect("none is lacking"), base, epoch);

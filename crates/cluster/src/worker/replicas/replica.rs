@@ -173,6 +173,7 @@ impl Replica {
         room: &mut usize,
     ) -> Option<Changes> {
         let Contents::Held(standby) = &mut self.contents else { panic!("it has no contents") };
+        assert!(self.at < self.reach, "a replica goes beyond its writes");
         let (first, mut parts) = (self.at + 1, Vec::new());
         let last = loop {
             self.at += 1;
