@@ -15,7 +15,7 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
 
   LARKSPUR      the program [target/release/larkspur]
   LOG_KIND      embedded, or kafka, which a release up to cd38d0cb needs; the same on every machine [embedded]
-  LOGS          the folder for the processes' output [FOLDER/logs]
+  LOGS          the folder for the processes' output, and for a file with each one's ID [FOLDER/logs]
   PREFIX        a new one gives an empty cluster in the same folders [sales]
   WORKERS_EACH  workers on each worker machine [8]
   MEMORY_MIB    each worker's memory limit [its share of the machine]
@@ -43,6 +43,7 @@ mkdir -p "$folder" "$logs"
 # start NAME ARGUMENTS...
 start() {
     "$larkspur" "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
+    echo $! >"$logs/$1.pid"
 }
 # list FORMAT HOSTS...
 list() {
@@ -86,7 +87,7 @@ ceph)
     fi
     start osd ceph osd --dir "$folder/osd" --listen "$me:6800" "${monitors[@]}" --name "osd-$index"
     start s3 ceph gateway --dir "$folder/s3" --listen "$me:7480" "${monitors[@]}" \
-        $( ((index == 0)) && echo --first)
+        $( ((index == 0)) && echo --first --osds ${#ceph[@]})
     ;;
 gateway)
     start coordinator coordinator --listen 0.0.0.0:7300 --log "$log" \

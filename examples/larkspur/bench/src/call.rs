@@ -79,18 +79,29 @@ pub(crate) enum Ticket {
 pub(crate) struct Profile {
     pub seed: u32,
     pub bytes: u32,
+    /// The text repeats itself after this many bytes.
+    pub period: u32,
 }
 
 impl Profile {
+    /// A text that consists of `copies` equal parts, and so compresses that many times better.
+    pub(crate) fn new(seed: u32, bytes: u32, copies: u32) -> Self {
+        Self { seed, bytes, period: bytes.div_ceil(copies) }
+    }
+
     /// Appends the text, drawn evenly from the 94 characters of ASCII that JSON does not escape.
     pub(crate) fn write(self, out: &mut Vec<u8>) {
-        let start = out.len();
-        out.resize(start + self.bytes as usize, 0);
+        let (start, period) = (out.len(), self.period as usize);
+        let end = start + self.bytes as usize;
+        out.resize(start + period, 0);
         SmallRng::seed_from_u64(self.seed.into()).fill_bytes(&mut out[start..]);
         for byte in &mut out[start..] {
             *byte = b' ' + ((u16::from(*byte) * 94) >> 8) as u8;
             *byte += u8::from(*byte >= b'"');
             *byte += u8::from(*byte >= b'\\');
+        }
+        while out.len() < end {
+            out.extend_from_within(start..start + period.min(end - out.len()));
         }
     }
 }
@@ -176,4 +187,22 @@ pub(crate) enum Code {
     SoldOut,
     NotEmpty,
     NoHold,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_profile_has_its_length_however_many_copies_it_consists_of() {
+        let text = |copies| {
+            let mut out = b"before".to_vec();
+            Profile::new(7, 1000, copies).write(&mut out);
+            out.split_off(6)
+        };
+        let (random, thrice) = (text(1), text(3));
+        assert_eq!([random.len(), thrice.len()], [1000; 2]);
+        assert_ne!(random[..334], random[334..668]);
+        assert_eq!(thrice, random[..334].repeat(3)[..1000]);
+    }
 }

@@ -165,7 +165,8 @@ impl Measures {
         let Class { latency, arrivals } = class;
         // A cluster that falls behind takes longer than the load, and its rate must show that.
         let span = self.heading.load_duration.max(arrivals.len() as Micros * 1000);
-        let p99s = seconds.map(|second| millis(second, 0.99));
+        let seconds = Vec::from_iter(seconds);
+        let p99s = seconds.iter().map(|second| millis(second, 0.99));
         Outcomes {
             count: latency.len(),
             per_second: latency.len() * SECOND / span.max(1),
@@ -175,6 +176,7 @@ impl Measures {
             p999_ms: millis(latency, 0.999),
             max_ms: millis(latency, 1.0),
             worst_second_p99_ms: p99s.fold(0.0, f64::max),
+            minute_p99_ms: seconds.chunks(60).map(|it| joint_p99(it.iter().copied())).collect(),
             longest_gap_ms: longest_gap(arrivals, 0),
         }
     }
@@ -221,6 +223,12 @@ pub(crate) fn histogram<C: hdrhistogram::Counter>(digits: u8) -> Histogram<C> {
 
 pub(crate) fn millis<C: hdrhistogram::Counter>(micros: &Histogram<C>, quantile: f64) -> f64 {
     (micros.value_at_quantile(quantile) as f64 / 10.0).round() / 100.0
+}
+
+pub(crate) fn joint_p99<'a>(seconds: impl Iterator<Item = &'a Histogram<u32>>) -> f64 {
+    let mut all = histogram::<u32>(2);
+    seconds.for_each(|second| all += second);
+    millis(&all, 0.99)
 }
 
 fn slot<T>(slots: &mut Vec<T>, index: u64, empty: impl FnMut() -> T) -> &mut T {

@@ -10,7 +10,7 @@ use crate::breakdown::Breakdown;
 use crate::check::{HoldFigures, Verdict};
 use crate::history::Micros;
 use crate::load::unix_micros;
-use crate::measure::{histogram, longest_gap, millis};
+use crate::measure::{joint_p99, longest_gap};
 use crate::workload::Workload;
 
 #[derive(Clone, Serialize)]
@@ -59,6 +59,8 @@ pub struct Outcomes {
     pub p999_ms: f64,
     pub max_ms: f64,
     pub worst_second_p99_ms: f64,
+    /// The p99 of the calls that were due in each minute.
+    pub minute_p99_ms: Vec<f64>,
     /// The longest wait for the next such reply, from the start of the load to the last of them.
     pub longest_gap_ms: u64,
 }
@@ -137,9 +139,7 @@ impl Report {
     /// second of `to`.
     pub fn p99_ms_between(&self, from: SystemTime, to: SystemTime) -> f64 {
         let [from, to] = [from, to].map(|time| self.commits.millisecond(time) / 1000);
-        let mut all = histogram::<u32>(2);
-        self.commits.latencies.iter().take(to).skip(from).for_each(|second| all += second);
-        millis(&all, 0.99)
+        joint_p99(self.commits.latencies.iter().take(to).skip(from))
     }
 
     /// Where a time lies on the timeline.
@@ -171,6 +171,9 @@ impl fmt::Display for Report {
             let (worst, gap) = (outcomes.worst_second_p99_ms, outcomes.longest_gap_ms);
             write!(f, "{name:<9} {count:>11} {per_second:>10} {p50_ms:>6.1} ms {p99_ms:>6.1} ms")?;
             writeln!(f, " {p999_ms:>6.1} ms {worst:>10.1} ms {gap:>9} ms")?;
+        }
+        if let minutes @ [_, _, ..] = &self.committed.minute_p99_ms[..] {
+            writeln!(f, "The commits' p99 in each minute, in ms: {minutes:.0?}")?;
         }
         let share = self.worst_second_commit_share * 100.0;
         writeln!(f, "At least {share:.0}% of the calls committed in every second.")?;

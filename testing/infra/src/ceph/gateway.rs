@@ -9,7 +9,9 @@ use anyhow::Context;
 use epochwright_local::{http_client, wait_until};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
+use super::REPLICAS;
 use super::cli::{CephCli, output};
+use super::garbage::DATA_POOL;
 use crate::daemon::kill_with_parent;
 
 const BUCKET: &str = "epochwright";
@@ -20,6 +22,9 @@ const SECRET_KEY: &str = "not-a-secret";
 /// The key that is set once the bucket exists. Gateways that start together on an empty store would
 /// each create their own zone, so all but the first wait for it.
 const BUCKET_READY: &str = "furnished";
+
+/// With at least this many, the fullest OSD holds about a quarter more than the mean.
+const GROUPS_PER_OSD: usize = 64;
 
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -34,9 +39,19 @@ pub(crate) fn store_address(gateways: &[SocketAddr], dir: &Path) -> anyhow::Resu
     Ok(format!("s3://{BUCKET}?endpoint={endpoints}&credentials={}", file.display()))
 }
 
-pub(super) fn prepare(cli: &CephCli, listen: SocketAddr, first: bool) -> anyhow::Result<Command> {
+/// Only the first gateway is given the number of `osds`.
+pub(super) fn prepare(
+    cli: &CephCli,
+    listen: SocketAddr,
+    osds: Option<usize>,
+) -> anyhow::Result<Command> {
     while cli.get_value::<bool>(BUCKET_READY)?.is_none() {
-        if first && cli.has_all_replicas() {
+        if let Some(osds) = osds
+            && cli.has_all_replicas()
+        {
+            if osds > REPLICAS {
+                create_data_pool(cli, osds);
+            }
             create_user(cli)?;
             create_bucket(cli, listen)?;
             cli.set_value(BUCKET_READY, &true)?;
@@ -45,6 +60,16 @@ pub(super) fn prepare(cli: &CephCli, listen: SocketAddr, first: bool) -> anyhow:
         std::thread::sleep(Duration::from_millis(500));
     }
     Ok(daemon(cli, listen))
+}
+
+/// With the few placement groups of `ceph.conf`, some OSDs would be full while others were empty.
+fn create_data_pool(cli: &CephCli, osds: usize) {
+    while cli.osd_map().is_none_or(|map| map.up().len() < osds) {
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    let groups = (osds * GROUPS_PER_OSD / REPLICAS).next_power_of_two().to_string();
+    cli.ask(&["osd", "pool", "create", DATA_POOL, &groups, &groups]);
+    cli.ask(&["osd", "pool", "application", "enable", DATA_POOL, "rgw"]);
 }
 
 fn create_user(cli: &CephCli) -> anyhow::Result<()> {

@@ -74,6 +74,9 @@ pub enum CephNode {
         /// Make the user and the bucket if they are missing; give this to exactly one gateway
         #[arg(long)]
         first: bool,
+        /// With --first: wait for this many OSDs, and divide the store finely enough to fill them evenly
+        #[arg(long, default_value_t = REPLICAS, requires = "first")]
+        osds: usize,
     },
 }
 
@@ -118,8 +121,8 @@ impl CephNode {
         match self {
             Self::Mon(_) => monitor::prepare(&cli, node_dir, site),
             Self::Osd { name, gib, .. } => osd::prepare(cli, node_dir, site, name, *gib),
-            Self::Gateway { first, .. } => {
-                gateway::prepare(&cli, site.listen, *first).map(Daemon::new)
+            Self::Gateway { first, osds, .. } => {
+                gateway::prepare(&cli, site.listen, first.then_some(*osds)).map(Daemon::new)
             }
         }
     }

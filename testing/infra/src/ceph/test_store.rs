@@ -94,7 +94,11 @@ impl TestStore {
             });
             if index < REPLICAS {
                 add("mon", monitors[index], &CephNode::Mon);
-                add("s3", gateways[index], &|site| CephNode::Gateway { site, first: index == 0 });
+                add("s3", gateways[index], &|site| CephNode::Gateway {
+                    site,
+                    first: index == 0,
+                    osds: REPLICAS,
+                });
             }
         }
         let cli = CephCli::open(&tools.dir, dir.path(), &monitors)?;

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use super::blocks::{Block, Place};
 use super::{Blocks, Heading, History, Position};
 
-const MARK: &[u8] = b"epochwright history 2\n";
+const MARK: &[u8] = b"epochwright history 3\n";
 
 /// The heading, and each block's lowest position, offset and length.
 type Index = (Heading, Vec<(Position, u64, usize)>);

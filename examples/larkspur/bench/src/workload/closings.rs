@@ -33,7 +33,7 @@ impl Traffic for Closings {
             0..35 => Call::Transfer { wallet, to, amount: COIN },
             35..60 => Call::Close { wallet },
             60..75 => {
-                let profile = Profile { seed: rng.random(), bytes: rng.random_range(1..600) };
+                let profile = Profile::new(rng.random(), rng.random_range(1..600), 1);
                 Call::SetProfile { wallet, profile }
             }
             75..85 => Call::GetProfile { wallet },

@@ -77,7 +77,8 @@ impl<'a> Footprint<'a> {
         let profiles = members(&self.wallets)
             .filter(move |_| fresh && scale.profile_bytes > 0)
             .map(|wallet| {
-                let profile = Profile { seed: wallet ^ *seed as u32, bytes: scale.profile_bytes };
+                let profile =
+                    Profile::new(wallet ^ *seed as u32, scale.profile_bytes, scale.profile_copies);
                 Call::SetProfile { wallet, profile }
             });
         let listings = members(&self.seats)

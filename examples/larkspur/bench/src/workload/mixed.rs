@@ -77,7 +77,7 @@ impl Traffic for Mixed {
             73..76 => {
                 let most = if rng.random_ratio(1, 200) { 256 * 1024 + 1 } else { 2_000 };
                 let bytes = most - rng.random_range(0..2) * rng.random_range(0..2_000);
-                Call::SetProfile { wallet, profile: Profile { seed: rng.random(), bytes } }
+                Call::SetProfile { wallet, profile: Profile::new(rng.random(), bytes, 1) }
             }
             76..78 => Call::GetProfile { wallet },
             78..82 => Call::GetWallet { wallet },

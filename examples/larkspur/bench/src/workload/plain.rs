@@ -78,12 +78,13 @@ pub(super) struct Profiles {
     wallets: u32,
     ranks: Zipf<f64>,
     bytes: u32,
+    copies: u32,
 }
 
 impl Profiles {
     pub(super) fn new(scale: &Scale) -> Self {
         let Transfer { wallets, ranks, .. } = Transfer::new(scale);
-        Self { wallets, ranks, bytes: scale.profile_bytes }
+        Self { wallets, ranks, bytes: scale.profile_bytes, copies: scale.profile_copies }
     }
 }
 
@@ -101,7 +102,7 @@ impl Traffic for Profiles {
         if number.is_multiple_of(2) {
             return Call::GetProfile { wallet };
         }
-        Call::SetProfile { wallet, profile: Profile { seed: rng.random(), bytes: self.bytes } }
+        Call::SetProfile { wallet, profile: Profile::new(rng.random(), self.bytes, self.copies) }
     }
 }
 
