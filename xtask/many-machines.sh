@@ -22,6 +22,7 @@ usage: $0 ROLE INDEX FOLDER LOG_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   SHARDS        of a new embedded log; as many as worker machines gives each a reader [8]
   SPIN          the --spin of the first SPINNERS workers on each machine; the first is its hub [0s]
   SPINNERS      [all]
+  OSD_GIB       how much each Ceph machine may hold [32]
   KAFKA_FLAGS   such as --properties FILE
   ZONE          this machine's zone; give it to all Ceph and worker machines, or to none
 USAGE
@@ -32,6 +33,8 @@ IFS=, read -ra log_hosts <<<"$4"
 IFS=, read -ra ceph <<<"$5"
 IFS=, read -ra gateways <<<"$6"
 IFS=, read -ra workers <<<"$7"
+# A dozen S3 gateways are enough, however many machines the data needs.
+s3=("${ceph[@]:0:12}")
 larkspur=${LARKSPUR:-target/release/larkspur} logs=${LOGS:-$folder/logs}
 prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8} kind=${LOG_KIND:-embedded}
 
@@ -85,9 +88,11 @@ ceph)
     if ((index < 3)); then
         start mon ceph mon --dir "$folder/mon" --listen "$me:3300" "${monitors[@]}"
     fi
-    start osd ceph osd --dir "$folder/osd" --listen "$me:6800" "${monitors[@]}" --name "osd-$index"
-    start s3 ceph gateway --dir "$folder/s3" --listen "$me:7480" "${monitors[@]}" \
-        $( ((index == 0)) && echo --first --osds ${#ceph[@]})
+    start osd ceph osd --dir "$folder/osd" --listen "$me:6800" "${monitors[@]}" --name "osd-$index" --gib "${OSD_GIB:-32}"
+    if ((index < ${#s3[@]})); then
+        start s3 ceph gateway --dir "$folder/s3" --listen "$me:7480" "${monitors[@]}" \
+            $( ((index == 0)) && echo --first --osds ${#ceph[@]})
+    fi
     ;;
 gateway)
     start coordinator coordinator --listen 0.0.0.0:7300 --log "$log" \
@@ -95,7 +100,7 @@ gateway)
     start gateway gateway --listen 0.0.0.0:7400 --log "$log"
     ;;
 worker)
-    store="s3://epochwright/$prefix?endpoint=$(list http://%s:7480 $(ip "${ceph[@]}"))"
+    store="s3://epochwright/$prefix?endpoint=$(list http://%s:7480 $(ip "${s3[@]}"))"
     mebibytes=$(awk -v each="$each" '/MemTotal/ { print int($2 / 1024 / each) }' /proc/meminfo)
     for ((i = 0; i < each; i++)); do
         name=$(printf w%03d $((index * each + i)))
