@@ -10,6 +10,9 @@
 //! The hedge delay adapts to the store's recent latency. Otherwise a busy store would get every
 //! request once for each gateway, and would stay busy. A gateway that has not answered since it was
 //! avoided gets no such allowance, because one in a lost zone stays silent for long.
+//!
+//! A burst of large requests can overload the store before any is answered. So the time allowed for a
+//! request's bytes also grows with the square of its copies that are under way.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -114,8 +117,8 @@ impl Failover {
         bytes: u64,
         request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
-        let hedge_delay =
-            BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
+        let transfer = Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
+        let hedge_delay = BACKEND.hedge_delay + transfer;
         let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
         let (mut asked, mut last_sent) = (0, Instant::now());
@@ -129,12 +132,13 @@ impl Failover {
                 (asked, last_sent) = (asked + 1, sent);
             }
             let all_asked = next.is_none() || asked == gateway_order.len();
-            let began = Instant::now();
+            let (began, copies) = (Instant::now(), attempts.len() as u32);
             let patience = |is_trusted| {
                 if is_trusted { hedge_delay.mul_f64(*self.slowness.lock()) } else { hedge_delay }
             };
             let deadline = || match (&missing, all_asked) {
-                (_, false) => began + patience(gateway_order[asked - 1].is_trusted()),
+                (_, false) if !gateway_order[asked - 1].is_trusted() => began + patience(false),
+                (_, false) => began + patience(true) + transfer * (copies * copies - 1),
                 (None, true) => began + hedge_delay.mul_f64(BACKEND.timeout_factor.into()),
                 (Some(_), true) => {
                     let awaited = || {
@@ -300,6 +304,17 @@ mod tests {
             store.put("a", Bytes::new()).await.unwrap();
         }
         assert_eq!(start.elapsed(), BACKEND.hedge_delay);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_busy_with_a_large_object_gets_few_copies_of_it() {
+        let (store, copies) = (failover(&[SOUND; 12]), AtomicUsize::new(0));
+        let request = store.hedged_request(70_000_000, |_| {
+            copies.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_secs(55)).map(Ok).boxed()
+        });
+        request.await.unwrap();
+        assert_eq!(copies.into_inner(), 3);
     }
 
     #[tokio::test(start_paused = true)]
