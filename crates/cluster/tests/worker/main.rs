@@ -13,6 +13,7 @@
 //! | `stop W..` | tell workers to stop |
 //! | `call ID.. [shard=]` | append one record of calls |
 //! | `preview ID..`, `preview-again` | preview a record of shard 0, without appending it |
+//! | `preview-large ID` | the same, with 300 kB of arguments |
 //! | `land N` | append the Nth record that was previewed |
 //! | `read-time W` | send a worker a read of the cluster's time, which is in ms here |
 //! | `call-time ID [shard=]` | append a call that returns the cluster's time |
@@ -90,6 +91,7 @@ impl Runner for World {
             }
             ("preview", ids) => self.preview(ids),
             ("preview-again", []) => self.send_preview_again(),
+            ("preview-large", [id]) => self.preview_large(id),
             ("land", [number]) => self.land(number.parse()?),
             ("read-time", [name]) => self.read_time(name),
             ("call-time", [id]) => {
@@ -156,6 +158,7 @@ scenarios! {
     relayed_records
     trimmed_slow_reader
     previews
+    large_previews
     time_of_a_read
     time_of_a_late_call
     dead_worker

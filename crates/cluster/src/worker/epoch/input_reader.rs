@@ -73,9 +73,9 @@ impl InputReader {
         accepted.map_err(|detail| Halt::InputLog { shard: number, detail })
     }
 
-    pub(crate) fn preview(&mut self, preview: Preview, read_at: Duration) {
+    pub(crate) fn preview(&mut self, preview: Preview, read_at: Duration, shards: u16) {
         if let Some(shard) = self.shard(preview.shard) {
-            shard.preview(preview, read_at);
+            shard.preview(preview, read_at, shards);
         }
     }
 

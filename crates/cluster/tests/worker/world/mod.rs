@@ -140,7 +140,18 @@ impl World {
     }
 
     pub(crate) fn preview(&mut self, ids: &[&str]) {
-        let (record, earliest) = (self.record(ids), self.shards[0].records.len() as u64);
+        let record = self.record(ids);
+        self.preview_record(record);
+    }
+
+    pub(crate) fn preview_large(&mut self, id: &str) {
+        let arguments = format!("{{{}}}", " ".repeat(300_000));
+        let record = self.calls_with("add", arguments.as_bytes(), &[id]);
+        self.preview_record(record);
+    }
+
+    fn preview_record(&mut self, record: Bytes) {
+        let earliest = self.shards[0].records.len() as u64;
         let preview = Preview { shard: 0, earliest, record };
         self.previewed.push(preview);
         self.send_preview_again();
@@ -172,9 +183,13 @@ impl World {
     }
 
     fn calls_to(&mut self, function: &str, ids: &[&str]) -> Bytes {
+        self.calls_with(function, b"{}", ids)
+    }
+
+    fn calls_with(&mut self, function: &str, arguments: &[u8], ids: &[&str]) -> Bytes {
         let mut batch = BatchWriter::new(GatewayId(0));
         for id in ids {
-            let call = Call { entity: "counter", key: "c", function, arguments: b"{}" };
+            let call = Call { entity: "counter", key: "c", function, arguments };
             batch.push(&Request { ticket: self.ids.len() as u64, id, action: Action::Run(call) });
             self.ids.push(id.to_string());
         }
