@@ -102,7 +102,7 @@ pub struct Scale {
     /// Give every funded wallet a random profile of this size
     #[arg(long, default_value = "0", value_parser = count::<u32>)]
     pub profile_bytes: u32,
-    /// Make each profile of this many copies of one random text, so that it compresses like real data
+    /// Make each profile of this many copies of one random text, so that the log can compress it
     #[arg(long, default_value = "1", value_parser = clap::value_parser!(u32).range(1..))]
     pub profile_copies: u32,
     /// Use the wallets and profiles that this earlier run has left, and write no profiles in the
