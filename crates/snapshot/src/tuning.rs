@@ -132,6 +132,12 @@ pub(crate) struct BackendTuning {
     /// The lowest healthy transfer rate in bytes per second, so that large requests are not hedged
     /// only for their size.
     pub(crate) slowest_rate: f64,
+    /// A request of up to this size is copied just for being late.
+    pub(crate) small_bytes: u64,
+    /// A larger one is copied once its gateway's answer to a ping is this far behind another's.
+    pub(crate) silence: Duration,
+    /// Or else after this many hedge delays for each gateway asked, since one may hang only on large requests.
+    pub(crate) busy_factor: u32,
     /// Once every gateway has been asked, a request fails after this many hedge delays. A retry
     /// would only add load to a slow store.
     pub(crate) timeout_factor: u32,
@@ -156,6 +162,9 @@ pub(crate) struct BackendTuning {
 pub(crate) const BACKEND: BackendTuning = BackendTuning {
     hedge_delay: Duration::from_millis(250),
     slowest_rate: 16e6,
+    small_bytes: 4_000_000,
+    silence: Duration::from_secs(1),
+    busy_factor: 16,
     timeout_factor: 40,
     doubt_factor: 8,
     slowness_decay: 0.9,

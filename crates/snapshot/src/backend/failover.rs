@@ -11,27 +11,31 @@
 //! request once for each gateway, and would stay busy. A gateway that has not answered since it was
 //! avoided gets no such allowance, because one in a lost zone stays silent for long.
 //!
-//! A burst of large requests can overload the store before any is answered. So the time allowed for a
-//! request's bytes also grows with the square of its copies that are under way.
+//! A burst of large requests overloads the store before any answer shows that. So lateness is no reason to
+//! copy a large request. Its gateway must also be silent to a tiny request that another one answers.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part};
 
 /// The most that a page of 1,000 names takes, for its hedge delay.
 const PAGE_BYTES: u64 = 1 << 20;
+
+/// No object has this name, so asking for it costs the store next to nothing.
+const PING: &str = "ping";
 
 pub(super) struct Failover {
     gateways: Vec<Gateway>,
@@ -66,6 +70,30 @@ impl Gateway {
 
     fn is_trusted(&self) -> bool {
         self.avoid_until.lock().is_none()
+    }
+
+    /// Returns whether the store has answered through it.
+    async fn ping(&self) -> bool {
+        !self.store.get(PING, Part::Last(1)).await.is_err_and(|error| error.is_transient())
+    }
+
+    /// Ends once it has left a ping unanswered, while one of the `others` has answered a later one.
+    async fn falls_silent(&self, others: &[&Gateway]) {
+        loop {
+            let overtaken = async {
+                for other in others.iter().cycle() {
+                    sleep(BACKEND.hedge_delay).await;
+                    if timeout(BACKEND.silence, other.ping()).await == Ok(true) {
+                        break;
+                    }
+                }
+                sleep(BACKEND.silence).await;
+            };
+            if let Either::Right(_) = select(pin!(self.ping()), pin!(overtaken)).await {
+                return;
+            }
+            sleep(BACKEND.silence).await;
+        }
     }
 
     fn avoid(&self) {
@@ -117,8 +145,8 @@ impl Failover {
         bytes: u64,
         request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
-        let transfer = Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
-        let hedge_delay = BACKEND.hedge_delay + transfer;
+        let hedge_delay =
+            BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
         let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
         let (mut asked, mut last_sent) = (0, Instant::now());
@@ -132,13 +160,12 @@ impl Failover {
                 (asked, last_sent) = (asked + 1, sent);
             }
             let all_asked = next.is_none() || asked == gateway_order.len();
-            let (began, copies) = (Instant::now(), attempts.len() as u32);
+            let began = Instant::now();
             let patience = |is_trusted| {
                 if is_trusted { hedge_delay.mul_f64(*self.slowness.lock()) } else { hedge_delay }
             };
             let deadline = || match (&missing, all_asked) {
-                (_, false) if !gateway_order[asked - 1].is_trusted() => began + patience(false),
-                (_, false) => began + patience(true) + transfer * (copies * copies - 1),
+                (_, false) => began + patience(gateway_order[asked - 1].is_trusted()),
                 (None, true) => began + hedge_delay.mul_f64(BACKEND.timeout_factor.into()),
                 (Some(_), true) => {
                     let awaited = || {
@@ -157,6 +184,14 @@ impl Failover {
                 let next_look = deadline().min(Instant::now() + BACKEND.hedge_delay);
                 match timeout_at(next_look, attempts.next()).await {
                     Err(_) if Instant::now() < deadline() => {}
+                    Err(late) if bytes > BACKEND.small_bytes && !all_asked && missing.is_none() => {
+                        let silent = gateway_order[asked - 1].falls_silent(&gateway_order[asked..]);
+                        let limit = began + hedge_delay * BACKEND.busy_factor * asked as u32;
+                        match select(attempts.next(), pin!(timeout_at(limit, silent))).await {
+                            Either::Left((answer, _)) => break Ok(answer),
+                            Either::Right(_) => break Err(late),
+                        }
+                    }
                     outcome => break outcome,
                 }
             };
@@ -306,15 +341,56 @@ mod tests {
         assert_eq!(start.elapsed(), BACKEND.hedge_delay);
     }
 
+    /// Each of 96 clients sends 70 MB to a store whose open uploads share `rate` bytes a second.
+    /// Returns the number of uploads, and the seconds until all clients are done.
+    async fn burst(rate: usize, latency: Duration) -> (usize, u64) {
+        const BYTES: usize = 70_000_000;
+        let (open, uploads, start) = (Arc::new(()), AtomicUsize::new(0), Instant::now());
+        let upload = || async {
+            uploads.fetch_add(1, Ordering::Relaxed);
+            let (share, mut sent) = (Arc::clone(&open), 0);
+            while sent < BYTES {
+                sleep(Duration::from_millis(100)).await;
+                sent += rate / 10 / (Arc::strong_count(&share) - 1);
+            }
+            Ok(())
+        };
+        let client = async |_| {
+            let store = failover(&[Some(latency); 12]);
+            while store.hedged_request(BYTES as u64, |_| upload().boxed()).await.is_err() {
+                assert!(start.elapsed().as_secs() < 3600, "not done after {uploads:?} uploads");
+            }
+        };
+        futures::future::join_all((0..96).map(&client)).await;
+        (uploads.load(Ordering::Relaxed), start.elapsed().as_secs())
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn a_store_that_is_busy_with_a_large_object_gets_few_copies_of_it() {
-        let (store, copies) = (failover(&[SOUND; 12]), AtomicUsize::new(0));
-        let request = store.hedged_request(70_000_000, |_| {
-            copies.fetch_add(1, Ordering::Relaxed);
-            tokio::time::sleep(Duration::from_secs(55)).map(Ok).boxed()
+    async fn a_store_of_limited_bandwidth_gets_each_large_object_once() {
+        let mut outcomes = Vec::new();
+        for (rate, latency) in [(1_000_000_000, 0), (500_000_000, 0), (250_000_000, 3)] {
+            outcomes.push(burst(rate, Duration::from_secs(latency)).await);
+            println!("{rate}: {outcomes:?}");
+        }
+        assert_eq!(outcomes, [(96, 6), (96, 13), (96, 26)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_object_gets_past_frozen_gateways() {
+        let (store, start) = (failover(&[FROZEN, FROZEN, DEAD, SOUND]), Instant::now());
+        store.put("a", vec![0; 8_000_000].into()).await.unwrap();
+        assert!(start.elapsed() < Duration::from_secs(6), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_object_gets_past_a_gateway_that_answers_only_small_requests() {
+        let (store, start) = (failover(&[SOUND; 2]), Instant::now());
+        let request = store.hedged_request(8_000_000, |gateway| {
+            let hangs = std::ptr::eq(gateway, &store.gateways[0]);
+            sleep(if hangs { FROZEN } else { SOUND }.unwrap()).map(Ok).boxed()
         });
         request.await.unwrap();
-        assert_eq!(copies.into_inner(), 3);
+        assert_eq!(start.elapsed().as_secs(), 12);
     }
 
     #[tokio::test(start_paused = true)]
