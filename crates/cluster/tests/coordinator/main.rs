@@ -1,6 +1,7 @@
 //! How coordinators react to each kind of fault. Times are simulated milliseconds.
 
 mod balance;
+mod busy_store;
 mod hanging_objects;
 mod placement;
 mod relief;

@@ -28,6 +28,7 @@ mod same_object;
 mod saves;
 mod slowness;
 mod symptom;
+mod testers;
 mod waits;
 mod witnesses;
 
@@ -66,6 +67,7 @@ pub(super) struct Detector {
     pub(super) noise: Noise,
     pub(super) waits: Waits,
     saves: Saves,
+    testers: testers::Testers,
     same_object: SameObject,
     /// For how long the stalls that ended in an eviction have stopped commits, since the last cut.
     stalled_for: Duration,
@@ -87,7 +89,8 @@ impl Detector {
         self.wants_cpu_probes = baseline.wants_cpu_probes();
         let mut found = probes::examine(now, health, &baseline);
         found.extend(self.waits.examine(now, health));
-        found.extend(self.saves.examine(now, health, &self.since));
+        self.testers.observe(now, health);
+        found.extend(self.saves.examine(now, health, &self.since, &self.testers));
         let timed = found.into_iter().map(|it| {
             let case = (it.member.incarnation, it.symptom);
             let first_seen = || *self.since.get(&case).unwrap_or(&now);
@@ -111,7 +114,8 @@ impl Detector {
         self.witnesses.observe(now, health, &self.suspects);
         self.recoveries.observe(now, health, &self.suspects, self.waits.last_cut);
 
-        let is_store_cleared = self.same_object.examine(now, health, &self.since, &self.suspects);
+        let is_store_cleared =
+            self.same_object.examine(now, health, &self.since, &self.suspects, &self.testers);
         let cases =
             self.suspects.keys().filter(|case| is_store_cleared || !case.1.is_about_own_objects());
         let levels = cases.map(|case| (*case, self.suspicion(now, *case, health)));

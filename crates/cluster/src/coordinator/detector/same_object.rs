@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Case;
-use super::saves::testers;
+use super::testers::{Testers, share_of_budget};
 use crate::coordinator::heartbeats::{ClusterHealth, Entry};
 use crate::tuning::TUNING;
 use crate::{Member, StoreTest, View};
@@ -36,6 +36,7 @@ impl SameObject {
         health: &ClusterHealth<'_>,
         since: &BTreeMap<Case, Duration>,
         due_soon: &BTreeMap<Case, Duration>,
+        testers: &Testers,
     ) -> bool {
         self.large_tests.clear();
         self.unproved.clear();
@@ -70,9 +71,10 @@ impl SameObject {
         }
         let sizes = tried.iter().map(|it| (it.heartbeat.member.incarnation, test_size(it)));
         if works {
-            self.large_tests.extend(sizes);
+            let share = share_of_budget(tried.len());
+            self.large_tests.extend(sizes.map(|(suspect, bytes)| (suspect, bytes.min(share))));
         } else if let Some(largest) = sizes.map(|(_, bytes)| bytes).max() {
-            self.large_tests.extend(testers(&peers).into_iter().map(|it| (it, largest)));
+            self.large_tests.extend(testers.choose(&peers).into_iter().map(|it| (it, largest)));
         }
         false
     }

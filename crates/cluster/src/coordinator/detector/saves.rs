@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use super::Case;
 use super::symptom::{Evidence, Fault, Finding};
-use crate::coordinator::heartbeats::{ClusterHealth, Entry};
+use super::testers::{Testers, with_large_test};
+use crate::coordinator::heartbeats::ClusterHealth;
 use crate::tuning::TUNING;
 use crate::{CheckpointPart, StoreTest};
 
@@ -30,6 +31,7 @@ impl Saves {
         now: Duration,
         health: &ClusterHealth<'a>,
         before: &BTreeMap<Case, Duration>,
+        testers: &Testers,
     ) -> Vec<Finding<'a>> {
         let heard = health.members.iter().filter_map(|it| health.lately(it));
         let in_view = heard.filter(|it| it.heartbeat.condition.view == health.number);
@@ -85,28 +87,8 @@ impl Saves {
             }
             found.push(upload);
         }
-        self.large_tests =
-            testers(&saved).into_iter().filter_map(|it| Some((it, in_doubt?))).collect();
+        let tests = |bytes| testers.choose(&saved).into_iter().map(move |it| (it, bytes));
+        self.large_tests = in_doubt.into_iter().flat_map(tests).collect();
         found
     }
-}
-
-fn with_large_test<'a>(
-    members: &'a [&'a Entry],
-    result: StoreTest,
-) -> impl Iterator<Item = &'a Entry> {
-    members.iter().copied().filter(move |it| it.large_test() == result)
-}
-
-/// The incarnations of those of `members` to ask for a large test. One tries first, since tests make a slow
-/// store slower. If it fails, it may have the same fault, and so may any other. So they all try at once.
-pub(super) fn testers(members: &[&Entry]) -> Vec<u64> {
-    let ready = with_large_test(members, StoreTest::NotNeeded)
-        .filter(|it| it.has_passed_store_test())
-        .map(|it| (it.part_bytes(), it.heartbeat.member.incarnation));
-    if with_large_test(members, StoreTest::Failed).next().is_some() {
-        return ready.map(|(_, tester)| tester).collect();
-    }
-    let first = ready.max().filter(|_| with_large_test(members, StoreTest::Open).next().is_none());
-    Vec::from_iter(first.map(|(_, tester)| tester))
 }
