@@ -22,7 +22,7 @@ In a view's first checkpoint the others wait for the first worker's part. With r
 The two earlier tests of a slow store now also tell the rig that large tests fail, since the rig had no store. The two minutes now count from the start of the upload, so one of them expects its last eviction 5 s sooner.
 
 **Cost.** The store may hold one more object, `write-test`, of 10 kB. Each worker writes it once a second while an epoch or a checkpoint is over 2 s late.
-A checkpoint that is over 8 s late can cost the store one more write as large as its late part, of at most 32 MiB. If that fails, each other member makes one too, all at once. A tester allocates as many zeros. The object can then stay that large until the next small test.
+A checkpoint that is over 8 s late can cost the store one more write as large as its late part, of at most 32 MiB. If that fails, up to seven other members make one too ([all did at first](../busy-store.md)). A tester allocates as many zeros. The object can then stay that large until the next small test.
 The heartbeat and its answer each have one more field.
 
 **Closed later.** Two cases stayed open until [one detector](../one-detector.md) replaced these rules.

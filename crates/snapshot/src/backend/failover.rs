@@ -368,11 +368,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_store_of_limited_bandwidth_gets_each_large_object_once() {
         let mut outcomes = Vec::new();
-        for (rate, latency) in [(1_000_000_000, 0), (500_000_000, 0), (250_000_000, 3)] {
-            outcomes.push(burst(rate, Duration::from_secs(latency)).await);
-            println!("{rate}: {outcomes:?}");
+        for (rate, latency) in [(1000, 0), (500, 0), (250, 3), (120, 0)] {
+            outcomes.push(burst(rate * 1_000_000, Duration::from_secs(latency)).await);
         }
-        assert_eq!(outcomes, [(96, 6), (96, 13), (96, 26)]);
+        assert_eq!(outcomes, [(96, 6), (96, 13), (96, 26), (96, 56)]);
     }
 
     #[tokio::test(start_paused = true)]
