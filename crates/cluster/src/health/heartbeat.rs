@@ -27,9 +27,7 @@ pub enum Activity {
 pub struct PartitionSet([u64; 16]);
 
 impl PartitionSet {
-    pub const ALL: Self = Self([u64::MAX; 16]);
-
-    pub(crate) fn with(mut self, id: PartitionId) -> Self {
+    pub fn with(mut self, id: PartitionId) -> Self {
         self.0[id as usize / 64 % 16] |= 1 << (id % 64);
         self
     }

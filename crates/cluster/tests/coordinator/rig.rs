@@ -61,6 +61,7 @@ pub(crate) struct Worker {
     /// Its large tests of the store run out of time.
     pub(crate) fails_large_tests: bool,
     large_test_ends: Option<Duration>,
+    holds: PartitionSet,
     /// The sizes of those that it has begun.
     pub(crate) large_tests: Vec<u64>,
     /// Nobody can connect to it, although its own connections work.
@@ -202,6 +203,7 @@ impl Rig {
             small_tests_hang: false,
             fails_large_tests: false,
             large_test_ends: None,
+            holds: PartitionSet::default(),
             large_tests: Vec::new(),
             state_bytes: 1 << 30,
             drops_connections: false,
@@ -323,10 +325,17 @@ impl Rig {
         let part = |is_saved| CheckpointPart { epoch, bytes: worker.part_bytes, is_saved };
         let condition = Condition { checkpoint: worker.has_saved.map(part), ..condition };
         let condition = Condition { wait: worker.wait, memory_bytes: 2 * state_bytes, ..condition };
+        // A spare keeps what it had.
+        if let Some(view) =
+            self.log.view().filter(|_| worker.keeps_standbys && activity != Activity::Spare)
+        {
+            let held = owned(view).into_iter().chain(view.standbys_of(&worker.member));
+            worker.holds = held.fold(PartitionSet::default(), PartitionSet::with);
+        }
         let condition = Condition {
             keeps_standbys: worker.keeps_standbys,
             holds: if worker.keeps_standbys && !worker.is_loading_standbys {
-                PartitionSet::ALL
+                worker.holds
             } else {
                 PartitionSet::default()
             },
