@@ -62,8 +62,26 @@ We also ran `xtask/many-machines.sh` in network namespaces, with six hosts of Ce
 
 In the second run, the eviction went to the log's old leader and was lost, and the next proposal came 500 ms later. A coordinator now repeats such an append at once.
 
-**We have not explained the two gaps at the zone's return.** Each time the log elected another leader, although the old one had not been cut off. The machine was overloaded, and in the third run it was also running out of memory.
-But the returning nodes all read what they missed from the leader, on the one thread that also sends its heartbeats, and nothing limits that. The other two returns cost no such gap.
+An independent check added a test in which the zone goes in two views after a relief. At a load average of about 170, it paused commits for 1,045, 681 and 1,881 ms.
+
+## Why a returning zone paused commits
+
+In both gaps the log elected another leader, although the old one had not been cut off. The same check cut a zone off five times for 7 s, with 12 workers and 1,000 calls a second. Four of the five returns changed the leader.
+
+- **The zone's clients asked for it.** They reached their own zone's follower and not the leader, so they kept asking it to take over. After the return they also reached the other follower a moment before the leader. That made the leader hand over three times.
+  A client now asks only a follower that hears the leader, and only after two failures since the last follower came back.
+- **The returning replica agreed to any election,** since it had long given up on the leader. That is our guess for the fourth. One that is behind and has heard no leader for a second now waits 500 ms before it agrees.
+- **We had suspected the reads of those that catch up,** since one thread serves them and sends the heartbeats. That was wrong at this rate. The thread ran for at most 13 ms in 100 around a return. But it waited for a CPU for nearly all the rest.
+
+| five returns each | leader changed at a return | longest gap, ms |
+|---|--:|--:|
+| before | 4 | 10,104 |
+| after | 1 | 11,556 |
+| after, at a load average of 230 | 1 | 4,413 |
+| after | 0 | 739 |
+
+The first two gaps began at a cut: the other zones' workers had not rejoined yet, so every member was in the zone that we cut off. We did not trace the third.
+Around the second change that remained, the leader got 1 to 3 ms of CPU time in 100. We guess the same of the first. On separate VMs, a return cost no pause even before this fix, in one run.
 
 ## Why the store seemed to be gone too
 
