@@ -55,3 +55,13 @@ Waits of 4, 8 and 16 s were too short to matter, and each worker served its own.
 
 A failover can take a relieved worker back before its time. Only the time that it has really served is then doubled, so a few failovers do not earn it minutes.
 We still do not weigh a relief's gain against the cost of its view.
+
+## Slowness that wanders
+
+At a load average of 170, one thread shares its core with more others than the next does, for a few seconds. That is real slowness, and it gets the worker relieved. A zone test went through 30 views in 150 s, and was never whole in the last 90:
+each return made room for the next relief, which came 0.5 to 2.3 s later. On the VMs too, two reliefs came within a second of a return.
+
+A fixed budget of reliefs would leave a really slow machine in for as long as the budget is spent, so we did not build it. Instead, each such relief after the first makes the next need 2 s more of slowness, up to 12 s.
+We first counted every relief. That delayed the third of three unrelated ones, which a test forbids. So only those count that come within 6 s of another view.
+
+The first reliefs still happen. They are why the chaos test of a worker that no gateway reaches, which allows no view, can fail on such a machine. In the trials whose logs we kept, every worker that left was relieved, and not always the one that was cut off.

@@ -8,6 +8,9 @@
 //!
 //! Relief needs room. The others must have the memory and the CPU time, and at most a third of the
 //! workers are out at once, since there is always a next slowest.
+//!
+//! On crowded hosts, slowness moves from worker to worker within seconds, and chasing it only adds pauses. So
+//! the more reliefs have lately come right after another view, the longer a worker must be slow.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,15 +30,23 @@ pub(super) struct Relief {
     /// Set when a move did not fit after all. Each such attempt gets calls refused for a moment.
     paused_until: Duration,
     lateness: Lateness,
+    /// By incarnation, for how much longer each member has lately been slow than well.
+    lasted: BTreeMap<u64, Duration>,
+    examined: Duration,
+    /// The newest view's number, and when it was first examined.
+    view: (u64, Duration),
+    /// When the recent reliefs were that closely followed another view.
+    recent: Vec<Duration>,
 }
 
 impl Relief {
     pub(super) fn examine(&mut self, now: Duration, health: &ClusterHealth<'_>, slow: &[&Member]) {
+        let lasting = self.lasting(now, health, slow);
         self.slow.retain(|worker, found| {
             health.member(*worker).is_some() && now - *found < TUNING.detection.blocking
         });
         let late = self.lateness.examine(now, health);
-        for found in slow {
+        for found in lasting {
             let machine = health.machine_of(found);
             let found_there = machine.iter().filter(|it| slow.contains(it)).count();
             // The rest of a slow machine would be found a little later, and cost another move. Often only
@@ -55,6 +66,37 @@ impl Relief {
         if !self.slow.is_empty() && health.heard.iter().any(|it| it.condition.lacks_memory) {
             self.paused_until = now + TUNING.detection.memory;
         }
+    }
+
+    /// Those of the `slow` members that have been slow for long enough to be worth two more views.
+    fn lasting<'a>(
+        &mut self,
+        now: Duration,
+        health: &ClusterHealth<'_>,
+        slow: &[&'a Member],
+    ) -> Vec<&'a Member> {
+        let tuning = &TUNING.detection;
+        if self.view.0 != health.number {
+            let (_, began) = std::mem::replace(&mut self.view, (health.number, now));
+            let is_relief = self.slow.keys().any(|it| health.member(*it).is_none());
+            self.recent.extend((is_relief && now - began < tuning.blocking).then_some(now));
+        }
+        self.recent.retain(|it| now - *it < tuning.memory);
+        let repeats = self.recent.len().saturating_sub(1) as u32;
+        let patience = tuning.calm.min(repeats * tuning.overdue);
+
+        let elapsed = (now - std::mem::replace(&mut self.examined, now)).min(tuning.fresh);
+        let before = std::mem::take(&mut self.lasted);
+        for member in health.members {
+            let lasted = before.get(&member.incarnation).copied().unwrap_or_default();
+            let lasted = if slow.contains(&member) {
+                tuning.calm.min(lasted + elapsed)
+            } else {
+                lasted.saturating_sub(elapsed)
+            };
+            self.lasted.insert(member.incarnation, lasted);
+        }
+        slow.iter().copied().filter(|it| self.lasted[&it.incarnation] >= patience).collect()
     }
 
     pub(super) fn wants_cpu_probes(&self) -> bool {

@@ -122,6 +122,21 @@ fn a_worker_that_stays_slow_does_not_keep_its_machine_out() {
 }
 
 #[test]
+fn slowness_that_wanders_is_soon_left_alone_but_slowness_that_stays_is_not() {
+    let mut rig = Rig::running(9).quiet();
+    let turn = |turn: usize| {
+        give(&mut rig, turn % 9..turn % 9 + 1, 0.5);
+        let views = rig.run(4000);
+        give(&mut rig, 0..9, 1.0);
+        views
+    };
+    let views = Vec::from_iter((0..30).map(turn));
+    assert_eq!((views[10..].iter().sum::<u64>(), rig.members().len()), (0, 9), "{views:?}");
+    give(&mut rig, 0..1, 0.5);
+    assert_eq!((rig.run(15_000), rig.members()), (1, Vec::from_iter(1..9)));
+}
+
+#[test]
 fn nobody_is_relieved_if_many_are_slow_or_one_is_only_busy() {
     for slow in 3..=6 {
         let mut rig = Rig::running(6).quiet();
