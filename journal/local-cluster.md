@@ -29,6 +29,10 @@ monitors keep their peers' addresses in their own data, so those nine ports are 
 run, even if a later one has another `--port`. Tests lease 100 ports at a time with a lock file,
 because "free now" is also true of a port whose node another test has just killed.
 
+Two `up` commands that started together both found every port free. In five tries, both reported ready three times, on the
+same two gateways, and neither did within 5 s twice. Now `up` claims each port with an abstract socket for as long as it runs. A lock
+file would depend on the user and on `TMPDIR`, and a UDP socket on the same port would clash with unrelated programs.
+
 **Closing a socket does not free its port while another thread starts a program.** The new process holds a copy of
 every descriptor until its exec. Kafka's lender waited for its port by binding and closing, and then bound again. In tests,
 where three launchers share a process and start Java, that once failed a whole run of CI. A loop of 5,000 opens beside
