@@ -16,7 +16,7 @@ A busy store is slow through every gateway, so it gets no copy. A gateway may al
 
 `a_store_of_limited_bandwidth_gets_each_large_object_once` has 96 real clients with 12 gateways, on a paused clock. Each sends 70 MB, and open uploads share the bandwidth equally. Each cell has the uploads begun, and the time until all clients were done.
 
-| MB/s | at best | a copy for each delay | delays that grow with the square of the copies | a copy only on silence |
+| MB/s | at best | a copy for each delay | delays that grow with the square of the copies (693d5d11) | a copy only on silence |
 |---|---|---|---|---|
 | 1,000 | 6 s | 192, 8 s | 192, 8 s | 96, 6 s |
 | 500 | 13 s | 960, 45 s | 192, 22 s | 96, 13 s |
@@ -29,12 +29,15 @@ We first meant to use a budget of bytes that successes refill, and dropped it on
 ## Tests
 
 At most eight tests of full size are open or have failed in the last 100 s. They go to as many machines as possible, and to the members that failed least recently, those with saved parts first.
-If [more than eight suspects](same-object.md) test themselves, they share 256 MiB. In the coordinators' rig, with 32 workers and parts of 70 MB:
+[Suspects that test themselves](same-object.md) share 32 MiB. In the coordinators' rig, with 32 workers and parts of 70 MB:
 
 | MiB of tests | without the budget | with it |
 |---|---|---|
 | every test fails, for 55 s | 992 | 256 |
-| the uploads of 16 workers hang, and they go together | 544 | 288 |
+| the uploads of 16 workers hang, and they go together | 544 | 64 |
+
+Suspects shared 256 MiB at first. Then we learned that a fourth collapse, before any budget, had evicted 15 healthy workers, and that each new view began the checkpoint again. Our reading of the workers' logs is that one peer passed, and the suspects then all failed tests that competed with each other.
+One pass shows room for only one test. No test here reproduces those evictions.
 
 Smaller tests by all members would be simpler. But a slow store passes them, and a pass convicts the late worker. A suspect's own pass only acquits, so its test may shrink.
 Eight at a time with no pause would reach all 96 within a minute, and save nothing.
@@ -43,7 +46,8 @@ Eight at a time with no pause would reach all 96 within a minute, and save nothi
 
 - A frozen gateway delays a large request by 1.25 s more, and by that again for each frozen one that is pinged first. Small requests are hedged as before, and usually find such a gateway first.
 - A gateway that answers pings and hangs on large requests holds 8 MB for 12 s instead of 0.75 s, and 70 MB for 74 s. The worker may be evicted meanwhile.
-- If the first eight testers all have the late worker's fault, it stays for about 100 s more for each further eight. Clusters of up to nine workers never meet the budget.
+- If the first eight testers all have the late worker's fault, it stays for about 100 s more for each further eight. Clusters of up to nine workers never meet that limit.
+- Suspects on several machines stay if their uploads hang only above their share, which is 1 MiB for 32 of them. And a lone late worker still goes after one lucky pass by another.
 - The budget counts what heartbeats report, among the members that may test. So it can be exceeded if coordinators disagree, or testers become suspects.
 - A late checkpoint still makes the next one larger, up to 330 MB a worker in that load.
 - The model's gateways are equally slow. Real ones under overload differ, so some copies will go. We have not repeated the load on separate machines.

@@ -48,5 +48,5 @@ fn members_take_turns_until_the_only_one_that_can_write_is_found() {
 fn many_workers_whose_uploads_hang_share_the_budget_and_go_together() {
     let mut rig = saving(16, |index| index >= 16);
     assert!(evicts_within(&mut rig, 30));
-    assert_eq!((rig.members(), tested_mib(&rig)), (Vec::from_iter(16..WORKERS), 32 + 8 * 32));
+    assert_eq!((rig.members(), tested_mib(&rig)), (Vec::from_iter(16..WORKERS), 2 * 32));
 }

@@ -2,7 +2,7 @@
 //!
 //! They are wanted just when the store may be overloaded, and make it slower. A test that may convict
 //! another worker needs its full size, so few members make one. A test that can only acquit its own worker
-//! may be smaller, so all suspects share the same number of bytes.
+//! may be smaller, so all suspects share the bytes of one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -57,13 +57,10 @@ impl Testers {
     }
 }
 
-/// The most that each of so many suspects writes.
+/// The most that each of so many suspects writes. A peer has shown only that the store has room for one test.
 pub(super) fn share_of_budget(suspects: usize) -> u64 {
-    if suspects <= BUDGET {
-        return u64::MAX;
-    }
     let (full_size, _) = TUNING.detection.large_test(u64::MAX);
-    full_size * BUDGET as u64 / suspects as u64
+    full_size / suspects as u64
 }
 
 pub(super) fn with_large_test<'a>(
