@@ -71,5 +71,9 @@ In one run of the shop's `faults.py`, with 14 kills and freezes, all three index
 **Seed 43 halted in a replay.** A call that needs an incomplete index aborts, and closing an epoch turns that abort into `retry`. We took the abort for final. But it can come from a kept copy of the catalog, which a later step refutes.
 By then the call had been marked as shed, which a replay must never do. Now only the one offer treats it so.
 
-**Seed 188 fails with "no progress after the faults", and is open.** Its trace shows no call waiting for an index. It draws epochs of one byte and a slow log, and is still answering the audit's repeats, about ten a second, when its 60 s end.
-So the workload seems too large for that draw. We have not changed it.
+**Seed 188 failed with "no progress after the faults", and the test was wrong.** It was no livelock: given more time, the run finished after 144 s.
+It draws one shard, a slow log and epochs of one byte, so the cluster reads about six records a second. The 40 enrolments each had a record of their own, and were each sent again every second or so.
+The audit then waited behind hundreds of those records. We first blamed the audit's own repeats, and then fetches of one value at a time, which changed nothing.
+
+With such epochs the enrolments now share one record, as they would at a gateway. No call, check or time limit has changed. With that draw forced on 60 seeds, 22 failed before and one fails now.
+In that one, calls resume a little over 30 s after the faults. We did not trace it further.
