@@ -43,3 +43,5 @@ A later check compared more changed tests with commit 161bbe7c. The four that co
 The coordinators' test rig only gained faults that are off by default, and the metadata that a restarted coordinator reads. `serializable.rs` and `upgrades.rs` each borrow a key differently in one line.
 `upgrades.rs` moved to `testing/apps/chains` unchanged, and still runs with the workspace's tests. All of these are as strict as before.
 Another check read that change, and ran the tests of `sale.rs` on the embedded log and store. They pass, and the count of workers is stricter than before.
+
+They failed in the same way after jobs and indexes were added, which is no regression. Builds from before and after both took 43 s to set the spinning read aside, side by side on two busy cores.

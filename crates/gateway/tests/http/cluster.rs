@@ -270,7 +270,9 @@ impl Cluster {
             let Ok(socket) = socket else { continue };
             let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
             let mut link = Framed::new(socket, codec);
-            let handshake = Handshake::decode(&link.next().await.unwrap().unwrap());
+            // A gateway gives up on a dial that takes too long, and dials again.
+            let Some(Ok(handshake)) = link.next().await else { continue };
+            let handshake = Handshake::decode(&handshake);
             if matches!(handshake, Ok(Handshake::ReplyRelay(..) | Handshake::Previews(_))) {
                 continue;
             }
