@@ -52,6 +52,20 @@ The first gave 134,000 to 140,000 commits a second. It is itself an overload, an
 
 So on a quiet host the loss is the generator's CPU time. A refusal was not made cheaper: an offered call still costs the connections 1.2 to 1.7 µs.
 
+## An independent check
+
+Three Python workers got a flood of one function or of two, beside bystanders whose calls came at random: singly, or in six batches of 40 a second. No bystander starved, even when it began together with two floods.
+But **the steady sender of batches lost 3 and 4% of its calls** in two of four runs, and none before this change. The margin for chance assumed single calls, so three batches in one window counted as growth.
+The margin now comes from how much the function's own rate has varied between neighbouring windows. Its plain variance would count the overload's unnoticed beginning as noise.
+The price is that a function with uneven traffic must grow more before it keeps the mix. We have not measured TPC-C again.
+
+Two findings are open:
+
+- **Workers can shed a modest function's large batches during a flood.** In the test bed, two batches of 400 a second need under 1% of the cluster, yet 1,467 of their calls were refused in five seconds.
+  The count is the same without the rule for the mix. A reader calls a flow heavy by the length of its queue there, and not by its rate. To see it, add `(500, 400)` to the cases of
+  `a_flood_costs_nothing_to_a_steady_function_whose_calls_come_in_batches`.
+- A bystander that began with two floods lost 5 of 1,156 calls in one of three runs, on a starved machine. We do not know why.
+
 ## What it leaves
 
 - **A load that begins above capacity keeps no mix**, since it cannot be told from a flood that begins together with its bystanders.

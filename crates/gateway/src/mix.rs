@@ -28,10 +28,14 @@ pub(crate) struct Mix {
 struct Demand {
     flow: Flow,
     calls: u32,
+    last: f64,
     recent: f64,
-    /// The rates of the last windows in which it had calls and nothing was throttled.
-    past: VecDeque<f64>,
+    /// The rates of the last windows in which it had calls and nothing was throttled, each with its
+    /// difference from the window before it.
+    past: VecDeque<(f64, f64)>,
     usual: f64,
+    /// The standard deviation of a window's rate.
+    noise: f64,
 }
 
 impl Mix {
@@ -58,11 +62,9 @@ impl Mix {
             let rate = f64::from(std::mem::take(&mut it.calls)) / seconds;
             it.recent = it.recent.midpoint(rate);
             if is_calm && rate > 0.0 {
-                it.past.truncate(WINDOWS - 1);
-                it.past.push_front(rate);
-                let mut past = Vec::from(it.past.clone());
-                it.usual = *past.select_nth_unstable_by(it.past.len() / 2, f64::total_cmp).1;
+                it.remember(rate);
             }
+            it.last = rate;
         }
     }
 
@@ -81,15 +83,28 @@ impl Mix {
     }
 
     fn grown(&self) -> impl Iterator<Item = &Demand> {
-        self.functions.iter().filter(|it| {
-            // Four standard deviations, if calls come at random.
-            let chance = 4.0 * (it.usual / TUNING.rate_window.as_secs_f64()).sqrt();
-            it.past.len() >= WINDOWS / 8 && it.recent > it.usual * TUNING.high_margin + chance
-        })
+        self.functions.iter().filter(|it| it.has_grown())
     }
 }
 
 impl Demand {
+    fn remember(&mut self, rate: f64) {
+        self.past.truncate(WINDOWS - 1);
+        self.past.push_front((rate, if self.past.is_empty() { 0.0 } else { rate - self.last }));
+        let mut rates = Vec::from_iter(self.past.iter().map(|(rate, _)| *rate));
+        self.usual = *rates.select_nth_unstable_by(self.past.len() / 2, f64::total_cmp).1;
+        // Calls in batches vary far more than calls that come singly at random. Differences between
+        // neighbours measure that, and a lasting rise adds only one of them.
+        let squares: f64 = self.past.iter().map(|(_, step)| step * step).sum();
+        let at_random = self.usual / TUNING.rate_window.as_secs_f64();
+        self.noise = (squares / (2 * rates.len()) as f64).max(at_random).sqrt();
+    }
+
+    fn has_grown(&self) -> bool {
+        self.past.len() >= WINDOWS / 8
+            && self.recent > self.usual * TUNING.high_margin + 4.0 * self.noise
+    }
+
     fn growth(&self) -> f64 {
         self.recent / self.usual
     }

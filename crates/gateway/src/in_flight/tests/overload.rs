@@ -1,5 +1,7 @@
 //! More calls than the cluster can run, on several kinds of cluster.
 
+use rand::prelude::*;
+
 use super::*;
 use crate::in_flight::{Stage, TICKETS_EACH};
 
@@ -119,6 +121,17 @@ fn a_flood_costs_nothing_to_a_function_that_is_steady_or_new_or_has_grown_differ
         let run = dear_and_cheap(|time| if time < 2000 { before } else { after });
         assert!(run.total(0..8000, |seen| seen.refused_at[0]) > 0);
         assert_eq!(run.total(0..8000, |seen| seen.refused_at[1] + seen.timed_out), 0, "{after:?}");
+    }
+}
+
+#[test]
+fn a_flood_costs_nothing_to_a_steady_function_whose_calls_come_in_batches() {
+    for (gap, batch) in [(160, 40), (40, 200), (500, 100)] {
+        let mut rng = StdRng::seed_from_u64(1);
+        let steady = Vec::from_iter((0..8000).map(|_| usize::from(rng.random_ratio(1, gap))));
+        let run = dear_and_cheap(|time| [if time < 3000 { 15 } else { 35 }, steady[time] * batch]);
+        assert!(run.total(0..8000, |seen| seen.refused_at[0]) > 0);
+        assert_eq!(run.total(0..8000, |seen| seen.refused_at[1] + seen.timed_out), 0, "{batch}");
     }
 }
 
