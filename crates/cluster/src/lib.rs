@@ -40,9 +40,10 @@ pub use health::heartbeat::{
     Activity, Condition, Heartbeat, HeartbeatAnswer, Load, PartitionSet, ProbeReport, SelfCheck,
 };
 pub use health::liveness::{Liveness, ProgressCounter, Tick};
-pub use health::quarantine::{CrashKind, CrashReport, Quarantine, QuarantineDecisions};
-pub use health::strikes::ScreenedBatch;
-pub use health::suspects::{Cancellation, ListedSuspect, SlowCall, SuspectState};
+pub use health::quarantine::{Quarantine, QuarantineDecisions};
+pub use health::reports::{
+    Cancellation, CrashKind, CrashReport, ListedSuspect, ScreenedBatch, SlowCall, SuspectState,
+};
 pub use health::wait::{CheckpointPart, EngineState, Position, StoreTest, Wait};
 pub use messages::feed::{FedOutput, FedParts, Feed, IndexedOutput, Subscription};
 pub use messages::handshake::Handshake;

@@ -50,11 +50,11 @@ use self::events::{TopicEnds, WENT_BACK, raise};
 use self::record::{Checkpoint, CheckpointMetadata, ControlRecord, Cut};
 use self::topics::{Loss, TopicChange, TopicLedger, falls_short};
 use crate::Cancellation;
-use crate::health::strikes::{ScreenedBatches, Strikes};
+use crate::health::reports::ScreenedBatches;
 use crate::time::{TimeConfirmation, TimeRecord};
 use crate::tuning::TUNING;
 use crate::{
-    Intent, ListedSuspect, QuarantineDecisions, ScreenedBatch, SlowCall, SuspectState,
+    Intent, ListedSuspect, Quarantine, QuarantineDecisions, ScreenedBatch, SlowCall, SuspectState,
     UpgradeRefusal, View, ViewNumber,
 };
 
@@ -147,9 +147,10 @@ impl ControlLog {
                         let is_planned =
                             self.intent.as_ref().is_some_and(|it| it.view.members == view.members);
                         self.metadata.quarantine.end_view(ended, view, is_planned, open);
+                        // A view that has drained has not failed, however short it was.
                         if self.last_cut().is_some_and(|it| it.quiesced && it.view == ended.number)
                         {
-                            self.metadata.quarantine.strikes.forget_failures();
+                            self.metadata.quarantine.streak.forget_failures();
                         }
                     }
                     self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
@@ -199,7 +200,7 @@ impl ControlLog {
             }
             ControlRecord::ScreenedBatch(screened) => {
                 screened.view == self.view_number()
-                    && self.metadata.quarantine.strikes.accept(screened, &mut self.screened_batches)
+                    && self.metadata.quarantine.accept_batch(screened, &mut self.screened_batches)
             }
             ControlRecord::Cut(cut @ Cut { checkpoint: Some(checkpoint), .. })
                 if checkpoint.is_restored() =>
@@ -242,7 +243,8 @@ impl ControlLog {
         } else if let Some(checkpoint) = &cut.checkpoint {
             self.time.machines = cut.metadata.time.machines.max(checkpoint.view.machines());
         }
-        self.metadata.quarantine.strikes.cut(cut.stamp.time);
+        let is_first = self.last_cut().is_none_or(|last| last.view != cut.view);
+        self.metadata.quarantine.cut(cut.stamp.time, is_first || cut.checkpoint.is_some());
         self.metadata.topic_ends.add(&cut.events, &cut.topic_changes, cut.stamp.time);
         self.metadata.topics.take_cut(cut.stamp.time, &cut.topic_changes);
         self.topic_requests.retain(|_, change| self.metadata.topics.allows(change));
@@ -389,8 +391,8 @@ impl ControlLog {
         all
     }
 
-    pub(crate) fn strikes(&self) -> &Strikes {
-        &self.metadata.quarantine.strikes
+    pub(crate) fn quarantine(&self) -> &Quarantine {
+        &self.metadata.quarantine
     }
 
     /// That member's newest screened batch, with the requests that it may run.

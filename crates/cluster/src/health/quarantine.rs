@@ -1,12 +1,16 @@
-//! The quarantine: calls that are suspected of hanging or killing a worker.
+//! The quarantine: requests that are suspected of hanging or killing a worker.
 //!
-//! A first crash report proves nothing, since the call may have run on guessed state or on a faulty
-//! machine. It only leads to an *isolated retry*: the call runs alone, on validated state, on
-//! another worker. If it hangs or crashes that worker too, it is set aside.
+//! A request that was running when a worker failed is a [`Suspect`], and is retried apart from the
+//! others. If its own code fails again when it runs alone, it is set aside. If workers only keep dying,
+//! which may have any cause, it is *held*: it gets `retry`, for twice as long each time.
 //!
-//! A worker that was killed cannot tell what killed it, so no number of kills sets a call aside. The
-//! first changes nothing, and the second leads to an isolated retry. After several the call is *held*
-//! for the first part of each view, for longer each time: it gets `retry`, and a timer stays due.
+//! Usually the worker names the request in a [`CrashReport`]. The first proves nothing, since the call
+//! may have run on guessed state or on a faulty machine. It only leads to an *isolated retry*: the call
+//! runs alone, on validated state, on another worker.
+//!
+//! A worker that dies outside application code names nobody. After a [`Streak`] of such failures,
+//! readers list their input in a [`ScreenedBatch`] before they run it. The requests of a batch that is
+//! open at the next failure are all suspects. They are retried in ever smaller groups, and finally alone.
 //!
 //! Each crash stops the cluster for a moment. So when there are several suspects, a view begins
 //! with a *cool-down* without isolated retries. After several incidents more bad calls are probably
@@ -18,14 +22,12 @@
 //! If the first crash was on a predicted row, the function's next call would probably crash too. So
 //! that function gets no more predictions in this version, unless the isolated retry fails as well.
 //!
-//! A worker that dies outside application code cannot name a call. [`Strikes`] handle that case,
-//! and also open the breaker if they do not help.
-//!
 //! The quarantine is a function of the control log. A view's decisions are those of the quarantine
 //! when the view was accepted, so its members agree on them without communicating. No answer
 //! depends on a decision being kept: its effect on an epoch is in that epoch's plan, and a lost
 //! decision is made again.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -34,38 +36,11 @@ use epochwright_engine::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::health::strikes::{ScreenedBatches, Strikes};
+use super::reports::ScreenedBatches;
+use super::streak::Streak;
+use super::suspect::{Ending, Suspect};
 use crate::tuning::TUNING;
-use crate::{SuspectState, View, ViewNumber};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CrashKind {
-    /// It ran or slept past the limit.
-    Hung,
-    /// It took more memory than the limit.
-    OverMemoryLimit,
-    /// It faulted, aborted or called `exit`.
-    Crashed,
-    /// The process vanished while the call ran, which may have had any cause.
-    Killed,
-}
-
-/// One worker's report of how it ended. Any process may append it, any number of times.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CrashReport {
-    pub request: RequestHash,
-    pub function: Option<FunctionId>,
-    pub crash_kind: CrashKind,
-    pub is_isolated_retry: bool,
-    /// The worker's name, and the view that it was in.
-    pub worker: String,
-    pub view: ViewNumber,
-    /// See [`Monitor::reached`](epochwright_engine::Monitor::reached).
-    pub reach: u32,
-    /// See [`Monitor::predicted`](epochwright_engine::Monitor::predicted).
-    #[serde(default)]
-    pub was_predicted: bool,
-}
+use crate::{CrashKind, CrashReport, ScreenedBatch, SuspectState, View, ViewNumber};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -77,65 +52,10 @@ pub struct Quarantine {
     /// This and `was_hang` come from the last crash report.
     breaker_until: Epoch,
     was_hang: bool,
-    pub(crate) strikes: Strikes,
+    #[serde(rename = "strikes")]
+    pub(crate) streak: Streak,
     /// See [`CoolDown::unpredicted`]. Each function has the first call that put it here.
     unpredicted: BTreeMap<FunctionId, RequestHash>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-struct Suspect {
-    /// The worker and view of the last crash report. Only one is accepted from each view, so
-    /// repeats have no effect.
-    #[serde(rename = "_0")]
-    reporter: String,
-    #[serde(rename = "_1")]
-    view: ViewNumber,
-    #[serde(rename = "_2")]
-    function: Option<FunctionId>,
-    #[serde(rename = "_3")]
-    ending: Ending,
-    /// The kills since its first crash report.
-    #[serde(rename = "_4")]
-    further_kills: u8,
-    #[serde(rename = "_5")]
-    is_confirmed: bool,
-    #[serde(rename = "_6")]
-    expires: Epoch,
-}
-
-/// How a suspect last ended a worker.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Ending {
-    #[default]
-    Stopped,
-    Killed,
-    /// See [`CoolDown::safe_reach`].
-    StoppedAt(u32),
-}
-
-impl Suspect {
-    fn was_killed(&self) -> bool {
-        self.ending == Ending::Killed
-    }
-
-    fn safe_reach(&self) -> Option<u32> {
-        if let Ending::StoppedAt(reach) = self.ending { Some(reach) } else { None }
-    }
-
-    /// One kill is most likely from outside, and an isolated retry can be much slower than a usual run.
-    fn needs_decision(&self) -> bool {
-        !self.was_killed() || self.further_kills > 0
-    }
-
-    /// For how long it is kept out of each view.
-    fn hold(&self) -> Duration {
-        let repeats = self.further_kills.checked_sub(TUNING.quarantine.kills_to_hold);
-        repeats.filter(|_| !self.is_confirmed).map_or(Duration::ZERO, |repeats| {
-            (TUNING.quarantine.strike_delay * (1 << repeats.min(16)))
-                .min(TUNING.quarantine.max_quarantine)
-        })
-    }
 }
 
 /// The quarantine's decisions for one view.
@@ -156,23 +76,15 @@ pub struct QuarantineDecisions {
 impl Quarantine {
     /// Returns whether the crash report is accepted. `epoch` is that of the last cut.
     pub(crate) fn accept(&mut self, crash_report: &CrashReport, epoch: Epoch) -> bool {
-        let CrashReport {
-            request,
-            function,
-            crash_kind,
-            is_isolated_retry,
-            worker,
-            view,
-            reach,
-            ..
-        } = crash_report;
-        let earlier = self.suspects.get(request).map(|suspect| suspect.view);
-        if earlier.map_or(self.suspects.len() >= TUNING.quarantine.max_suspects, |earlier| {
-            earlier >= *view
-        }) {
+        let CrashReport { request, function, crash_kind, view, reach, .. } = crash_report;
+        let CrashReport { is_isolated_retry, worker, .. } = crash_report;
+        let earlier = self.suspects.get(request).filter(|it| it.is_reported()).map(|it| it.view);
+        let is_full = self.reported().count() >= TUNING.quarantine.max_reported;
+        if earlier.map_or(is_full, |earlier| earlier >= *view) {
             return false;
         }
         let suspect = self.suspects.entry(*request).or_default();
+        suspect.forget_batches();
         let is_kill = *crash_kind == CrashKind::Killed;
         if earlier.is_some() {
             suspect.further_kills = suspect.further_kills.saturating_add(is_kill.into());
@@ -188,7 +100,7 @@ impl Quarantine {
         // At worst, an isolated retry finds one more entity in each epoch.
         let expires = (epoch + lifetime + Epoch::from(*reach)).max(suspect.expires);
         (suspect.reporter, suspect.view, suspect.expires) = (worker.clone(), *view, expires);
-        suspect.function = *function;
+        (suspect.function, suspect.since) = (*function, None);
         suspect.ending = match (suspect.safe_reach(), *reach) {
             _ if is_kill => Ending::Killed,
             // It has done harm on guesses again, which must end after a few times.
@@ -196,7 +108,8 @@ impl Quarantine {
             (None, 0) => Ending::Stopped,
             (None, _) => Ending::StoppedAt(*reach),
         };
-        for waiting in self.suspects.values_mut().filter(|suspect| !suspect.is_confirmed) {
+        for waiting in self.suspects.values_mut().filter(|it| it.is_reported() && !it.is_confirmed)
+        {
             waiting.expires = (waiting.expires + TUNING.quarantine.cool_down_epochs)
                 .min(epoch + TUNING.quarantine.suspect_epochs)
                 .max(waiting.expires);
@@ -204,11 +117,58 @@ impl Quarantine {
         self.breaker_until =
             if *is_isolated_retry { 0 } else { epoch + TUNING.quarantine.breaker_epochs };
         self.was_hang = *crash_kind == CrashKind::Hung;
-        self.strikes.explain(crash_report);
+        // A report that is more than a guess explains the failures so far.
+        if !is_kill || *is_isolated_retry {
+            self.streak.forget_failures();
+            let others = self.suspects.values_mut().filter(|it| it.batch_view == *view);
+            others.for_each(Suspect::take_back);
+        }
         true
     }
 
-    /// Gives a strike to the requests of the screened batches that are still open, unless a call is
+    /// Returns whether the screened batch is accepted. Only one worker at a time may run a request
+    /// alone, or a harmless one would share its failure. Such requests are removed from other batches.
+    pub(crate) fn accept_batch(
+        &mut self,
+        batch: &ScreenedBatch,
+        open: &mut ScreenedBatches,
+    ) -> bool {
+        if open.get(&batch.worker).is_some_and(|last| last.number >= batch.number) {
+            return false;
+        }
+        for request in open.remove(&batch.worker).into_iter().flat_map(|last| last.requests) {
+            match self.suspects.get_mut(&request) {
+                // The same read is sent again and again, and so would be in a batch at every later failure.
+                Some(suspect) if request.is_of_read() => suspect.forget_batches(),
+                Some(suspect) => suspect.pass(),
+                None => {}
+            }
+        }
+        let runs_alone = |id: &RequestHash| self.screened(id).is_some_and(|it| it.group == 1);
+        let mut batch = batch.clone();
+        if batch.requests.iter().any(runs_alone)
+            && open.values().flat_map(|other| &other.requests).any(runs_alone)
+        {
+            batch.requests.retain(|request| !runs_alone(request));
+        }
+        open.insert(batch.worker, batch);
+        true
+    }
+
+    /// `starts_holds` is for a view's first cut, and for one that has replaced the quarantine.
+    pub(crate) fn cut(&mut self, time: u64, starts_holds: bool) {
+        // A clock that jumps ahead must not end every hold.
+        let max_gap = TUNING.quarantine.batch_memory.as_micros() as u64;
+        let jump = time.saturating_sub(self.streak.last_cut).saturating_sub(max_gap);
+        if starts_holds || jump > 0 {
+            for suspect in self.suspects.values_mut() {
+                suspect.since = Some(suspect.since.map_or(time, |since| since + jump));
+            }
+        }
+        self.streak.cut(time);
+    }
+
+    /// Makes suspects of the requests of the screened batches that are still open, unless a call is
     /// known to have ended the view, or the next view was planned or only adds members.
     pub(crate) fn end_view(
         &mut self,
@@ -228,11 +188,53 @@ impl Quarantine {
                 .any(|suspect| is_of_view(suspect) && suspect.needs_decision())
             || next.members.len() > ended.members.len()
                 && ended.members.iter().all(|member| next.members.contains(member));
+        if is_explained {
+            return;
+        }
+        self.streak.fail(lost_only_machines(ended, next));
         let requests =
             open.values().flat_map(|it| it.requests.iter().map(|id| (*id, it.requests.len())));
-        let suspects = requests.filter(|(id, _)| !self.suspects.get(id).is_some_and(is_of_view));
-        let suspects = (!is_explained).then(|| suspects.collect());
-        self.strikes.end_view(ended.number, suspects, lost_only_machines(ended, next));
+        for (request, size) in BTreeMap::from_iter(requests) {
+            let suspect = self.suspects.entry(request).or_default();
+            if !is_of_view(suspect) {
+                suspect.fail_in_batch(ended.number, size);
+            }
+        }
+        let mut all = Vec::from_iter(std::mem::take(&mut self.suspects));
+        all.sort_by_key(|(_, it)| (Reverse((it.is_reported(), it.failed_batches)), self.age(it)));
+        self.suspects = all.into_iter().take(TUNING.quarantine.max_suspects).collect();
+    }
+
+    fn reported(&self) -> impl Iterator<Item = (&RequestHash, &Suspect)> {
+        self.suspects.iter().filter(|(_, suspect)| suspect.is_reported())
+    }
+
+    /// A suspect that may run only in a screened batch, since one has failed with it.
+    pub(crate) fn screened(&self, request: &RequestHash) -> Option<&Suspect> {
+        self.suspects.get(request).filter(|suspect| suspect.failed_batches > 0)
+    }
+
+    pub(crate) fn screens_some(&self) -> bool {
+        self.suspects.values().any(|suspect| suspect.failed_batches > 0)
+    }
+
+    /// A function with which two batches in a row have failed. One may well be a coincidence.
+    pub(crate) fn suspect_function(&self, function: &RequestHash) -> Option<&Suspect> {
+        self.screened(function).filter(|it| it.failed_batches > 1)
+    }
+
+    /// The worker's own measure, `waited`, can also end a hold, since the cluster's time can stand still.
+    pub(crate) fn holds(&self, suspect: &Suspect, waited: Duration) -> bool {
+        self.age(suspect).max(waited) < suspect.hold()
+    }
+
+    /// This hold never grows, since kills from outside make a suspect of whichever function is busy.
+    pub(crate) fn holds_function(&self, suspect: &Suspect, waited: Duration) -> bool {
+        self.age(suspect).max(waited) < TUNING.quarantine.min_hold
+    }
+
+    fn age(&self, suspect: &Suspect) -> Duration {
+        suspect.age(self.streak.last_cut)
     }
 
     /// Sets a request aside at an operator's wish.
@@ -255,26 +257,21 @@ impl Quarantine {
         &self,
     ) -> impl Iterator<Item = (RequestHash, SuspectState, Option<FunctionId>)> {
         let closed = self.set_aside.iter().rev().map(|id| (*id, SuspectState::SetAside, None));
-        let open = self.suspects.iter().filter(|(_, it)| it.needs_decision()).map(|(id, it)| {
-            let state = match it.is_confirmed {
-                true => SuspectState::SetAside,
-                false if it.hold().is_zero() => SuspectState::Isolated,
-                false => SuspectState::Quarantined,
-            };
-            (*id, state, it.function)
-        });
-        let struck = self.strikes.quarantined().map(|id| (id, SuspectState::Quarantined, None));
-        closed.chain(open).chain(struck)
+        closed.chain(
+            self.suspects.iter().filter_map(|(id, it)| Some((*id, it.state()?, it.function))),
+        )
     }
 
     /// The quarantine without the suspects that have expired by `epoch`.
     pub(crate) fn open_at(&self, epoch: Epoch) -> Self {
         let mut open = self.clone();
-        let closed = open.suspects.extract_if(.., |_, suspect| epoch > suspect.expires);
+        let closed = open.suspects.extract_if(.., |_, it| {
+            let memory = 4 * it.hold() + TUNING.quarantine.batch_memory;
+            epoch > it.expires && (it.failed_batches == 0 || self.age(it) >= memory)
+        });
         open.set_aside.extend(closed.filter(|(_, suspect)| suspect.is_confirmed).map(|(id, _)| id));
         open.set_aside
             .drain(..open.set_aside.len().saturating_sub(TUNING.quarantine.max_set_aside));
-        open.strikes.expire();
         open
     }
 
@@ -290,16 +287,17 @@ impl Quarantine {
         let expires =
             |suspect: &Suspect| if suspect.is_confirmed { Epoch::MAX } else { suspect.expires };
         let open = self.suspects.iter().filter(|(_, suspect)| suspect.needs_decision());
-        let holds = open.clone().map(|(id, suspect)| (*id, suspect.hold()));
-        let holds = holds.filter(|(_, hold)| !hold.is_zero()).collect();
         let unconfirmed = open.clone().filter(|(_, suspect)| !suspect.is_confirmed);
+        let holds =
+            unconfirmed.clone().map(|(id, it)| (*id, it.hold().saturating_sub(self.age(it))));
+        let holds = holds.filter(|(_, hold)| !hold.is_zero()).collect();
         let safe_reach = unconfirmed.filter_map(|(id, it)| Some((*id, it.safe_reach()?))).collect();
         let open = open.map(|(id, suspect)| (*id, decision(suspect), expires(suspect)));
         let closed =
             self.set_aside.iter().map(|id| (*id, QuarantineDecision::SetAside, Epoch::MAX));
         let all = open.chain(closed).collect();
-        let cool_down = match self.suspects.len() {
-            ..=1 if self.strikes.sheds() => TUNING.quarantine.cool_down,
+        let cool_down = match self.reported().count() {
+            ..=1 if self.streak.sheds() => TUNING.quarantine.cool_down,
             ..=1 => Duration::ZERO,
             _ if self.was_hang => TUNING.quarantine.cool_down_after_hang,
             _ => TUNING.quarantine.cool_down,
@@ -307,8 +305,8 @@ impl Quarantine {
         let is_breaker_open =
             self.incidents() >= TUNING.quarantine.breaker_incidents && epoch < self.breaker_until;
         let shed_functions = match is_breaker_open {
-            true => self.suspect_functions(),
-            false if self.strikes.sheds() => vec![None],
+            true => self.reported_functions(),
+            false if self.streak.sheds() => vec![None],
             false => Vec::new(),
         };
         QuarantineDecisions {
@@ -325,12 +323,13 @@ impl Quarantine {
 
     /// Workers that were killed in one view were probably killed together, and by none of their calls.
     fn incidents(&self) -> usize {
-        let incident =
-            |(id, suspect): (_, &Suspect)| (suspect.view, (!suspect.was_killed()).then_some(id));
-        BTreeSet::from_iter(self.suspects.iter().map(incident)).len()
+        let incident = |(id, suspect): (_, &Suspect)| {
+            (suspect.view, (suspect.ending != Ending::Killed).then_some(id))
+        };
+        BTreeSet::from_iter(self.reported().map(incident)).len()
     }
 
-    fn suspect_functions(&self) -> Vec<Option<FunctionId>> {
+    fn reported_functions(&self) -> Vec<Option<FunctionId>> {
         let named = self.suspects.values().map(|suspect| suspect.function).filter(Option::is_some);
         Vec::from_iter(BTreeSet::from_iter(named))
     }
@@ -394,5 +393,63 @@ impl QuarantineDecisions {
             seed: self.view,
             timers: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CALL: RequestHash = RequestHash(8);
+
+    /// Each of so many views has ended while the call was listed.
+    fn after(views: ViewNumber) -> Quarantine {
+        let mut suspect = Suspect::default();
+        (1..=views).for_each(|view| suspect.fail_in_batch(view, 1));
+        Quarantine { suspects: [(CALL, suspect)].into(), ..Quarantine::default() }
+    }
+
+    #[test]
+    fn a_suspect_outlasts_a_jump_of_the_clock_and_then_expires() {
+        let mut quarantine = after(1);
+        for (seconds, remembered) in [(1, 1), (1_000_000, 1), (1_000_030, 0)] {
+            quarantine.cut(seconds * 1_000_000, seconds == 1);
+            assert_eq!(quarantine.open_at(1).suspects.len(), remembered);
+        }
+    }
+
+    #[test]
+    fn the_hold_of_a_request_that_fails_alone_doubles_from_ten_seconds() {
+        let holds = (1..10).map(|views| after(views).suspects[&CALL].hold().as_secs());
+        assert_eq!(Vec::from_iter(holds), [2, 2, 2, 10, 20, 40, 80, 160, 160]);
+    }
+
+    #[test]
+    fn late_crash_reports_take_back_one_failure_of_a_request_that_ran_alone() {
+        for (views, hold) in [(4, None), (5, Some(10)), (6, Some(20))] {
+            let mut quarantine = after(views);
+            for request in [2, 4].map(RequestHash) {
+                let report = CrashReport {
+                    request,
+                    function: None,
+                    crash_kind: CrashKind::Crashed,
+                    is_isolated_retry: false,
+                    worker: "a".into(),
+                    view: views,
+                    reach: 0,
+                    was_predicted: false,
+                };
+                assert!(quarantine.accept(&report, 0));
+            }
+            assert_eq!(quarantine.screened(&CALL).map(|it| it.hold().as_secs()), hold);
+        }
+    }
+
+    #[test]
+    fn repeated_kills_refuse_a_function_only_briefly() {
+        let quarantine = after(8);
+        let suspect = quarantine.suspect_function(&CALL).unwrap();
+        let holds = |seconds| quarantine.holds_function(suspect, Duration::from_secs(seconds));
+        assert_eq!([2, 3].map(holds), [true, false]);
     }
 }

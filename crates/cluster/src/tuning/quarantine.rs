@@ -24,10 +24,11 @@ pub(crate) struct Quarantine {
     /// An open breaker at first admits one call in two to the power of this, which is practically
     /// none.
     pub(crate) max_shed_exponent: f64,
-    /// A call is held once this many of its retries have ended in a killed worker. The hold doubles
-    /// from `strike_delay` with each further one, up to `max_quarantine`.
+    /// A call is held once this many of its retries have ended in a killed worker.
     pub(crate) kills_to_hold: u8,
-    /// The most suspects: more than the lines of a batch, and few enough to fit in a cut.
+    /// The most suspects with crash reports, which is more than the lines of a batch.
+    pub(crate) max_reported: usize,
+    /// The most suspects that outlast a failure. They must fit in a cut.
     pub(crate) max_suspects: usize,
     /// How many requests are remembered as set aside. They too must fit in a cut.
     pub(crate) max_set_aside: usize,
@@ -47,32 +48,24 @@ pub(crate) struct Quarantine {
     /// This many later failures and losses of whole machines do not count as recurrences. Further
     /// ones do, since bad input can wait behind a backlog, or use up a machine's memory.
     pub(crate) max_excused: u8,
-    /// The breaker opens after this many recurrences. Strikes have not helped by then, so new bad input keeps
+    /// The breaker opens after this many recurrences. Screening has not helped by then, so new bad input keeps
     /// arriving, or it was admitted earlier.
     pub(crate) recurrences_to_shed: u8,
-    /// How long a struck request is refused, so that others commit.
-    pub(crate) strike_delay: Duration,
-    /// How long a request is refused after its first strike alone. This doubles with each further
-    /// one, so a harmless request waits for over 30 s only after three such coincidences.
-    pub(crate) min_quarantine: Duration,
-    /// The limit of that backoff, so that a request is tried again within minutes of a fix.
-    pub(crate) max_quarantine: Duration,
-    /// Strikes are forgotten after four times their delay plus this, so that they outlast a
-    /// client's retries.
-    pub(crate) strike_memory: Duration,
-    /// The most requests without a strike in one screened batch. It bounds that record's size.
+    /// A suspect's first hold, in which others commit.
+    pub(crate) min_hold: Duration,
+    /// Holds double up to this, so that a request is tried again within minutes of a fix.
+    pub(crate) max_hold: Duration,
+    /// A failed batch is forgotten after four holds plus this, so that it outlasts a client's retries.
+    pub(crate) batch_memory: Duration,
+    /// The most requests in one screened batch, apart from suspects. It bounds that record's size.
     pub(crate) max_group: usize,
     /// One screened batch lists the input of up to this many epochs, which is about as many as it takes
     /// to list a batch and to close it. Otherwise input would queue faster than it is screened.
     pub(crate) batch_epochs: usize,
-    /// Each strike splits a group into this many, so that harmless requests finish after few
-    /// strikes.
+    /// Each failure splits a group into this many, so that harmless requests soon finish.
     pub(crate) group_split: usize,
-    /// The least size of a group after one strike, and after two. The first strikes may well be
-    /// coincidences.
+    /// The least size of a group after one failure, and after two. Those may well be coincidences.
     pub(crate) min_groups: [usize; 2],
-    /// The most struck requests that are remembered. They must fit in a cut.
-    pub(crate) max_struck: usize,
     /// A screened batch stays open for this many epochs after its cut, while its replies are sent.
     /// Epochs in which some worker has not yet read that cut are not counted.
     pub(crate) watched_epochs: Epoch,
@@ -104,7 +97,8 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     breaker_epochs: 512,
     max_shed_exponent: 20.0,
     kills_to_hold: 3,
-    max_suspects: 16_384,
+    max_reported: 16_384,
+    max_suspects: 32_768,
     max_set_aside: 1024,
     max_listed: 256,
     calm: Duration::from_secs(10),
@@ -113,15 +107,13 @@ pub(super) const QUARANTINE: Quarantine = Quarantine {
     soon: Duration::from_secs(2),
     max_excused: 4,
     recurrences_to_shed: 4,
-    strike_delay: Duration::from_millis(2500),
-    min_quarantine: Duration::from_secs(10),
-    max_quarantine: Duration::from_secs(160),
-    strike_memory: Duration::from_secs(60),
+    min_hold: Duration::from_millis(2500),
+    max_hold: Duration::from_secs(160),
+    batch_memory: Duration::from_secs(60),
     max_group: 4096,
     batch_epochs: 8,
     group_split: 8,
     min_groups: [32, 4],
-    max_struck: 32_768,
     watched_epochs: 2,
     max_deferred_epochs: 16,
     store_timeout: Duration::from_secs(1),

@@ -137,7 +137,7 @@ fn after_known_features(bytes: &[u8]) -> Result<&[u8], UnreadableRecord> {
     }
 }
 
-pub(super) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 

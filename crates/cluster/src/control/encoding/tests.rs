@@ -7,7 +7,7 @@ use super::*;
 use crate::{ControlLog, InputRecord, Member, View, next_view};
 
 /// The stored fields that have been deleted on purpose.
-const RETIRED: &[&str] = &["shrank_at"];
+const RETIRED: &[&str] = &["strikes.struck", "shrank_at"];
 
 fn sealed(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc_fast::crc32_iso_hdlc(&bytes).to_le_bytes());

@@ -1,4 +1,4 @@
-//! A reader's part in [`strikes`](crate::health::strikes): which requests it refuses, and which it
+//! A reader's part in the [quarantine](crate::health::quarantine): which requests it refuses, and which it
 //! lists in a screened batch before they run. While no view has ended early, input passes through
 //! unchanged.
 //!
@@ -6,8 +6,8 @@
 //! input, as if they came from one more shard. So can a timer. The engine defers each timer until it has
 //! been through the same screening, as if it came from yet another shard.
 //!
-//! A stream of bad requests brings new IDs, which have no strikes. So a batch also lists the functions
-//! of its new requests. One that is struck twice without a batch that passed is a *suspect*. Its new
+//! A stream of bad requests brings new IDs, which are no suspects yet. So a batch also lists the functions
+//! of its new requests. One with which two batches in a row fail is a suspect itself. Its new
 //! requests are refused for a while, and then run apart from those of other functions.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,11 +20,11 @@ use epochwright_engine::{
 use super::input_reader::Input;
 use super::membership::Membership;
 use super::status::EpochStatus;
-use crate::health::strikes::{Strikes, Struck};
+use crate::health::suspect::Suspect;
 use crate::overload::EpochSizer;
 use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
-use crate::{ControlRecord, ScreenedBatch, ViewNumber, Wait};
+use crate::{ControlRecord, Quarantine, ScreenedBatch, ViewNumber, Wait};
 
 /// The shard number that stands for reads.
 const READS: u16 = u16::MAX;
@@ -63,7 +63,7 @@ impl ScreenedInput {
 /// Which of the waiting inputs has a request, its shard, and its index among that shard's requests there.
 type Place = (usize, (u16, usize));
 
-/// A request that may run only in a screened batch: the size of its group if it has strikes, its place,
+/// A request that may run only in a screened batch: the size of its group if it is a suspect, its place,
 /// its hash, and that of its function.
 type Candidate = (Option<usize>, Place, RequestHash, Option<RequestHash>);
 
@@ -109,11 +109,9 @@ impl Screening {
     ) -> Self {
         running_since.retain(|earlier, _| view - earlier < TUNING.quarantine.remembered_views);
         running_since.insert(view, cx.now.elapsed);
-        let strikes = cx.history.log().strikes();
         if screens_all(cx, Duration::ZERO) {
             tracing::warn!(
                 view,
-                suspects = strikes.len(),
                 "workers keep failing just after a recovery, so input is screened in case it is the \
                  cause"
             );
@@ -162,7 +160,7 @@ impl Screening {
         self.timers.extend(unscreened.iter().filter(is_new));
         self.timer_screen.refused.clear();
         // A timer may need many epochs, and move between workers, so it stays admitted.
-        if self.timer_screen.admitted.len() > TUNING.quarantine.max_struck {
+        if self.timer_screen.admitted.len() > TUNING.quarantine.max_suspects {
             self.timer_screen.admitted.clear();
         }
     }
@@ -180,7 +178,7 @@ impl Screening {
         running_for: Duration,
         takes_input: bool,
     ) -> Option<TimerScreen> {
-        (screens_all(cx, running_for) || cx.history.log().strikes().len() > 0).then(|| {
+        (screens_all(cx, running_for) || cx.history.log().quarantine().screens_some()).then(|| {
             let mut screen = self.timer_screen.clone();
             if !takes_input {
                 screen.refused.extend(&self.timers);
@@ -267,9 +265,11 @@ impl Screening {
 
     /// Begins a batch of reads, or keeps it for the next input if any of them needs screening.
     pub(crate) fn read(&mut self, cx: &mut Context, batch: Batch, running_for: Duration) {
-        let strikes = cx.history.log().strikes();
-        let is_struck = |read: Request| strikes.of(&hash(cx, READS, &read)).is_some();
-        if !(screens_all(cx, running_for) || strikes.len() > 0 && batch.requests().any(is_struck)) {
+        let quarantine = cx.history.log().quarantine();
+        let is_suspect = |read: Request| quarantine.screened(&hash(cx, READS, &read)).is_some();
+        if !(screens_all(cx, running_for)
+            || quarantine.screens_some() && batch.requests().any(is_suspect))
+        {
             cx.engine.read(&batch, |_| None);
         } else if self.reads.iter().map(Batch::bytes).sum::<usize>()
             < TUNING.quarantine.max_read_bytes
@@ -338,12 +338,12 @@ impl Screening {
         shares: &mut [ScreenedInput],
     ) -> (Vec<(Place, RequestHash)>, BTreeSet<RequestHash>) {
         let (log, mut listed, mut functions) = (cx.history.log(), Vec::new(), BTreeSet::new());
-        let (strikes, screens_all) = (log.strikes(), screens_all(cx, running_for));
-        if strikes.len() == 0 && !screens_all {
+        let (quarantine, screens_all) = (log.quarantine(), screens_all(cx, running_for));
+        if !quarantine.screens_some() && !screens_all {
             return (listed, functions);
         }
         let cool_down = log.decisions().cool_down(epoch, running_for);
-        let samples = strikes.sheds() && cool_down.shed_functions.contains(&None);
+        let samples = quarantine.streak.sheds() && cool_down.shed_functions.contains(&None);
         let (mut candidates, mut hashes) = (Vec::new(), BTreeMap::new());
         for (at, share) in shares.iter_mut().enumerate() {
             let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
@@ -361,27 +361,28 @@ impl Screening {
                     let name = (call.entity, call.function);
                     *hashes.entry(name).or_insert_with(|| function_hash(cx, name))
                 });
-                let of_function = function.and_then(|function| strikes.of_suspect(&function));
-                match strikes.of(&hash) {
+                let of_function =
+                    function.and_then(|function| quarantine.suspect_function(&function));
+                match quarantine.screened(&hash) {
                     _ if share.refusals.contains_key(&place) => {}
-                    Some(struck)
-                        if strikes.refuses(struck, waited(cx, &self.running_since, struck)) =>
+                    Some(suspect)
+                        if quarantine.holds(suspect, waited(cx, &self.running_since, suspect)) =>
                     {
-                        self.report(request.as_ref(), hash, struck);
+                        self.report(request.as_ref(), hash, suspect);
                         share.refusals.insert(place, Refusal::Quarantined);
                     }
                     _ if samples && cool_down.is_sampled_out(hash) => {
                         share.refusals.insert(place, Refusal::Quarantined);
                     }
                     None if of_function.is_some_and(|it| {
-                        strikes.refuses_new(it, waited(cx, &self.running_since, it))
+                        quarantine.holds_function(it, waited(cx, &self.running_since, it))
                     }) =>
                     {
                         share.refusals.insert(place, Refusal::Quarantined);
                     }
                     None if !screens_all && of_function.is_none() => {}
-                    struck => {
-                        candidates.push((struck.map(|it| it.group), (at, place), hash, function))
+                    suspect => {
+                        candidates.push((suspect.map(|it| it.group), (at, place), hash, function))
                     }
                 }
             }
@@ -390,12 +391,12 @@ impl Screening {
         // earlier in every copy of their record, would take the room of those that have yet to run.
         candidates.sort_by_key(|(group, ..)| *group);
         let max_group = TUNING.quarantine.max_group;
-        let mut struck_room = if matches!(self.stage, Stage::Closed) { max_group } else { 0 };
-        let (mut new_room, mut listed_reads) = (struck_room, BTreeSet::new());
-        let (turn, is_for_suspects) = self.next_turn(strikes, &candidates);
+        let mut suspect_room = if matches!(self.stage, Stage::Closed) { max_group } else { 0 };
+        let (mut new_room, mut listed_reads) = (suspect_room, BTreeSet::new());
+        let (turn, is_for_suspects) = self.next_turn(quarantine, &candidates);
         for (group, (at, place @ (shard, _)), hash, function) in candidates {
             let (room, need) = match group {
-                Some(group) => (&mut struck_room, max_group / group),
+                Some(group) => (&mut suspect_room, max_group / group),
                 None => (&mut new_room, 1),
             };
             let need = if listed_reads.contains(&hash) { 0 } else { need };
@@ -418,12 +419,16 @@ impl Screening {
 
     /// The functions whose new requests the next batch takes, and whether those are suspects. Their
     /// batches take half of them and nothing else, and alternate with the other batches.
-    fn next_turn(&self, strikes: &Strikes, candidates: &[Candidate]) -> (Vec<RequestHash>, bool) {
+    fn next_turn(
+        &self,
+        quarantine: &Quarantine,
+        candidates: &[Candidate],
+    ) -> (Vec<RequestHash>, bool) {
         let new_of = |&(group, .., function): &Candidate| function.filter(|_| group.is_none());
-        let is_suspect = |function: &RequestHash| strikes.of_suspect(function).is_some();
+        let is_suspect = |function: &RequestHash| quarantine.suspect_function(function).is_some();
         let mut functions =
             Vec::from_iter(BTreeSet::from_iter(candidates.iter().filter_map(new_of)));
-        functions.sort_by_key(|function| strikes.of(function).map(|it| it.strikes));
+        functions.sort_by_key(|function| quarantine.screened(function).map(|it| it.failed_batches));
         let (mut suspects, mut others): (Vec<_>, Vec<_>) =
             functions.into_iter().partition(is_suspect);
         let has_others = !candidates.iter().all(|it| new_of(it).is_some_and(|it| is_suspect(&it)));
@@ -438,15 +443,15 @@ impl Screening {
         (others, false)
     }
 
-    fn report(&mut self, request: Option<&Request<'_>>, hash: RequestHash, struck: &Struck) {
-        if struck.is_quarantined() && self.reported.insert(hash) {
+    fn report(&mut self, request: Option<&Request<'_>>, hash: RequestHash, suspect: &Suspect) {
+        if suspect.failed_alone > 0 && self.reported.insert(hash) {
             let call = request.and_then(|request| request.action.call());
             let call = call.map(|call| format!("{}/{}/{}", call.entity, call.key, call.function));
             tracing::error!(
                 id = ?request.map_or("", |request| request.id),
                 call = ?call.as_deref().unwrap_or(request.map_or("a timer", |_| "a lookup")),
-                failures = struck.strikes,
-                delay = ?struck.delay(),
+                failures = suspect.failed_batches,
+                delay = ?suspect.hold(),
                 "quarantined a request: a worker failed each time that it ran, also when it ran \
                  alone, and no function was to blame. It gets `retry` until the delay is over, and \
                  is then tried again. Look for the cause in the failed workers' logs"
@@ -472,7 +477,7 @@ impl Screening {
 /// While input is suspected of killing workers, a replay does only what the state needs, and sends
 /// no replies. Gateways resend the unanswered calls, which can then be screened.
 pub(crate) fn silences_replay(cx: &Context) -> bool {
-    screens_all(cx, Duration::ZERO) || cx.history.log().strikes().len() > 0
+    screens_all(cx, Duration::ZERO) || cx.history.log().quarantine().screens_some()
 }
 
 fn hash(cx: &Context, shard: u16, request: &Request<'_>) -> RequestHash {
@@ -482,7 +487,7 @@ fn hash(cx: &Context, shard: u16, request: &Request<'_>) -> RequestHash {
     }
 }
 
-/// Stands for a function's new requests. As with a read, its strikes end when a batch with it passes.
+/// Stands for a function's new requests. As with a read, it is cleared when a batch with it passes.
 fn function_hash(cx: &Context, (entity, function): (&str, &str)) -> RequestHash {
     cx.engine.request_hash(&format!("{entity}/{function}")).of_read()
 }
@@ -491,13 +496,13 @@ fn function_hash(cx: &Context, (entity, function): (&str, &str)) -> RequestHash 
 fn waited(
     cx: &Context,
     running_since: &BTreeMap<ViewNumber, Duration>,
-    struck: &Struck,
+    suspect: &Suspect,
 ) -> Duration {
-    let first = running_since.range(struck.view + 1..).next();
+    let first = running_since.range(suspect.batch_view + 1..).next();
     first.map_or(Duration::ZERO, |(_, since)| cx.now.elapsed - *since)
 }
 
 /// Whether a view that has been taking input for `running_for` still screens all of it.
 fn screens_all(cx: &Context, running_for: Duration) -> bool {
-    cx.history.log().strikes().screens() && running_for < cx.settings.screening
+    cx.history.log().quarantine().streak.screens() && running_for < cx.settings.screening
 }

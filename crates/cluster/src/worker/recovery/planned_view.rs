@@ -123,8 +123,8 @@ impl PlannedView {
         span: Option<Duration>,
         quiesced: bool,
     ) -> Option<View> {
-        let strikes = cx.history.log().strikes();
-        let seeks_bad_input = strikes.screens() || strikes.len() > 0;
+        let quarantine = cx.history.log().quarantine();
+        let seeks_bad_input = quarantine.streak.screens() || quarantine.screens_some();
         let now = cx.now.elapsed;
         let waited = self.ready_for(now)?;
         let is_due = if self.is_upgrade {
