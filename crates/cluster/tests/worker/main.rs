@@ -151,6 +151,7 @@ scenarios! {
     failed_appends
     oversized_cut
     screening
+    screening_functions
     screening_order
     screening_timers
     unconfirmed_replies

@@ -7,8 +7,8 @@
 //! been through the same screening, as if it came from yet another shard.
 //!
 //! A stream of bad requests brings new IDs, which are no suspects yet. So a batch also lists the functions
-//! of its new requests. One with which two batches in a row fail is a suspect itself. Its new
-//! requests are refused for a while, and then run apart from those of other functions.
+//! of its new requests. One with which two batches in a row fail is a suspect itself. All its
+//! requests are held for a while, and then run apart from those of other functions.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -64,7 +64,7 @@ impl ScreenedInput {
 type Place = (usize, (u16, usize));
 
 /// A request that may run only in a screened batch: the size of its group if it is a suspect, its place,
-/// its hash, and that of its function.
+/// its hash, and that of its function if the batch is to list that too.
 type Candidate = (Option<usize>, Place, RequestHash, Option<RequestHash>);
 
 enum Stage {
@@ -89,7 +89,7 @@ pub(crate) struct Screening {
     screened: ScreenedBatch,
     append_at: Duration,
     reported: BTreeSet<RequestHash>,
-    /// The last batch was for the new requests of suspects.
+    /// The last batch was for suspect functions.
     had_suspects: bool,
     /// Reads that wait to be screened with the next input.
     reads: Vec<Batch>,
@@ -329,7 +329,7 @@ impl Screening {
     }
 
     /// Records the input's refusals, and returns the requests that may run only in a screened
-    /// batch, and the functions of the new ones among them.
+    /// batch, and the functions to list with them.
     fn classify(
         &mut self,
         cx: &Context,
@@ -374,7 +374,7 @@ impl Screening {
                     _ if samples && cool_down.is_sampled_out(hash) => {
                         share.refusals.insert(place, Refusal::Quarantined);
                     }
-                    None if of_function.is_some_and(|it| {
+                    _ if of_function.is_some_and(|it| {
                         quarantine.holds_function(it, waited(cx, &self.running_since, it))
                     }) =>
                     {
@@ -382,6 +382,9 @@ impl Screening {
                     }
                     None if !screens_all && of_function.is_none() => {}
                     suspect => {
+                        // A known suspect's failure says nothing new about its function.
+                        let function =
+                            function.filter(|_| suspect.is_none() || of_function.is_some());
                         candidates.push((suspect.map(|it| it.group), (at, place), hash, function))
                     }
                 }
@@ -400,11 +403,11 @@ impl Screening {
                 None => (&mut new_room, 1),
             };
             let need = if listed_reads.contains(&hash) { 0 } else { need };
-            let new_of = function.filter(|_| group.is_none());
-            let is_its_turn = new_of.map_or(!is_for_suspects, |function| turn.contains(&function));
+            let is_its_turn =
+                function.map_or(!is_for_suspects, |function| turn.contains(&function));
             if let Some(left) = room.checked_sub(need).filter(|_| is_its_turn) {
                 *room = left;
-                functions.extend(new_of);
+                functions.extend(function);
                 listed_reads.extend((shard == READS).then_some(hash));
                 listed.push(((at, place), hash));
             } else {
@@ -417,21 +420,22 @@ impl Screening {
         (listed, functions)
     }
 
-    /// The functions whose new requests the next batch takes, and whether those are suspects. Their
+    /// The functions whose requests the next batch takes, and whether those are suspects. Their
     /// batches take half of them and nothing else, and alternate with the other batches.
     fn next_turn(
         &self,
         quarantine: &Quarantine,
         candidates: &[Candidate],
     ) -> (Vec<RequestHash>, bool) {
-        let new_of = |&(group, .., function): &Candidate| function.filter(|_| group.is_none());
+        let function_of = |&(.., function): &Candidate| function;
         let is_suspect = |function: &RequestHash| quarantine.suspect_function(function).is_some();
         let mut functions =
-            Vec::from_iter(BTreeSet::from_iter(candidates.iter().filter_map(new_of)));
+            Vec::from_iter(BTreeSet::from_iter(candidates.iter().filter_map(function_of)));
         functions.sort_by_key(|function| quarantine.screened(function).map(|it| it.failed_batches));
         let (mut suspects, mut others): (Vec<_>, Vec<_>) =
             functions.into_iter().partition(is_suspect);
-        let has_others = !candidates.iter().all(|it| new_of(it).is_some_and(|it| is_suspect(&it)));
+        let has_others =
+            !candidates.iter().all(|it| function_of(it).is_some_and(|it| is_suspect(&it)));
         if !(suspects.is_empty() || has_others && self.had_suspects) {
             suspects.truncate(suspects.len().div_ceil(2));
             return (suspects, true);
