@@ -53,7 +53,14 @@ impl RestorePoint {
         let Self { epoch, secret, placement, view: number, .. } = self.clone();
         Checkpoint {
             epoch,
-            view: View { number, members: Vec::new(), placement, secret, standbys: Vec::new() },
+            view: View {
+                number,
+                members: Vec::new(),
+                placement,
+                secret,
+                standbys: Vec::new(),
+                follows_outage: false,
+            },
         }
     }
 

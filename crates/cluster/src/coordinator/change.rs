@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::detector::{Evidence, Symptom};
 use super::heartbeats::ClusterHealth;
+use super::probation::Probation;
 use super::room::Room;
 use super::{Coordinator, Fault, Imbalance, Reason};
 use crate::tuning::TUNING;
@@ -33,6 +34,18 @@ pub(super) struct Change {
     pub(super) members: Vec<Member>,
     pub(super) reason: Reason,
     pub(super) delay: Duration,
+}
+
+impl Change {
+    /// Whether it evicts workers without any sign that a process has ended or hung, which is all that
+    /// input can do. A large process is silent for a while as it dies, so a new one is such a sign too.
+    pub(super) fn is_for_outage(&self, health: &ClusterHealth<'_>, probation: &Probation) -> bool {
+        let Reason::Eviction(evicted) = &self.reason else { return false };
+        let is_old =
+            |it: &Member| probation.was_evicted(it) || probation.is_resting(it.incarnation);
+        evicted.iter().all(|(_, fault)| ![Fault::Dead, Fault::ENGINE].contains(fault))
+            && health.spares_of(health.version).all(is_old)
+    }
 }
 
 /// The spares for a bootstrap. Each newcomer starts the wait again, so that workers that start

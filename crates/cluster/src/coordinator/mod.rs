@@ -286,7 +286,9 @@ impl Coordinator {
             )?
         } else {
             *due = now + TUNING.views.proposal_timeout;
-            ControlRecord::View(plan())
+            let health = self.heartbeats.health(self.log.view());
+            let follows_outage = change.is_for_outage(&health, &self.probation);
+            ControlRecord::View(View { follows_outage, ..plan() })
         };
         Some(Proposal { record, reason: change.reason.clone() })
     }

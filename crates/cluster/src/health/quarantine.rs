@@ -168,8 +168,8 @@ impl Quarantine {
         self.streak.cut(time);
     }
 
-    /// Makes suspects of the requests of the screened batches that are still open, unless a call is
-    /// known to have ended the view, or the next view was planned or only adds members.
+    /// Makes suspects of the requests of the screened batches that are still open, unless a call or an outage
+    /// is known to have ended the view, or the next view was planned or only adds members.
     pub(crate) fn end_view(
         &mut self,
         ended: &View,
@@ -182,6 +182,7 @@ impl Quarantine {
         }
         let is_of_view = |suspect: &Suspect| suspect.view == ended.number;
         let is_explained = is_planned
+            || next.follows_outage
             || self
                 .suspects
                 .values()

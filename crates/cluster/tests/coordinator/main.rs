@@ -71,6 +71,25 @@ fn a_frozen_worker_is_evicted_and_blames_nobody_when_it_wakes() {
 }
 
 #[test]
+fn an_eviction_clears_the_input_unless_a_process_has_ended_or_started() {
+    let mut rig = Rig::running(8).quiet();
+    let follows_outage = |rig: &mut Rig| {
+        assert!((0..300).any(|_| rig.run(10) == 1));
+        rig.view().follows_outage
+    };
+    for frozen in [7, 6] {
+        rig.frozen.push(Worker(frozen));
+        assert!(follows_outage(&mut rig));
+    }
+    rig.kill(5);
+    assert!(!follows_outage(&mut rig));
+    rig.start(5);
+    rig.frozen.push(Worker(4));
+    assert!(!follows_outage(&mut rig));
+    assert!(!rig.members().contains(&4));
+}
+
+#[test]
 fn overlapping_freezes_evict_no_healthy_worker() {
     for gap in (0..1200).step_by(100) {
         let mut rig = Rig::running(4);

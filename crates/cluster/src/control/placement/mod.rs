@@ -45,7 +45,7 @@ pub fn next_view(
             arrange(&mut members, &[]);
             let placement = Placement::even(partitions, members.len() as u16);
             let standbys = standbys::choose(None, &members, &placement, Keep::FairShares);
-            View { number: 1, members, placement, secret, standbys }
+            View { number: 1, members, placement, secret, standbys, follows_outage: false }
         }
     }
 }
@@ -107,8 +107,14 @@ fn build_next(
         Vec::from_iter(owners.map(|(id, owner)| claimant(id).or_else(|| successor(owner))));
     let placement = place(&holders, &members);
     let standbys = standbys::choose(Some(previous), &members, &placement, Keep::FairShares);
-    let view =
-        View { number: previous.number + 1, members, placement, secret: previous.secret, standbys };
+    let view = View {
+        number: previous.number + 1,
+        members,
+        placement,
+        secret: previous.secret,
+        standbys,
+        follows_outage: false,
+    };
     view.assert_places_every_partition();
     assert_eq!(view.placement.owners.len(), holders.len(), "the number of partitions changed");
     view

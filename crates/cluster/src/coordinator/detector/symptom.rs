@@ -36,7 +36,7 @@ pub enum Cause {
 }
 
 impl Fault {
-    pub(super) const ENGINE: Self = Self::Blocking(Cause::Engine);
+    pub(crate) const ENGINE: Self = Self::Blocking(Cause::Engine);
     pub(super) const LOG: Self = Self::Blocking(Cause::Log);
     pub(super) const STORE_READS: Self = Self::Blocking(Cause::StoreReads);
     pub(super) const STORE_WRITES: Self = Self::Blocking(Cause::StoreWrites);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use epochwright_local::Role;
 use serde_json::{Value, json};
 
-use crate::rig::{Client, Rig, eventually, line};
+use crate::rig::{Client, Rig, eventually, line, signal};
 
 const PROMISED: Duration = Duration::from_secs(30);
 
@@ -89,6 +89,20 @@ fn input_that_kills_one_worker_after_another_is_quarantined() {
 #[test]
 fn input_that_kills_the_only_worker_is_quarantined() {
     is_quarantined(1);
+}
+
+#[test]
+fn workers_that_freeze_in_quick_succession_start_no_screening() {
+    let rig = Rig::start(7);
+    let frozen = [6, 5, 4, 3].map(|left| {
+        let pid = rig.process(&format!("worker-{left}")).pid;
+        signal(pid, "SIGSTOP");
+        rig.client.await_workers(left);
+        assert_eq!(rig.client.call(&format!("with-{left}"), "a", "add")["result"], 7 - left);
+        pid
+    });
+    frozen.into_iter().for_each(|pid| signal(pid, "SIGCONT"));
+    assert!(!logs(&rig).contains("input is screened"), "{}", logs(&rig));
 }
 
 #[test]
