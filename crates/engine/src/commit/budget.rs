@@ -15,7 +15,8 @@
 //! Once it has finished there, its function rests for a few epochs, in which others get their replies.
 //!
 //! A call may need many runs. Once those have taken [`RUNS_OF_TIME`] times the limit on one run, it is
-//! set aside, so every call ends within a bounded time. Runs that end in a wait are not counted, since the
+//! set aside, so every call ends within a bounded time. Long runs count [several times](LONG_RUN_WEIGHT).
+//! Runs that end in a wait are not counted, since the
 //! wait is not the call's fault, and has a limit of its own after which the call is only shed.
 
 use std::collections::BTreeMap;
@@ -28,12 +29,18 @@ use crate::{FunctionId, Monitor};
 
 /// All the runs of one call together may take this many times the limit on one run.
 const RUNS_OF_TIME: u16 = 8;
+/// A run that takes over an eighth of its limit is a stop that every client notices.
+const LONG_RUN: u16 = 125;
+/// So long runs get twice the limit in all. With any less, a legal call could not be sure of three runs.
+const LONG_RUN_WEIGHT: u16 = 4;
 
 impl Transaction {
     /// Counts a slow run against the limit on all of its runs.
     pub(crate) fn use_time(&mut self, took: Duration, monitor: &dyn Monitor) {
         let before = self.history.time_used;
-        self.history.time_used = before.saturating_add(monitor.take_time_used(self.request, took));
+        let used = monitor.take_time_used(self.request, took);
+        let weight = if used > LONG_RUN { LONG_RUN_WEIGHT } else { 1 };
+        self.history.time_used = before.saturating_add(used.saturating_mul(weight));
         if (before.saturating_add(1)..=self.history.time_used)
             .contains(&TUNING.budget.slow_time_used)
         {
