@@ -98,6 +98,8 @@ The sound rule would ask whether the cluster had caught up with its input before
 
 ## What is left
 
+[A later entry](suspects.md) takes up the first two, and the mixed batch.
+
 - **A slow call still costs the others.** Nothing commits during its runs, so the p99 beside it is its run's length, and a call that is too long holds others up for about 16 s in all. Only running it off the engine's thread would change that.
 - **Crash reports and strikes are still two tables,** with one list and one way to cancel. The first expires by epochs and the second by the cluster's time, and tests pin both schedules.
 - The simulator has neither cancellations nor the limit on all runs. `testing/apps/rogue` tests those on real processes.
