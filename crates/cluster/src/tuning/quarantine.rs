@@ -77,7 +77,7 @@ pub(crate) struct Quarantine {
     /// How long a worker waits for its screened batch to appear in the log before it appends it
     /// again.
     pub(crate) append_timeout: Duration,
-    /// For how many views a worker remembers when it began to run, in order to time strike delays.
+    /// For how many views a worker remembers when it began to run, in order to time holds.
     pub(crate) remembered_views: u64,
     /// Reads that wait to be screened are shed beyond this size, which bounds their memory.
     pub(crate) max_read_bytes: usize,

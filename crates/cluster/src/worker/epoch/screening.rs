@@ -496,7 +496,7 @@ fn function_hash(cx: &Context, (entity, function): (&str, &str)) -> RequestHash 
     cx.engine.request_hash(&format!("{entity}/{function}")).of_read()
 }
 
-/// The time since this worker first ran after the last strike.
+/// The time since this worker first ran after the suspect's last failure.
 fn waited(
     cx: &Context,
     running_since: &BTreeMap<ViewNumber, Duration>,
