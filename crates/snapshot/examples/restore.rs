@@ -235,6 +235,7 @@ async fn main() -> Result<()> {
         store,
         view: View {
             standbys: Vec::new(),
+            follows_outage: false,
             number: 1,
             members: vec![],
             placement: Placement::even(args.partitions, 1),

@@ -65,6 +65,7 @@ impl Cluster {
             store,
             view: View {
                 standbys: Vec::new(),
+                follows_outage: false,
                 number: 0,
                 members: Vec::new(),
                 placement: placement.clone(),
