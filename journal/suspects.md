@@ -29,9 +29,13 @@ no eviction is an outage while a newly started worker waits. The price is that a
 ## The mixed batch
 
 A suspect function's hold, and its batches apart, covered only its *new* requests. Poison from an earlier crash had a hold of its own, which ended sooner. On a loaded machine a recovery takes long enough for that,
-and the old poison then ran in the very batch that was meant for the harmless calls. The transcript `screening_functions` shows that batch without the fix. We have no log of the one real failure, so it is the cause only as far as the symptom matches.
+and the old poison then ran in the very batch that was meant for the harmless calls. The transcript `screening_functions` shows that batch without the fix.
 
 The function's hold and turn now cover all its requests, and a further failure of any of them renews the hold.
+
+We took that for the whole cause, and were wrong. Run side by side, 1 copy of the test in 12 still failed at a load average of 150, and 3 in 24 at 300. A trace of the batches showed the same in all three.
+The poison's function had failed once, and a function ran apart only after two failures. So a view's second batch mixed it with a repeat of the harmless call, whose client had timed out. Both were then held equally long, and the poison came back first.
+A function now runs apart from its first failure on. Its hold still takes two.
 
 ## A slow call
 

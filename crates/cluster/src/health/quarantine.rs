@@ -219,7 +219,7 @@ impl Quarantine {
         self.suspects.values().any(|suspect| suspect.failed_batches > 0)
     }
 
-    /// A function with which two batches in a row have failed. One may well be a coincidence.
+    /// A function is held only once two batches in a row have failed with it. One may be a coincidence.
     pub(crate) fn suspect_function(&self, function: &RequestHash) -> Option<&Suspect> {
         self.screened(function).filter(|it| it.failed_batches > 1)
     }

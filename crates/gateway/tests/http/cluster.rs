@@ -251,6 +251,7 @@ impl Cluster {
                 placement,
                 secret: Secret::new(state.secret),
                 standbys: Vec::new(),
+                follows_outage: false,
             };
             state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);

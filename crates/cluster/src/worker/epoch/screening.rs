@@ -7,8 +7,8 @@
 //! been through the same screening, as if it came from yet another shard.
 //!
 //! A stream of bad requests brings new IDs, which are no suspects yet. So a batch also lists the functions
-//! of its new requests. One with which two batches in a row fail is a suspect itself. All its
-//! requests are held for a while, and then run apart from those of other functions.
+//! of its new requests. After one failed batch, all of a function's requests run apart from those of
+//! other functions. After two in a row they are first held for a while.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -383,8 +383,8 @@ impl Screening {
                     None if !screens_all && of_function.is_none() => {}
                     suspect => {
                         // A known suspect's failure says nothing new about its function.
-                        let function =
-                            function.filter(|_| suspect.is_none() || of_function.is_some());
+                        let function = function
+                            .filter(|it| suspect.is_none() || quarantine.screened(it).is_some());
                         candidates.push((suspect.map(|it| it.group), (at, place), hash, function))
                     }
                 }
@@ -428,7 +428,7 @@ impl Screening {
         candidates: &[Candidate],
     ) -> (Vec<RequestHash>, bool) {
         let function_of = |&(.., function): &Candidate| function;
-        let is_suspect = |function: &RequestHash| quarantine.suspect_function(function).is_some();
+        let is_suspect = |function: &RequestHash| quarantine.screened(function).is_some();
         let mut functions =
             Vec::from_iter(BTreeSet::from_iter(candidates.iter().filter_map(function_of)));
         functions.sort_by_key(|function| quarantine.screened(function).map(|it| it.failed_batches));
