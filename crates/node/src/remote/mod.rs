@@ -363,6 +363,7 @@ mod tests {
             placement,
             secret: Secret::PUBLIC,
             standbys: Vec::new(),
+            follows_outage: false,
         };
         let point = RestorePoint::new(&Checkpoint { epoch: 5, view }, 0, Default::default());
         let mut control = ControlLog::default();
