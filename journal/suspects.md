@@ -35,7 +35,7 @@ The function's hold and turn now cover all its requests, and a further failure o
 
 We took that for the whole cause, and were wrong. Run side by side, 1 copy of the test in 12 still failed at a load average of 150, and 3 in 24 at 300. A trace of the batches showed the same in all three.
 The poison's function had failed once, and a function ran apart only after two failures. So a view's second batch mixed it with a repeat of the harmless call, whose client had timed out. Both were then held equally long, and the poison came back first.
-A function now runs apart from its first failure on. Its hold still takes two.
+A function now runs apart from its first failure on. Its hold still takes two. Then 24 of 24 passed, at a load average of 380. That is one round, so the known issue stays.
 
 ## A slow call
 
