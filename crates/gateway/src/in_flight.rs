@@ -131,10 +131,10 @@ impl InFlight {
     ) -> Self {
         Self {
             gateway,
+            rates: Rates::new(application.functions(), now),
             application,
             backpressure,
             metrics,
-            rates: Rates::default(),
             detector: overload::Detector::new(now),
             longest_wait: Duration::ZERO,
             out_of_memory_until: now,
@@ -153,6 +153,8 @@ impl InFlight {
         if submission.calls.len() == 0 {
             return;
         }
+        let functions = (0..submission.calls.len()).filter_map(|at| submission.calls.function(at));
+        functions.for_each(|function| self.rates.mix.accepted(function));
         let mut pending = Pending {
             unanswered: submission.calls.len(),
             flow: submission.calls.main_flow(),

@@ -41,6 +41,7 @@ mod latency;
 mod line;
 mod links;
 mod metrics;
+mod mix;
 mod openapi;
 mod outcome;
 mod previews;

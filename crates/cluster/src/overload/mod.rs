@@ -5,8 +5,8 @@
 //! two apart. So the reader first changes the order of calls, which refuses nothing.
 //!
 //! **Size.** The [`EpochSizer`] limits the calls in progress to what the cluster has recently
-//! finished in a fixed time of its busiest worker. That is a bandwidth-delay product, as in BBR
-//! (Cardwell et al., 2016). If larger epochs conflict more, the rate falls and so does the size.
+//! finished in a short time of its busiest worker. That is a bandwidth-delay product, as in BBR
+//! (Cardwell et al., 2016). The time is the one that finishes most calls, within bounds.
 //! Large values count as work too, because every step waits for the network that carries them.
 //!
 //! **Fair queueing.** If not all calls fit, [flows](flows) get equal parts of the epoch's time
@@ -96,7 +96,7 @@ impl Scheduler {
         now: Duration,
         usage: &mut Usage,
     ) -> Selection {
-        let Tuning { queue_wait, growing_queue_wait, hopeless_wait, .. } = sizer.tuning;
+        let Tuning { queue_wait, hopeless_wait, .. } = sizer.tuning;
         let horizon = 2 * (queue_wait + sizer.last_epoch);
         for record in queue.iter() {
             let (backlog, until) = (record.batch.backlog(), record.read_at + horizon);
@@ -127,7 +127,7 @@ impl Scheduler {
         } else {
             queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities, &sizer.tuning));
             let limit = sizer.quota(sizer.has_overloaded_flow(now)) * part;
-            let max_wait = if now < self.shedding_until { queue_wait } else { growing_queue_wait };
+            let max_wait = if now < self.shedding_until { queue_wait } else { 2 * queue_wait };
             // A record is late if the next epoch would find that it has waited too long.
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
             let gives_way = now < self.growing_until.max(self.shedding_until);
@@ -202,7 +202,7 @@ impl Scheduler {
         now: Duration,
         usage: &mut Usage,
     ) {
-        let (Tuning { shed_rate, min_work, .. }, longest) = (sizer.tuning, self.longest().0);
+        let longest = self.longest().0;
         usage.heavy_flows = usage.heavy_flows.max(self.heavy.len());
         let mut bytes = 0;
         // A new view reads on from the oldest record that has not run. If that one could give way for ever,
@@ -233,15 +233,11 @@ impl Scheduler {
                 calls
             });
         }
-        let seconds = sizer.last_epoch.max(min_work / 4).as_secs_f64();
-        let (mut room, mut bytes) = ((shed_rate * seconds / sizer.shards) as usize, 0);
+        let mut bytes = 0;
         for record in queue[..late].iter_mut().filter(|_| now < self.shedding_until) {
             let is_full = bytes > max_bytes / 4;
             bytes += record.choose(true, |group| {
-                let calls = group.calls.len().min(room)
-                    * usize::from(self.heavy.contains(&group.flow) && !is_full);
-                room -= calls;
-                calls
+                group.calls.len() * usize::from(self.heavy.contains(&group.flow) && !is_full)
             });
         }
     }

@@ -31,7 +31,9 @@ pub struct EpochSizer {
     /// The same for its runs of transactions, and for the calls that those finished.
     runs: f64,
     finished: f64,
-    /// The same for each function: the seconds of its runs, and the calls that those finished.
+    /// The runs that a call takes in epochs that are not full, or fewer if full ones have taken fewer.
+    least_runs: f64,
+    /// Averages for each function: the seconds of its runs, and the calls that those finished.
     costs: BTreeMap<Flow, [f64; 2]>,
     /// Over about the last [`Tuning::hold`]: the calls that ran, and those that were refused or
     /// added to the queues.
@@ -54,6 +56,7 @@ impl EpochSizer {
             unit: MIN_COST,
             runs: 1.0,
             finished: 1.0,
+            least_runs: 1.0,
             wait: tuning.max_work.as_secs_f64(),
             ..Self::default()
         }
@@ -111,6 +114,9 @@ impl EpochSizer {
         }
         average(&mut self.runs, usage.costs.values().map(|cost| f64::from(cost.runs)).sum());
         average(&mut self.finished, ran);
+        if ran > 0.0 && (usage.queued == 0 || self.runs < self.least_runs * self.finished) {
+            self.least_runs = self.runs / self.finished;
+        }
         average(&mut self.longest_run, longest_run.as_secs_f64());
         let kept = (-(took + gap).min(usual).div_duration_f64(hold)).exp();
         // Uneven work also makes workers wait, and grows with the epoch. So this rises only slowly.
@@ -143,13 +149,18 @@ impl EpochSizer {
 
     /// How many calls all shards together may add to those in progress.
     pub(super) fn quota(&self, has_overloaded_flow: bool) -> f64 {
-        let Tuning { min_work, max_work, work_per_wait, overloaded_flow_work, .. } = self.tuning;
-        // Larger epochs spread the wait over more calls, but lengthen every chain of conflicts.
-        let efficiency = (self.finished / self.runs).min(1.0).powi(2);
-        let best = (self.wait * work_per_wait).min(max_work.as_secs_f64() + self.wait) * efficiency;
+        let [min, max] = [self.tuning.min_work, self.tuning.max_work].map(|it| it.as_secs_f64());
+        // Larger epochs spread the wait over more calls, but their conflicts grow with the square of
+        // their size. Most calls finish when those conflicts take as long as the wait.
+        let wasted = (1.0 - self.least_runs * self.finished / self.runs).max(1.0 / self.tuning.work_per_wait);
         let work = match has_overloaded_flow {
-            true => overloaded_flow_work.as_secs_f64().max(self.wait / 2.0),
-            false => min_work.as_secs_f64().max(self.wait).max(best),
+            true => (min / 4.0).max(self.wait / 2.0),
+            false if std::env::var("EW_RULE").is_ok_and(|it| it == "old") => {
+                let efficiency = (self.finished / self.runs).min(1.0).powi(2);
+                min.max(self.wait).max((self.wait * 16.0).min(max + self.wait) * efficiency)
+            }
+            false if std::env::var("EW_RULE").is_ok_and(|it| it == "max") => max + self.wait,
+            false => (self.wait / wasted).min(max + self.wait).max(min),
         };
         // No size would make an epoch shorter than one run.
         let work = work.max(2.0 * self.longest_run);

@@ -19,8 +19,6 @@ pub struct Tuning {
     pub min_calls: f64,
     /// An epoch may use the quota of up to this many before it that could take no input.
     pub saved_epochs: u32,
-    /// The least work of an epoch beside a flood. It is otherwise half of that wait.
-    pub overloaded_flow_work: Duration,
     /// A gateway's backlog reaches a new high when it is this many times the previous one. The
     /// margin hides the noise of a level backlog, and makes growth count for less after a long pause.
     pub high_margin: f64,
@@ -34,16 +32,13 @@ pub struct Tuning {
     /// Gateways then take no more calls.
     pub hopeless_wait: Duration,
     /// A call that has waited this long at a reader is late. A queue of this length keeps epochs
-    /// full when traffic is uneven.
+    /// full when traffic is uneven. Until an overload is certain, a call may wait twice as long.
     pub queue_wait: Duration,
-    /// The same before an overload is certain. It is longer, because the oldest call should go
-    /// first after a mere hiccup.
-    pub growing_queue_wait: Duration,
     /// A flow stays throttled until none of its calls has been shed for this long.
     pub hold: Duration,
     /// A flow's late calls are shed only if its queue is at least this part of the longest one.
     pub heavy_share: f64,
-    /// The most calls that readers shed in a second. Refusing a large backlog at once would delay
+    /// The most calls that a gateway sheds in a second. Refusing a large backlog at once would delay
     /// every other reply.
     pub shed_rate: f64,
     /// An entity with this part of all calls is a flow of its own.
@@ -74,16 +69,14 @@ impl Tuning {
         first_rate: 20_000.0,
         min_calls: 128.0,
         saved_epochs: 3,
-        overloaded_flow_work: Duration::from_millis(4),
         high_margin: 1.125,
         overload_wait: Duration::from_millis(100),
         overload_growth: Duration::from_millis(500),
         hopeless_wait: Duration::from_millis(3500),
         queue_wait: Duration::from_millis(80),
-        growing_queue_wait: Duration::from_millis(150),
         hold: Duration::from_millis(750),
         heavy_share: 0.25,
-        shed_rate: 1e6,
+        shed_rate: 500_000.0,
         hot_share: 0.125,
         overloaded_flow_refusals: 5.0,
         surplus: (1.1, 1.5),

@@ -186,7 +186,7 @@ impl InFlight {
         for late in self.pending.values().filter(|it| now - it.entered > OVERLOAD.hopeless_wait) {
             if let Some((_, Flows { entity, function })) = late.submission.calls.flows().next() {
                 let flow = if late.flow == entity { entity } else { function };
-                self.rates.close(flow, &self.backpressure.throttle, now);
+                self.rates.close(flow, now);
             }
         }
     }
@@ -213,7 +213,7 @@ impl InFlight {
             self.queue.late.push_back(number);
         }
 
-        let max = (OVERLOAD.shed_rate / 2.0 * TUNING.replies.sweep_interval.as_secs_f64()) as usize;
+        let max = (OVERLOAD.shed_rate * TUNING.replies.sweep_interval.as_secs_f64()) as usize;
         let mut replies = Vec::new();
         while replies.len() < max
             && let Some(number) = self.queue.late.pop_front()

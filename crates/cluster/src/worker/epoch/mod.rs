@@ -1,5 +1,6 @@
 //! Running new epochs: their input, their steps, their cuts and their replies.
 
+mod admission;
 pub(super) mod clock;
 pub(super) mod confirm;
 pub(super) mod cut_writer;

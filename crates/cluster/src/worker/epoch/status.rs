@@ -72,6 +72,12 @@ pub(crate) struct EpochStatus {
     pub(crate) usage: Option<Box<Usage>>,
 }
 
+impl EpochStatus {
+    pub(crate) fn usage(&self) -> &Usage {
+        self.usage.as_ref().expect("every worker tells it")
+    }
+}
+
 impl Merge for PeerSummary {
     fn merge(&mut self, other: &Self) {
         self.engine.merge(&other.engine);

@@ -155,7 +155,7 @@ impl Recovery {
                 cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
                 let mut running =
                     Running::new(cx, self.membership, self.deferred, self.times.replay);
-                running.differs_from_log = self.has_diverged;
+                running.admission.differs_from_log = self.has_diverged;
                 return Ok((Phase::Running(Box::new(running)), Some(now)));
             }
         };

@@ -140,10 +140,7 @@ fn a_lookup_does_not_count_as_another_flow_and_is_never_shed() {
         record.push(&Request { ticket, id: "i", action });
     }
     let record = Waiting::new(Batch::verify(record.finish().into()).unwrap(), Duration::ZERO);
-    let (mut size, mut scheduler) = (
-        EpochSizer::new(Tuning { shed_rate: f64::INFINITY, ..Tuning::DEFAULT }, 1),
-        Scheduler::default(),
-    );
+    let (mut size, mut scheduler) = (EpochSizer::new(Tuning::DEFAULT, 1), Scheduler::default());
     let shares = [0, 200, 210, 220].map(|time| {
         let (mut usage, now) = (Usage::default(), Duration::from_millis(time));
         let share = scheduler.take(&mut [&mut record.clone()], usize::MAX, &size, now, &mut usage);

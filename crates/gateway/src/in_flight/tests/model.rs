@@ -27,6 +27,8 @@ pub(super) struct Cluster {
     pub(super) slow: Range<usize>,
     /// In an epoch of this many calls, conflicts double the work of each.
     pub(super) contention: f64,
+    /// The runs that a call takes even in the smallest epoch. They share its work.
+    pub(super) least_runs: f64,
     /// If set, the first gateway's calls use a separate function, with this multiple of the usual
     /// work.
     pub(super) first_cost: Option<f64>,
@@ -48,6 +50,7 @@ impl Cluster {
             log_pause: 0..0,
             slow: 0..0,
             contention: f64::INFINITY,
+            least_runs: 1.0,
             first_cost: None,
             first_bytes: 0,
             bandwidth: f64::INFINITY,
@@ -150,7 +153,8 @@ impl State {
             }
         }
 
-        let Cluster { capacity, empty_epoch, contention, first_cost, .. } = self.cluster;
+        let Cluster { capacity, empty_epoch, contention, least_runs, first_cost, .. } =
+            self.cluster;
         let capacity = capacity / if self.cluster.slow.contains(&time) { 2 } else { 1 };
         let work = |calls: f64| millis(1).mul_f64(calls / capacity as f64);
         let conflicts = 1.0 + f64::from(runs[0] + runs[1]) / contention;
@@ -160,7 +164,12 @@ impl State {
             let bytes = u64::from(runs) * u64::from(function) * self.cluster.first_bytes as u64;
             (
                 FunctionId(function),
-                Cost { time, runs: (f64::from(runs) * conflicts) as u32, finished: runs, bytes },
+                Cost {
+                    time,
+                    runs: (f64::from(runs) * least_runs * conflicts) as u32,
+                    finished: runs,
+                    bytes,
+                },
             )
         });
         usage.work = costs[0].1.time + costs[1].1.time + SHED_WORK * refused as u32;

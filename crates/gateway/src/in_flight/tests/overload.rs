@@ -42,6 +42,17 @@ fn overload_costs_neither_goodput_nor_latency_and_passes_quickly() {
 }
 
 #[test]
+fn three_and_a_half_times_the_capacity_leaves_nine_tenths_of_the_best_goodput() {
+    for (name, cluster, best) in clusters() {
+        let load = |time| [(best * if time < 1000 { 0.25 } else { 1.75 }).ceil() as usize; 2];
+        let run = Run::through([any_key; 2], cluster, 5000, 0..0, load);
+        let goodput = run.total(1100..5000, |seen| seen.committed) as f64 / 3900.0 / best;
+        println!("{name}: {goodput:.2}, at first with a p99 of {} ms", run.p99(0..2, 1000..2000));
+        assert!(goodput >= 0.9 && run.p99(0..2, 2000..4500) <= 250, "{name}");
+    }
+}
+
+#[test]
 fn a_pause_near_capacity_does_not_tip_a_contended_cluster_over() {
     for pause in [150, 500, 2000] {
         let [.., (_, cluster, _), _] = clusters();
@@ -81,6 +92,55 @@ fn a_tenfold_overload_at_most_doubles_the_latency_of_other_calls_and_refuses_non
             "the overloaded flow has a fifth of the cluster: {served}"
         );
     }
+}
+
+/// The dear function costs four times as much, so the cluster can run 20 calls of each.
+fn dear_and_cheap(load: impl Fn(usize) -> [usize; 2]) -> Run {
+    let cluster = Cluster { first_cost: Some(4.0), shares_gateway: true, ..Cluster::new(100) };
+    Run::through([any_key; 2], cluster, 8000, 0..0, load)
+}
+
+#[test]
+fn functions_that_grow_alike_lose_like_parts_of_their_calls() {
+    for rate in [25, 40, 70] {
+        let run = dear_and_cheap(|time| [if (2000..6500).contains(&time) { rate } else { 8 }; 2]);
+        let [dear, cheap] = [0, 1].map(|function| run.served(function, 4000..6000) / 2);
+        println!("at {rate}: {dear} dear and {cheap} cheap calls a second");
+        assert!(dear.abs_diff(cheap) < cheap / 10 && dear > 16_000, "at {rate}");
+        assert!(run.p99(0..2, 4000..6000) <= 250, "at {rate}");
+        assert_eq!(run.retries(7500..8000), 0, "at {rate}");
+    }
+}
+
+#[test]
+fn a_flood_costs_nothing_to_a_function_that_is_steady_or_new_or_has_grown_differently() {
+    let cases = [([8, 8], [40, 8]), ([8, 8], [200, 24]), ([8, 1], [40, 20]), ([0, 0], [40, 20])];
+    for (before, after) in cases {
+        let run = dear_and_cheap(|time| if time < 2000 { before } else { after });
+        assert!(run.total(0..8000, |seen| seen.refused_at[0]) > 0);
+        assert_eq!(run.total(0..8000, |seen| seen.refused_at[1] + seen.timed_out), 0, "{after:?}");
+    }
+}
+
+#[test]
+fn a_function_that_grows_with_a_throttled_one_keeps_its_usual_rate() {
+    let (first_cost, slow) = (Some(4.0), 2000..6000);
+    let cluster = Cluster { first_cost, slow, shares_gateway: true, ..Cluster::new(100) };
+    let load = |time| [if time < 2000 { 15 } else { 60 }; 2];
+    let run = Run::through([any_key; 2], cluster, 6000, 0..0, load);
+    let [dear, cheap] = [0, 1].map(|function| run.served(function, 4500..5500));
+    assert!(dear < 10_000 && (14_500..16_000).contains(&cheap), "{dear} and {cheap}");
+}
+
+#[test]
+fn runs_that_a_smaller_epoch_would_not_spare_do_not_make_epochs_small() {
+    let served = [1.0, 2.0, 4.0].map(|least_runs| {
+        let cluster = Cluster { empty_epoch: 10, least_runs, ..Cluster::new(50) };
+        let run = Run::at(any_key, cluster, 4000, 0..0, |time| if time < 1000 { 10 } else { 100 });
+        run.total(2000..4000, |seen| seen.committed) / 2
+    });
+    println!("{served:?} calls a second");
+    assert!(served.iter().all(|calls| *calls > 39_000));
 }
 
 /// Each batch takes the cluster longer than its calls may wait.

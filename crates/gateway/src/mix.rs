@@ -1,0 +1,96 @@
+//! Tells a rise of all calls from a flood, so that overload keeps the offered mix.
+//!
+//! Workers give functions equal time, so they shed only the dearest. That is right for a flood. But
+//! when a whole workload grows, it would refuse the orders and keep the payments for them. The two
+//! look alike at any one moment, so the gateway compares each function's calls with its own past.
+//! Functions that have grown as much as a throttled one lose the same part of their calls.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use epochwright_cluster::overload::{Flow, Flows, Tuning};
+use epochwright_engine::{Function, FunctionId};
+
+const TUNING: Tuning = Tuning::DEFAULT;
+/// The usual rate is the median of so many rate windows. The few in which an overload had begun
+/// unnoticed do not move it.
+const WINDOWS: usize = 64;
+/// Two functions have grown alike if neither has grown this many times as much as the other.
+const ALIKE: f64 = 1.5;
+
+pub(crate) struct Mix {
+    functions: Vec<Demand>,
+    window_began: Instant,
+}
+
+/// One function's calls, with those that were refused. Rates are calls a second.
+#[derive(Default)]
+struct Demand {
+    flow: Flow,
+    calls: u32,
+    recent: f64,
+    /// The rates of the last windows in which it had calls and nothing was throttled.
+    past: VecDeque<f64>,
+    usual: f64,
+}
+
+impl Mix {
+    pub(crate) fn new(functions: &[Function], now: Instant) -> Self {
+        let flows = functions.iter().map(|it| Flows::of(&it.entity, "", &it.name).function);
+        let functions = flows.map(|flow| Demand { flow, ..Demand::default() }).collect();
+        Self { functions, window_began: now }
+    }
+
+    pub(crate) fn accepted(&mut self, function: FunctionId) {
+        self.functions[usize::from(function.0)].calls += 1;
+    }
+
+    pub(crate) fn refused(&mut self, flow: Flow, calls: u32) {
+        self.functions.iter_mut().filter(|it| it.flow == flow).for_each(|it| it.calls += calls);
+    }
+
+    pub(crate) fn advance(&mut self, is_calm: bool, now: Instant) {
+        if now - self.window_began < TUNING.rate_window {
+            return;
+        }
+        let seconds = (now - std::mem::replace(&mut self.window_began, now)).as_secs_f64();
+        for it in &mut self.functions {
+            let rate = f64::from(std::mem::take(&mut it.calls)) / seconds;
+            it.recent = it.recent.midpoint(rate);
+            if is_calm && rate > 0.0 {
+                it.past.truncate(WINDOWS - 1);
+                it.past.push_front(rate);
+                let mut past = Vec::from(it.past.clone());
+                it.usual = *past.select_nth_unstable_by(it.past.len() / 2, f64::total_cmp).1;
+            }
+        }
+    }
+
+    /// The rate that is offered to a function, if that has grown.
+    pub(crate) fn grown_rate(&self, flow: Flow) -> Option<f64> {
+        self.grown().find(|it| it.flow == flow).map(|it| it.recent)
+    }
+
+    /// The functions that have grown like `leader`, each with the rate that keeps the mix if the
+    /// leader's calls run at the rate `served`. That is never below its usual rate.
+    pub(crate) fn followers(&self, leader: Flow, served: f64) -> Vec<(Flow, f64)> {
+        let Some(leader) = self.grown().find(|it| it.flow == leader) else { return Vec::new() };
+        let alike = leader.growth() / ALIKE..leader.growth() * ALIKE;
+        let all = self.grown().filter(|it| it.flow != leader.flow && alike.contains(&it.growth()));
+        all.map(|it| (it.flow, it.usual.max(it.recent * served / leader.recent))).collect()
+    }
+
+    fn grown(&self) -> impl Iterator<Item = &Demand> {
+        self.functions.iter().filter(|it| {
+            // Four standard deviations, if calls come at random.
+            let chance = 4.0 * (it.usual / TUNING.rate_window.as_secs_f64()).sqrt();
+            it.past.len() >= WINDOWS / 8 && it.recent > it.usual * TUNING.high_margin + chance
+        })
+    }
+}
+
+impl Demand {
+    fn growth(&self) -> f64 {
+        self.recent / self.usual
+    }
+}
