@@ -20,8 +20,9 @@
 use std::collections::BTreeSet;
 
 use epochwright_cluster::Checkpoint;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
+use crate::insistent::Insistent;
 use crate::name::{ObjectName, Origin};
 use crate::{Error, Snapshots};
 
@@ -45,6 +46,10 @@ impl Snapshots {
         oldest: &Checkpoint,
         pinned: &[Checkpoint],
     ) -> Result<Cleaned, Error> {
+        self.through(Insistent).sweep(oldest, pinned).await
+    }
+
+    async fn sweep(&self, oldest: &Checkpoint, pinned: &[Checkpoint]) -> Result<Cleaned, Error> {
         let manifests = self.all_manifests(oldest).await?;
         let mut named =
             BTreeSet::from_iter(manifests.values().flat_map(|m| m.objects.keys().copied()));
@@ -80,7 +85,9 @@ impl Snapshots {
         };
         let deletes =
             stream::iter(dead).map(|object| async move { self.store.delete(&object.name).await });
-        deletes.buffer_unordered(self.tuning.parallel_requests).try_collect::<()>().await?;
-        Ok(cleaned)
+        // A delete that fails does not keep the others from being tried.
+        let answers: Vec<_> =
+            deletes.buffer_unordered(self.tuning.parallel_requests).collect().await;
+        answers.into_iter().collect::<Result<(), _>>().map(|()| cleaned)
     }
 }

@@ -42,6 +42,7 @@ mod compression;
 mod error;
 mod expiry;
 mod fetch;
+mod insistent;
 mod load;
 mod manifest;
 mod memory;

@@ -214,7 +214,7 @@ impl Storage {
 
     pub(super) fn close(&mut self) {
         (self.saver, self.lookups, self.fetches) = (None, None, None);
-        (self.audit, self.clean) = (None, None);
+        self.clean = None;
     }
 
     pub(super) fn load(
