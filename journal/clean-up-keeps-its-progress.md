@@ -30,6 +30,7 @@ The rule for what is garbage has not changed, and does not depend on the time or
 
 - Cleaning without an audit would remove the check of [L8](bugs/L8.md).
 - Keeping only the audit is not enough: the new view plans its trim at the newest checkpoint, which that audit does not supersede.
+- Our first draft repeated requests inside `clean`, and so failed `clean_up_deletes_nothing_unless_it_has_read_every_manifest`. The worker now wraps the store, as it does for pacing.
 - Retrying without end lets one object that cannot be deleted stop all later clean-ups.
 
 ## Limits

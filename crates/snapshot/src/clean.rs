@@ -22,7 +22,6 @@ use std::collections::BTreeSet;
 use epochwright_cluster::Checkpoint;
 use futures::{StreamExt, stream};
 
-use crate::insistent::Insistent;
 use crate::name::{ObjectName, Origin};
 use crate::{Error, Snapshots};
 
@@ -46,10 +45,6 @@ impl Snapshots {
         oldest: &Checkpoint,
         pinned: &[Checkpoint],
     ) -> Result<Cleaned, Error> {
-        self.through(Insistent).sweep(oldest, pinned).await
-    }
-
-    async fn sweep(&self, oldest: &Checkpoint, pinned: &[Checkpoint]) -> Result<Cleaned, Error> {
         let manifests = self.all_manifests(oldest).await?;
         let mut named =
             BTreeSet::from_iter(manifests.values().flat_map(|m| m.objects.keys().copied()));

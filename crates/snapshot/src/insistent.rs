@@ -25,7 +25,7 @@ where
 }
 
 /// Repeats reads and deletes. A listing is many requests, which its backend repeats.
-pub(crate) struct Insistent(pub(crate) Arc<dyn ObjectStore>);
+pub struct Insistent(pub Arc<dyn ObjectStore>);
 
 #[async_trait]
 impl ObjectStore for Insistent {

@@ -78,6 +78,7 @@ pub use check::Check;
 pub use clean::Cleaned;
 pub use compaction::Compaction;
 pub use error::Error;
+pub use insistent::Insistent;
 pub use load::Sink;
 pub use memory::MemoryStore;
 pub use progress::LoadProgress;

@@ -7,7 +7,6 @@ use epochwright_cluster::worker::{Loss, LostStack};
 use epochwright_engine::{Epoch, Secret, kind};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::insistent::Insistent;
 use crate::manifest::Manifest;
 use crate::name::{ObjectName, Origin};
 use crate::segment::Segment;
@@ -30,7 +29,7 @@ impl Snapshots {
     /// If those are there, the store is this cluster's, and a claim that has gone is made again.
     /// Every error is transient.
     pub async fn find_loss(&self, checkpoint: &Checkpoint) -> Result<Option<Loss>, Error> {
-        match self.through(Insistent).find_lost_stacks(checkpoint).await {
+        match self.find_lost_stacks(checkpoint).await {
             Err(error) if !error.is_transient() => {
                 Ok(Some(Loss { detail: error.to_string(), stops_recovery: true, stacks: vec![] }))
             }

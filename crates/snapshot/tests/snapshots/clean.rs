@@ -1,7 +1,7 @@
 //! Audits and clean-up get on while the store fails some of their requests.
 
 use epochwright_engine::Placement;
-use epochwright_snapshot::ObjectStore;
+use epochwright_snapshot::{Insistent, ObjectStore};
 use futures::executor::block_on;
 
 use crate::cluster::{Cluster, NO_PARITY};
@@ -17,6 +17,7 @@ fn with_garbage() -> Cluster {
         cluster.checkpoint();
         cluster.compact();
     }
+    cluster.snapshots = cluster.snapshots.through(Insistent);
     cluster
 }
 
@@ -56,4 +57,16 @@ fn a_delete_that_keeps_failing_is_reported_and_holds_up_no_other() {
     cluster.store.outcomes.lock().extend(manifests_and_listing.into_iter().chain([Lost; 4]));
     assert!(clean().unwrap_err().is_transient());
     assert_eq!(clean().unwrap().objects, 1);
+}
+
+#[test]
+fn nothing_is_deleted_if_any_manifest_or_pinned_one_stays_unreadable() {
+    let cluster = with_garbage();
+    let (before, all) = (cluster.stored_bytes(), &cluster.announced);
+    for read in 0..2 * usize::from(WORKERS) {
+        cluster.store.outcomes.lock().extend(vec![Succeeds; read].into_iter().chain([Lost; 4]));
+        let cleaned = block_on(cluster.snapshots.clean_except(&all[29], &all[3..4]));
+        assert!(cleaned.unwrap_err().is_transient());
+        assert_eq!(cluster.stored_bytes(), before);
+    }
 }
