@@ -90,7 +90,13 @@ impl Gateway {
                 }
                 sleep(BACKEND.silence).await;
             };
-            if let Either::Right(_) = select(pin!(self.ping()), pin!(overtaken)).await {
+            // A lost machine can leave a transfer hanging while new connections to it fail at once.
+            let answered = async {
+                while !self.ping().await {
+                    sleep(BACKEND.hedge_delay).await;
+                }
+            };
+            if let Either::Right(_) = select(pin!(answered), pin!(overtaken)).await {
                 return;
             }
             sleep(BACKEND.silence).await;
@@ -415,6 +421,18 @@ mod tests {
         });
         request.await.unwrap();
         assert_eq!(start.elapsed().as_secs(), 12);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_object_gets_past_a_gateway_that_is_lost_during_its_transfer() {
+        let (store, start) = (failover(&[DEAD, SOUND]), Instant::now());
+        // The open connection hangs, and new ones fail.
+        let request = store.hedged_request(70_000_000, |gateway| {
+            let hangs = std::ptr::eq(gateway, &store.gateways[0]);
+            sleep(if hangs { FROZEN } else { SOUND }.unwrap()).map(Ok).boxed()
+        });
+        request.await.unwrap();
+        assert_eq!(start.elapsed().as_secs(), 5);
     }
 
     #[tokio::test(start_paused = true)]
