@@ -10,6 +10,7 @@ screening, a harmless call shared a batch with poison, and one slow call held ot
 A request that was running when a worker failed is a suspect, and is retried apart from the others. If its own code fails again alone, it is set aside. If workers only keep dying, it is held, for longer each time.
 
 A crash report and an open batch are now two kinds of evidence in one `Suspect`, which has one `hold` and one clock for it. A reported call's hold used to begin anew in every view.
+It still does after an unexplained failure, since the killed worker reports only once it has restarted, and the call would kill the next one meanwhile.
 The merge saved only 36 lines, and changed no transcript. We did not merge these, and built none of them:
 
 - *One counter.* A killed worker reports after its eviction, so one kill would count twice. And a harmless call with four kills from outside would be held for 80 s after one failed batch.
@@ -21,7 +22,8 @@ Old checkpoints open, with their reports, the calls set aside and the count of f
 ## Evidence for screening
 
 The log could not tell a lost machine from a killed process, but the coordinator can: the first is silent, and the second refuses connections. So an eviction's view now says whether it `follows_outage`.
-Such a view makes no suspects and counts as no failure, however often it comes. A dead process, a hung engine, a cut that is too large and a fresh start all still count.
+Such a view makes no suspects and counts as no failure, up to four times in a row. At first there was no such limit. An independent check showed that input which
+only freezes a process or breaks its links was then never screened. Now it is, after seven views. A dead process, a hung engine, a cut that is too large and a fresh start all still count.
 
 Trusting silence alone would be unsound. A large process closes its sockets only after its memory is freed or its core is dumped, so it may be evicted as silent. Its successor gives it away:
 no eviction is an outage while a newly started worker waits. The price is that a machine which is lost just then falls back on the four excuses, as do processes that are killed from outside.

@@ -182,7 +182,6 @@ impl Quarantine {
         }
         let is_of_view = |suspect: &Suspect| suspect.view == ended.number;
         let is_explained = is_planned
-            || next.follows_outage
             || self
                 .suspects
                 .values()
@@ -190,6 +189,12 @@ impl Quarantine {
             || next.members.len() > ended.members.len()
                 && ended.members.iter().all(|member| next.members.contains(member));
         if is_explained {
+            return;
+        }
+        // A killed worker reports only once it has restarted. Until then its call must not kill the next.
+        let named = self.suspects.values_mut().filter(|it| it.needs_decision());
+        named.for_each(|suspect| suspect.since = None);
+        if next.follows_outage && self.streak.excuses_outage() {
             return;
         }
         self.streak.fail(lost_only_machines(ended, next));
@@ -399,6 +404,8 @@ impl QuarantineDecisions {
 
 #[cfg(test)]
 mod tests {
+    use epochwright_engine::{Placement, Secret};
+
     use super::*;
 
     const CALL: RequestHash = RequestHash(8);
@@ -443,6 +450,52 @@ mod tests {
                 assert!(quarantine.accept(&report, 0));
             }
             assert_eq!(quarantine.screened(&CALL).map(|it| it.hold().as_secs()), hold);
+        }
+    }
+
+    fn view(number: ViewNumber, follows_outage: bool) -> View {
+        let (placement, secret) = (Placement::even(1, 1), Secret::PUBLIC);
+        View { number, members: vec![], placement, secret, standbys: vec![], follows_outage }
+    }
+
+    #[test]
+    fn outages_that_keep_ending_views_at_once_start_screening() {
+        let views_until_screening = |seconds: u64| {
+            let mut quarantine = Quarantine::default();
+            (1..100).find(|&number| {
+                quarantine.cut(number * 30_000_000, true);
+                quarantine.cut(number * 30_000_000 + seconds * 1_000_000, false);
+                let (ended, next) = (view(number, true), view(number + 1, true));
+                quarantine.end_view(&ended, &next, false, ScreenedBatches::new());
+                quarantine.streak.screens()
+            })
+        };
+        assert_eq!([0, 10].map(views_until_screening), [Some(7), None]);
+    }
+
+    #[test]
+    fn a_call_that_keeps_killing_is_held_again_before_its_report_has_come() {
+        for is_planned in [false, true] {
+            let mut quarantine = Quarantine::default();
+            for view in 1..=4 {
+                let report = CrashReport {
+                    request: CALL,
+                    function: None,
+                    crash_kind: CrashKind::Killed,
+                    is_isolated_retry: view > 2,
+                    worker: "a".into(),
+                    view,
+                    reach: 0,
+                    was_predicted: false,
+                };
+                assert!(quarantine.accept(&report, 0));
+            }
+            quarantine.cut(1_000_000, true);
+            quarantine.cut(4_000_000, false);
+            let next = view(6, false);
+            quarantine.end_view(&view(5, false), &next, is_planned, ScreenedBatches::new());
+            let held = quarantine.decisions(&next, 2).cool_down(3, Duration::ZERO).held;
+            assert_eq!(held.is_empty(), is_planned);
         }
     }
 

@@ -20,6 +20,11 @@ pub(crate) struct Streak {
     cuts: u32,
     first_cut: u64,
     pub(super) last_cut: u64,
+    /// The outages in a row with no calm between them, and the time of the first cut since.
+    #[serde(skip_serializing_if = "is_default")]
+    outages: u8,
+    #[serde(skip_serializing_if = "is_default")]
+    resumed: Option<u64>,
 }
 
 impl Streak {
@@ -28,6 +33,19 @@ impl Streak {
             self.first_cut = time;
         }
         (self.cuts, self.last_cut) = (self.cuts.saturating_add(1), time);
+        if self.outages > 0 {
+            let since = time.saturating_sub(*self.resumed.get_or_insert(time));
+            if Duration::from_micros(since) >= TUNING.quarantine.calm {
+                (self.outages, self.resumed) = (0, None);
+            }
+        }
+    }
+
+    /// Counts an outage. Only a few in a row are believed, since input can also freeze a process, fill
+    /// its memory or break its links.
+    pub(super) fn excuses_outage(&mut self) -> bool {
+        (self.outages, self.resumed) = (self.outages.saturating_add(1), None);
+        self.outages <= TUNING.quarantine.max_excused
     }
 
     pub(super) fn fail(&mut self, lost_machines: bool) {
