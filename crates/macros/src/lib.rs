@@ -61,7 +61,7 @@ mod tests {
     #[test]
     fn a_bad_struct_is_refused_with_advice() {
         for (code, advice) in [
-            ("struct A { #[field(was = 1)] f: u8 }", "the options are `stored_as"),
+            ("struct A { #[field(was = 1)] f: u8 }", "the options are `unique`, `stored_as"),
             ("struct A(u8);", "give each field a name"),
             ("struct A<T> { f: T }", "cannot be generic"),
         ] {
