@@ -29,3 +29,10 @@ The Rust tests' leases would not do: they pass from cluster to cluster, and a fo
 **Installing from git.** The packages' job now makes its wheel from a git URL, which compiles our crates again, in 11 minutes of CPU time, but not the libraries. The Rust project from git is built without its server.
 npm 11 ignored `#path:` in a git URL, so the root has a `package.json`. The pip of Python 3.11 refuses `NAME @ git+file:///...`, so the guide gives the bare URL.
 Stripped, the release library takes 55.8 MB, and the Python files 0.9 MB, where the package took 233 MB. With symbols but no line tables, the library takes 73.8 MB. No feature was dropped.
+
+## Tests that need a quiet machine
+
+In the first whole run, other work kept the machine's load average over 100, and `a_worker_that_no_gateway_reaches_still_answers` saw two views where it allows none.
+Two trials with logs showed a relief each time: one worker of three lost more time than the others, and its CPU probe agreed. The tests in `zones` can wait in vain for all their workers for the same reason.
+Slow tests used to run with no builds beside them. The `chaos` and `zones` tests now do so again, last. The tests themselves are unchanged.
+Whether a relief should happen at all on a machine that is crowded for everyone is still open. It gains nothing there.

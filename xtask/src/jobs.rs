@@ -60,13 +60,15 @@ pub(crate) struct Job {
     pool: Pool,
     slots: usize,
     after: Option<&'static str>,
+    /// It starts only when no job is left but others like it.
+    pub(crate) needs_quiet: bool,
 }
 
 impl Job {
     pub(crate) fn new(name: impl Into<String>, pool: Pool, program: impl AsRef<OsStr>) -> Self {
         let mut command = Command::new("nice");
         command.args(["-n", pool.niceness()]).arg(program);
-        Self { name: name.into(), command, pool, slots: 1, after: None }
+        Self { name: name.into(), command, pool, slots: 1, after: None, needs_quiet: false }
     }
 
     /// Adds these words as arguments.
@@ -116,11 +118,15 @@ struct Ended {
 pub(crate) fn run(mut waiting: Vec<Job>) -> anyhow::Result<()> {
     let (began, (sender, endings)) = (Instant::now(), mpsc::channel());
     let (mut ended, mut taken) = (Vec::<Ended>::new(), [0; 3]);
+    let noisy = waiting.iter().filter(|job| !job.needs_quiet).count();
     loop {
         // A job that does not fit closes its pool, or smaller ones would pass it for ever.
         let mut is_closed = [false; 3];
         let can_start = |job: &mut Job| {
             let pool = job.pool as usize;
+            if job.needs_quiet && ended.len() < noisy {
+                return false;
+            }
             if job.after.is_some_and(|name| ended.iter().all(|it| it.job.name != name)) {
                 return false;
             }
@@ -178,5 +184,8 @@ mod tests {
         let failures = run(jobs).unwrap_err().to_string();
         assert_eq!(failures, "these failed:\norphan: never ran\nmeant to fail: exit status: 7");
         assert_eq!(std::fs::read_to_string(dir.path().join("order")).unwrap(), "1\n2\n3\n");
+
+        let quiet = Job { needs_quiet: true, ..job("quiet", Pool::Timed, "test -e built") };
+        run(vec![quiet, job("build", Pool::Cargo, "sleep 0.1; touch built")]).unwrap();
     }
 }

@@ -11,6 +11,10 @@ use crate::jobs::{Job, Pool, tests_per_slot};
 /// The packages whose tests belong in [`Pool::Compute`].
 const CPU_BOUND: [&str; 3] = ["sim", "engine", "fuzz"];
 
+/// The modules of the slow tests that count views or members. A crowded machine slows some workers more
+/// than others, and the cluster then relieves those.
+const NEED_QUIET: [&str; 2] = ["chaos::", "zones::"];
+
 pub(crate) struct TestProgram {
     /// The path of its main file, from the repository's root.
     pub(crate) source: String,
@@ -67,8 +71,10 @@ impl TestProgram {
         let listed = Command::new(&self.program).args(["--list", "--ignored"]).output()?;
         ensure!(listed.status.success(), "cannot list the tests of {}", self.source);
         let listed = String::from_utf8(listed.stdout)?;
-        let job = |test| {
-            self.job(format!("slow {} {test}", self.source)).with("--ignored --exact").with(test)
+        let job = |test: &str| {
+            let mut job = self.job(format!("slow {} {test}", self.source));
+            job.needs_quiet = NEED_QUIET.iter().any(|module| test.starts_with(module));
+            job.with("--ignored --exact").with(test)
         };
         Ok(listed.lines().filter_map(|line| line.strip_suffix(": test")).map(job).collect())
     }
