@@ -498,3 +498,18 @@ Each row is one run of 60 s at 250,000 calls a second on the replicated log. The
 | A machine's workers are stopped for 12 ms in every 18, until the end. | 113 | **358** | 614 | **311** | 2 |
 
 The slow machine's workers left after 1.2 to 5.1 s, and the p50 was then as before. That run's worst seconds came 25 s later, when a host slowed another VM.
+
+## Many machines, before standbys were loaded first
+
+Each row is one run at 250,000 calls a second on the second set of [these VMs](../docs/benchmarks/many-machines.md#the-machines). Times are in ms.
+
+| event | run, s | p50 | p99 (target 100) | longest gap | refused calls |
+|---|--:|--:|--:|--:|--:|
+| A machine of workers loses power for 3 s. Later the log's leader is frozen for 3 s. | 60 | 162 | **1,157** | **1,100** | 1 |
+| The cluster grows from 64 workers to 96, which takes about 4 s. | 25 | 123 | **305** | 211 | 0 |
+| A zone is cut off for 21 s: a third of the workers and of the store, and one replica of the log. | 30 | 16,957 | **33,341** | **27,202** | **4.5 million** |
+
+In the first run, the worst half second had a p99 of 897 ms at the power cut. It had 1,728 at the freeze, which came together with the relief of a slow machine. On the first set, those two faults had 675 and 446.
+
+**A lost zone stopped commits until it was back.** Its workers were evicted within a second. But slow machines had just been relieved and had returned, so some [standbys](../docs/operations/standbys.md) were probably still loading, and the bundled Ceph was slow to carry on without that zone. Planned moves [now load their standbys first](standbys-first.md), which has not been measured here.
+We have not measured a zone's loss in a settled cluster, or with S3.
