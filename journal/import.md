@@ -46,14 +46,14 @@ PyArrow 27 read 432,254 wallets back, and every balance equalled the sum of the 
 
 ## Speed
 
-The goal was 200,000 rows a second, and it is not shown. A million deposits to 432,254 wallets ran on six workers, in a release build, on 32 cores with a load of about 64 from other work.
+The goal was 200,000 rows a second, which [two of three runs on a quiet machine](../docs/operations/import.md#import) reached, at commit 149a293c. Before that, a million deposits to 432,254 wallets ran on six workers, in a release build, on 32 cores with a load of about 64 from other work.
 
 | run | rows a second | the command's CPU for a row |
 |---|---|---|
 | new rows, three times | 87,000, 106,000, 103,000 | 17, 15, 14 µs |
 | the same file again | 208,000 | 16 µs |
 
-The command used only 1.5 cores on new rows, and twice that on repeats. So it was waiting for the busy cluster, with its window of 32,000 rows full. It has not been timed on a quiet machine.
+The command used only 1.5 cores on new rows, and twice that on repeats. So it was waiting for the busy cluster, with its window of 32,000 rows full.
 Its own cost is high too. A debug build's profile is flat, with allocation and task handling on top: each call has a task, a timer and a channel. Giving the client whole batches would remove those.
 
 The code of Parquet and Snappy is about 0.9 MB of the executable.

@@ -51,7 +51,7 @@ An application without indexes pays one branch for each call, and one worker loo
 
 ## Measurements
 
-All are from an optimized debug build with four workers, on a 32-core machine with a load of 80 to 210 from other work. A quiet machine has not run them, so **the shop's peak rate with indexes is not measured.**
+The first figures are from an optimized debug build with four workers, on a 32-core machine with a load of 80 to 210 from other work.
 
 | | without indexes | with them |
 |---|--:|--:|
@@ -59,6 +59,15 @@ All are from an optimized debug build with four workers, on a 32-core machine wi
 | Its runs, and the share that was deferred | 1.1, 16% | 1.1, 14 to 15% |
 
 A purchase makes four edits in two indexes. By CPU time the shop keeps 86% of its rate in the worse pair, where the target is 70%.
+
+[A release build on a quiet machine](../examples/shop/README.md#the-sale) agrees on CPU time, with 88 to 92% at 40,000 calls a second. The rate fares worse. These are thousands a second, counted up to the last reply, whose time is known to within a second:
+
+| offered | without indexes | with them |
+|--:|---|---|
+| 40 | 39, 39, 39 | 30, 29, 30 |
+| 60 | 27, 25, 24 | 22, 23, 28 |
+
+That is about 75%. But the shop without indexes kept up with 40,000, so its peak may be higher, and **70% of the peak is not shown.** Both collapse in overload, which we have not profiled.
 
 In one run, a Python application's upgrade indexed 300,000 e-mail addresses in 7.5 s after the command had returned. Meanwhile another call's p50 rose from 14 to 57 ms, and its p99 from 37 to 254.
 Afterwards a lookup took 19 ms, a page of 1,000 from all shards 36 ms, and a plain read 8 ms. After a deletion and a purge, no file had that entity's address.
