@@ -18,7 +18,7 @@ use crate::{Cost, FunctionId};
 
 /// What one epoch did with one function's timers.
 pub(super) struct Spent {
-    function: FunctionId,
+    pub(super) function: FunctionId,
     pub(super) attempts: u32,
     pub(super) finished: u32,
     /// These stay due. They leave the epochs as finished ones do, and so count alike in the cost.

@@ -172,6 +172,7 @@ impl Timers {
                 }
             }
         }
+        for (q, s) in &spent { eprint!("{}", format!("DBG ep {} {} f{} budget {} cost {} started {} att {} fin {} {:?}\n", std::process::id(), runner.stamp.time/1000%1000000, s.function.0, self.budget.as_micros(), quotas.cost(*q).as_micros(), stats.timers.started, s.attempts, s.finished, stats.costs.iter().find(|it| it.0 == s.function).map(|it| (it.1.runs, it.1.time.as_micros())))); } //DBG
         remove(finished, state);
         quotas.learn(spent, &stats.costs, runner.stamp.time);
         let (mut next, time) = (None, runner.stamp.time);

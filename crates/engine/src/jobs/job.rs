@@ -92,6 +92,7 @@ impl<'a> Job<'a> {
             Hand.tell((&*self.layer.inner, self.scope), &lane_key(self.id, lane), &handed)?;
         }
         progress.pace.note_done(progress.counts.done(), self.scope.now());
+        eprintln!("{}", format!("DBG step {} found {} done {} {:?}", self.scope.now()/1000%1000000, progress.found, progress.counts.done(), progress.pace)); //DBG
         progress.failed_steps = 0;
         if progress.is_cancelled || source.is_none() && progress.counts.done() == progress.found {
             progress.is_over = true;

@@ -26,7 +26,7 @@ impl Pace {
     pub(super) fn next_page(&self, waiting: u64) -> u32 {
         let window = self.window.max(MIN_WINDOW);
         let room = window.saturating_sub(waiting);
-        if room < window / 4 { 0 } else { self.page.max(SAFE_PAGE).min(room as u32) }
+        if room < window / 4 && std::env::var("EW_OLD").is_err() { 0 } else { self.page.max(SAFE_PAGE).min(room as u32) }
     }
 
     pub(super) fn note_page(&mut self, entries: usize, bytes: usize) {
@@ -39,6 +39,14 @@ impl Pace {
     }
 
     pub(super) fn note_done(&mut self, done: u64, now: u64) {
+ if std::env::var("EW_OLD").is_ok() {
+        let (window, new) = (self.window.max(MIN_WINDOW), done.saturating_sub(self.done_then));
+        let elapsed = now.saturating_sub(self.set_at);
+        if new >= window / 4 || elapsed >= LEAD {
+            self.window = (new * LEAD / elapsed.max(1)).min(MAX_WINDOW);
+            (self.set_at, self.done_then) = (now, done);
+        }
+ return; }
         let (window, new) = (self.window.max(MIN_WINDOW), done.saturating_sub(self.done_then));
         let elapsed = now.saturating_sub(self.set_at).min(LEAD / LEAD_STEPS);
         let kept = window - window * AVERAGE_DIVISOR * elapsed / LEAD;
