@@ -60,7 +60,7 @@ def sell():
         rate, failures = (metric("copied") - before) / 1e6 / args.seconds, metric("failures")
         print(f"lag: median {statistics.median(lags):.1f} s, worst {max(lags):.1f} s; {rate:.0f} MB/s, {failures:.0f} failures")
     report = json.loads(sale.stdout.read())
-    figures = {name: it for name, it in report.items() if isinstance(it, int | float)}
+    figures = {name: report["committed"][name] for name in ["p50_ms", "p99_ms"]} | {"refused": report["refused"]}
     print("check passed:", report["check"]["passed"], figures, flush=True)
 
 

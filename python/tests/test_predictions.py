@@ -129,6 +129,71 @@ def test_a_map_that_has_entries_never_seems_empty():
     assert len(kit.events("dealt")) == 50
 
 
+REFUND_RUNS: list[tuple[str, str]] = []
+
+
+class Block(Entity):
+    taken: SortedMap[str, int]
+
+    def take(self, seat: str) -> None:
+        self.taken[seat] = int(seat)
+
+    def release(self, seat: str) -> None:
+        del self.taken[seat]
+        self.emit("released", seat)
+
+
+class Ticket(Entity):
+    block: str = ""
+
+    def issue(self, block: str) -> None:
+        self.block = block
+        Block(block).take(self.key)
+
+    def refund(self) -> None:
+        REFUND_RUNS.append((self.key, self.block))
+        Block(self.block).release(self.key)
+
+
+class Office(Entity):
+    tickets: SortedMap[str, int]
+
+    def sell(self, count: int) -> None:
+        for ticket in range(count):
+            self.tickets[str(ticket)] = 1
+            Ticket(str(ticket)).issue(str(ticket % 50))
+
+    def refund_all(self) -> None:
+        self.for_each(self.tickets.all(), Ticket).refund()
+
+
+def sold(count):
+    kit = predicting_kit(Block, Ticket, Office, workers=4)
+    kit.entity(Office, "o").sell(count)
+    for ticket in range(50):
+        kit.entity(Ticket, str(ticket)).refund()
+    return kit
+
+
+def test_an_entry_to_remove_is_predicted_and_one_that_is_missing_still_aborts():
+    kit = sold(150)
+    calls = [kit.queue(Ticket, str(ticket)).refund() for ticket in range(50, 150)]
+    assert len({call.position()[0] for call in calls}) == 1
+    for ticket in range(10):
+        with pytest.raises(Aborted, match="KeyError"):
+            kit.entity(Ticket, str(ticket)).refund()
+    assert sorted(int(event.value) for event in kit.events("released")) == [*range(150)]
+
+
+def test_a_jobs_call_does_not_run_on_another_entitys_row():
+    kit = sold(500)
+    REFUND_RUNS.clear()
+    kit.entity(Office, "o").refund_all()
+    kit.run_jobs()
+    assert set(REFUND_RUNS) == {(str(ticket), str(ticket % 50)) for ticket in range(500)}
+    assert sorted(int(event.value) for event in kit.events("released")) == [*range(500)]
+
+
 class Leader(Entity):
     ring: tuple[str, ...] = ()
 

@@ -4,7 +4,8 @@
 //!   rarely change. Its other fields may be far out of date.
 //! - A *typical row* is the one on which the function last ran here, of any entity, without its sorted
 //!   maps. It is for a function that calls or emits, so that a bare return would be a wrong guess. It
-//!   predicts well if the entity is new, or if the function only checks that it may go ahead.
+//!   predicts well if the entity is new, or if the function only checks that it may go ahead. If that run
+//!   found every key that it looked up, as one that removes an entry does, then any key is there.
 //!
 //! The entity's owner validates every visit, by the values that it read or else by running it. So a
 //! prediction needs no invalidation, and nothing here can change an outcome. A wrong one costs its
@@ -19,8 +20,9 @@ use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::large::Large;
 use crate::model::map::Maps;
 use crate::model::row::Row;
+use crate::model::timer::TIMERS;
 use crate::tuning::TUNING;
-use crate::{FieldId, FunctionId, Span};
+use crate::{FieldId, FunctionId, Json, Span};
 
 /// Where a run has got its row of an entity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +53,8 @@ struct Record {
     typical: Row,
     /// The sorted maps that the real row had.
     emptied: SmallVec<[FieldId; 2]>,
+    /// A value of each map in which the visit looked up keys, unless it missed any.
+    looked_up: Vec<(FieldId, Json)>,
 }
 
 #[derive(Clone)]
@@ -118,6 +122,12 @@ impl Predictions {
             || !self.functions[usize::from(function.0)].emptied.contains(&span.field)
     }
 
+    /// What any key of this map has in the function's typical row.
+    pub(super) fn entry(&self, function: FunctionId, field: FieldId) -> Option<&[u8]> {
+        let looked_up = &self.functions[usize::from(function.0)].looked_up;
+        looked_up.iter().find(|(other, _)| *other == field).map(|(_, value)| &value[..])
+    }
+
     /// Takes a copy that has just come from its owner, which shows whether the kept one was still good.
     pub(crate) fn refresh(&mut self, key: &EntityKey, row: &Row) {
         let Some(kept) = self.young.get(key).or_else(|| self.old.get(key)) else { return };
@@ -148,6 +158,7 @@ impl Predictions {
         if is_useful {
             record.typical = typical(found);
             record.emptied = found.maps().trees().map(|(field, _)| field).collect();
+            record.looked_up = looked_up(touch, found).unwrap_or_default();
         }
         adjust(&mut record.typical_score, TUNING.run.miss_score * if is_useful { 1 } else { -1 });
     }
@@ -199,6 +210,21 @@ impl Predictions {
             self.young.set(key, kept);
         }
     }
+}
+
+fn looked_up(touch: &TouchedEntity, found: &Row) -> Option<Vec<(FieldId, Json)>> {
+    let mut values: Vec<(FieldId, Json)> = Vec::new();
+    let spans = touch.map_reads.spans();
+    for span in spans.iter().map(|it| it.span).filter(|it| it.is_one_key() && it.field != TIMERS) {
+        let entries = found.maps().scan(span, usize::MAX).entries;
+        let (_, value) = entries.iter().next()?;
+        if value.len() <= TUNING.run.cheap_result_bytes
+            && values.iter().all(|it| it.0 != span.field)
+        {
+            values.push((span.field, Json::from_slice(value)));
+        }
+    }
+    Some(values)
 }
 
 /// A row that holds on to no map, and to no large value of the state.

@@ -59,7 +59,7 @@ impl TimerBudget {
         // Timers that were due have also waited between the epochs, perhaps for the log.
         let since = self.due.map_or(start, |due| due.max(self.last_finish).min(start));
         // Timers give way while calls queue, since a late timer only waits and a late call is refused.
-        let share = if calls_queue { 0.0 } else { TIMER_SHARE };
+        let share = if calls_queue { 0.0 } else { std::env::var("EW_SHARE").map_or(TIMER_SHARE, |it| it.parse().unwrap()) };
         self.time = ((now - since).mul_f64(share).min(2 * self.time))
             .clamp(MIN_TIMER_BUDGET, MAX_TIMER_BUDGET);
         (self.due, self.last_finish) = (due, now);

@@ -84,8 +84,17 @@ impl Scope for Execution<'_, '_> {
             Err(abort) => return Err(self.fail(abort)),
         };
         accesses.note(Operation::Scan(span, Bytes::new(scan.entries.packed())));
+        // Only the first lookup of a key finds it, since the visit may then remove it.
+        let typical = (*origin == Origin::Typical && span.is_one_key() && scan.entries.is_empty())
+            .then(|| self.runner.predictions.entry(function, span.field))
+            .flatten()
+            .filter(|_| map_reads.spans().iter().all(|earlier| earlier.span != span));
         map_reads.note(span, &scan, copy.row.maps().is_excerpt(span.field));
         let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
+        if let Some(value) = typical {
+            entries.push(span.low, value);
+            accesses.give_up();
+        }
         self.map_reads += 1;
         // A typical row's maps are empty, so a loop that waits for an entry would never end.
         if *origin == Origin::Typical

@@ -2,10 +2,12 @@
 //! Also how a run learns the number of an entity's timers.
 
 use super::Execution;
+use crate::model::job;
+use crate::model::key::EntityKey;
 use crate::model::timer::{CANCELLED, DueTimer, TIMERS, Timer};
 use crate::model::transaction::Transaction;
-use crate::run::{Catalog, RunMode, TouchedEntity, unknown_function};
-use crate::{Invocation, Json, Span, Stop};
+use crate::run::{Catalog, RunMode, Runner, TouchedEntity, unknown_function};
+use crate::{FunctionId, Invocation, Json, Span, Stop};
 
 impl Execution<'_, '_> {
     pub(super) fn enter_timer(&mut self, transaction: &Transaction) -> Result<Json, Stop> {
@@ -33,7 +35,35 @@ impl Execution<'_, '_> {
         let key = target.map_or(key, |(_, key)| key);
         let invocation = Invocation { function, key, arguments, result_used: false };
         let other = target.map(|_| self.runner.catalog.entity(function, key.as_bytes()));
+        match &other {
+            _ if transaction.root.tag() != job::TAG => {}
+            Some(entity) => {
+                self.require_real_row(entity, function)?;
+                self.is_new |= transaction.order.age() <= 1;
+            }
+            // A job reads its lanes for what has changed.
+            None => self.may_predict = false,
+        }
         self.enter(other.as_ref().unwrap_or(&transaction.root), invocation)
+    }
+
+    /// Stops a job's call that would run on a prediction of its entity. All its calls have the same arguments,
+    /// so whom each visits follows from its own row. On another's, it would visit the wrong entities and fail.
+    fn require_real_row(&mut self, entity: &EntityKey, function: FunctionId) -> Result<(), Stop> {
+        let may_predict = std::mem::replace(&mut self.may_predict, false);
+        let at = self.touch(entity, function)?;
+        self.may_predict = may_predict;
+        let (touch, Runner { guesses, predictions, .. }) =
+            (&mut self.run.touches[at], &*self.runner);
+        if !may_predict
+            || touch.copy.is_some()
+            || predictions.predict(entity, function, false).is_none()
+        {
+            return Ok(());
+        }
+        touch.has_writer.0 |= guesses.may_write(function);
+        touch.map_reads.expect(guesses.spans(function));
+        Err(self.keep(Stop::Pending))
     }
 
     /// Stops a run whose excerpt cannot tell whether the running entity has too many timers.
