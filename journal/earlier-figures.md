@@ -1,7 +1,7 @@
 # Earlier figures
 
 These are the two pages of benchmarks on one machine as they stood at commit 5e8d8a1, with the figures of many older commits.
-They are kept as a record, and [the last section](#replaced-at-commit-3824b8e6) has figures that were replaced later. [The current figures](../docs/benchmarks/one-machine.md) are in the documentation.
+They are kept as a record, and [the last two sections](#replaced-at-commit-3824b8e6) have figures that were replaced later. [The current figures](../docs/benchmarks/one-machine.md) are in the documentation.
 
 ## Benchmarks
 
@@ -465,3 +465,38 @@ These runs used the embedded log and a folder as the store. Commit cd38d0cb reco
 | p99 with a worker killed after 3 s, ms | 39, 37, 39 | 48, 99, 101 |
 | MB that the log wrote | 230, 231, 231 | 427, 429, 435 |
 | the workers' CPU time, s | 65, 64, 63 | 63, 63, 64 |
+
+## Replaced at commit 68ed2614
+
+These had the commands and [the method](../docs/benchmarks/one-machine.md#method) of the table that replaced them. Times are in ms.
+
+| load | figure | cd38d0cb | 3824b8e6 | target |
+|---|---|---|---|---|
+| `sale`, 200 a second | p50 | **27, 60, 24** | 4.3, 4.7, **5.3** | 5 |
+| | p99 | 59, 167, 52 | 6.4, 7.2, 13 | |
+| | cores that the workers used | **2.6, 3.6, 2.6** | **1.6, 1.8, 1.9** | 0.5 |
+| `sale`, 250,000 a second | p50 | 32, 183, 63 | 11, 16, 17 | |
+| | p99 | **63, 1,078, 118** | **34, 42, 53** | 20 |
+| | cores that the workers used | 7.4, 6.6, 7.3 | 8.1, 7.4, 7.0 | |
+| the same, and a worker freezes | longest gap between commits | **196, 343**, 150 | 145, **155**, 146 | 150 |
+| | p50 | 28, 105, 37 | 13, 16, 14 | |
+| | p99 | 181, 684, 189 | 117, 145, 122 | |
+| the same, with slow syncs and steps | p50 | 105, 102, 339 | 74, 78, 73 | |
+| | p99 | **150, 192, 1,192** | **108, 117, 119** | 90 |
+| | calls refused, of 1.5M | 0, 0, 0.12M | none | |
+| `all-buy`, offered 1,000,000 a second | thousands committed a second | **360, 345, 235** | **612, 640, 401** | 1,000 |
+| | p50 | 4,239, 4,008, 7,008 | 568, 374, 3,207 | |
+| | p99 | **9,667, 9,880, 15,344** | **4,188, 4,170, 7,553** | 100 |
+| | calls refused, of 4M | 3.4M, 3.4M, 3.6M | 3.1M, 2.9M, 3.4M | |
+
+No call was refused under the other loads. A refused call is sent again, and its clock keeps running.
+
+With three workers killed 3 s apart at 250,000 calls a second, commit ecb61a72 had a p99 of 89, 156 and 84 ms, paused for at most 91 ms, and refused nothing. Without kills, its p99 in those runs was **30, 20.4 and 23 ms**.
+In the runs above, cd38d0cb had 179, 152 and 836 ms with such kills.
+
+**Only the first run of each build had a quiet host**, so that pair is the fairest comparison. In the three runs of about two minutes, the machine's CPUs waited for the host's for a total of 3, 340 and 525 s with cd38d0cb,
+and 1, 114 and 302 s with 3824b8e6.
+
+Three figures were worse at 68ed2614, although its host was quiet. The sale's p99 was 35, 43 and 61 ms, against 30, 20.4 and 23 at ecb61a72. `all-buy` committed about 550,000 a second, against 612,000 and 640,000 in the better runs above.
+A freeze paused commits for 148 to 170 ms, against 145 to 155. These commits did not run in turns, and cd38d0cb's quiet runs vary too (a p99 of 51 to 126 ms, and 294,000 to 360,000 a second).
+So we do not know whether the code became slower. Running ecb61a72 in turns with 68ed2614 would tell.
