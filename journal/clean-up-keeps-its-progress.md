@@ -1,5 +1,8 @@
 # Clean-up keeps its progress
 
+**This change is not in the tree.** It is commits 776a60c0 to ce020a33, which we reverted. With them, the simulator's `two_hundred_more_seeds_purge_what_was_deleted` fails at seeds 35, 72, 79, 106 and 111:
+a purge without faults takes too long. We have not traced why. The hold for standbys' loads and the running audit both outlast a view, and either could delay a purge. The rest of this entry describes that change.
+
 **Problem.** While 300 GB were loaded on separate machines, the store was overloaded and views were frequent. No clean-up succeeded for 23 minutes, and the store held 548 GB for 321 live.
 The logs show three clean-ups in that time, each ended by one request with "no answer in 10s". The code showed why so few began.
 

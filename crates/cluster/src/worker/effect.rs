@@ -130,7 +130,7 @@ pub enum Effect {
         wanted: Absent,
         with_neighbours: bool,
     },
-    /// Cancel the readers of shards and attachments, and all that `OpenSnapshots` began.
+    /// Cancel the readers of shards and attachments, an audit, and all that `OpenSnapshots` began.
     LeaveView,
 
     /// Delete everything before the trim point. If that fails, the next trim makes up for it.

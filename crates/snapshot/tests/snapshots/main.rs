@@ -2,7 +2,6 @@
 
 mod backup;
 mod bounds;
-mod clean;
 mod cluster;
 mod damage;
 mod expiry;
