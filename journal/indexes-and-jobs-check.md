@@ -22,12 +22,18 @@ The faults found nothing. Reading found the first three, and typing odd values t
 |---|---|---|
 | A unique index that came back after a rollback granted a duplicate. | An entity took its former value again. Its stale note had that value, so nothing seemed to change. The removal of a dropped index was too quick for the random run to meet this. | Any assignment to a unique field needs the complete index. |
 | During a build, a new entity got a unique default, such as 0, that another had. | An entity without a note was taken for an old one. | Only a stored value counts as old. |
-| After an edit of a conversion's body, entries would keep the old results for good. | An index's identity has only the conversion's name. | The upgrade's check compares each unconverted value with its entry, and refuses. |
+| After an edit of a conversion's body, entries would keep the old results for good. | An index's identity has only the conversion's name. | The upgrade's check repeats each conversion that an index relies on, and refuses another result. |
 | A UUID in upper case found nothing, and a range of dates from `1/1/2031` returned 2030. | Both were compared as text. | They are kinds of their own, which a query parses or refuses. |
 | `--until "2026-07-01 12:00 EST"` meant winter time, and the same with `CET` summer time. An hour too late restores the bad deploy. | The zone database has both names. | Only places, UTC, GMT and offsets are taken. |
 
 For conversions, three other options were rejected on paper. A build at every upgrade would stop queries each time, since conversions stay for good. A build that stores the converted values would forbid a rollback. A walk in the background would give wrong answers until it ends.
-The chosen check sees one snapshot entry at a time. So it misses an edit that changes only entities with no entry, or with a note of over 255 bytes.
+
+The check's first form compared an entity's small fields with the entries in its note. But the check sees one entry of a snapshot at a time, and a field or a note of over 255 bytes has an entry of its own.
+So it accepted a wrong edit in four of the five cases of `an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result`: no entry, a long result, a long stored value, and both.
+
+Now **the note has the input of each conversion and a hash of its result**, also if that result gives no entry. The code that computes an entry records them, and the check reads only the note, whatever its size. All five cases are refused.
+A short hash alone would not do, since a long stored value lies apart from it. Joining the two would take memory for each such entity.
+The price is a byte in every note, and a copy of each unconverted value with about 25 bytes more. An entity whose copies exceed a field's 16 MiB would stop the build, which we have not tried.
 
 ## What held
 

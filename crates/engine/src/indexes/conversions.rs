@@ -1,43 +1,51 @@
-//! Finds entries that an edited conversion would leave wrong.
+//! Finds entries that an edited conversion would leave wrong or missing.
 //!
-//! A value is converted whenever it is read, but its entry keeps the first result. An index's identity has only
-//! the conversion's name, so a new body starts no build.
+//! A value is converted whenever it is read, but an index keeps the first result. An index's identity has only
+//! the conversion's name, so a new body starts no build. Instead, an entity notes each conversion that an index
+//! relies on, and a new version must repeat it with the same result.
 
-use super::definition::Index;
-use super::query::decode_values;
-use super::{upkeep, values};
-use crate::model::index::NOTED;
-use crate::model::key::TypeTag;
-use crate::model::row::small_fields;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::definition::{Index, IndexId};
+use super::upkeep;
 use crate::{Application, FieldId};
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Conversion {
+    pub(super) index: IndexId,
+    field: FieldId,
+    /// A copy, because the check sees one entry of a snapshot at a time, and a large field or note has its own.
+    stored: ByteBuf,
+    result_hash: u64,
+}
+
+impl Conversion {
+    pub(super) fn new(index: IndexId, field: FieldId, stored: &[u8], result: &[u8]) -> Self {
+        Self { index, field, stored: ByteBuf::from(stored), result_hash: xxh3_64(result) }
+    }
+}
+
 /// A version's indexes that have a field with conversions.
-pub(crate) struct Converted(Vec<(TypeTag, Index)>);
+pub(crate) struct Converted(Vec<Index>);
 
 impl Converted {
-    pub(crate) fn of(application: &dyn Application) -> Self {
+    pub(crate) fn of(application: &dyn Application) -> Option<Self> {
         let mut indexes = Index::all_of(application);
         indexes.retain(|it| it.fields.iter().any(|(_, ids)| ids.len() > 1));
-        let tag = |index: &Index| FieldId::named(&index.stored_entity).0.to_le_bytes();
-        Self(indexes.into_iter().map(|it| (tag(&it), it)).collect())
+        (!indexes.is_empty()).then_some(Self(indexes))
     }
 
-    /// Takes an entity's small fields, which the application must be able to read.
-    pub(crate) fn check(
-        &self,
-        application: &dyn Application,
-        tag: TypeTag,
-        small: &[u8],
-    ) -> Result<(), String> {
-        let field = |id: &FieldId| small_fields(small).find(|it| it.0 == *id);
-        for (_, index) in self.0.iter().filter(|it| it.0 == tag) {
-            let noted = field(&NOTED).and_then(|(_, note)| upkeep::noted_values(note, index.id));
-            let noted = noted.and_then(|it| decode_values(index, &mut &it[..]));
-            for (at, was) in noted.into_iter().flatten().enumerate() {
-                let ((declared, ids), mut is) = (&index.fields[at], Vec::new());
-                let Some((id, stored)) = ids[1..].iter().find_map(field) else { continue };
-                upkeep::encode(application, (index, at), id, stored, &mut is)?;
-                if values::decode(declared.kind, &mut &is[..]) != Some(was) {
+    /// Repeats the conversions in an entity's note.
+    pub(crate) fn check(&self, application: &dyn Application, note: &[u8]) -> Result<(), String> {
+        for Conversion { index, field, stored, result_hash } in upkeep::noted_conversions(note) {
+            let Some(index) = self.0.iter().find(|it| it.id == index) else { continue };
+            let fields = index.fields.iter().enumerate();
+            for (at, (declared, _)) in fields.filter(|(_, (_, ids))| ids.contains(&field)) {
+                let mut result = Vec::new();
+                upkeep::encode(application, (index, at), field, &stored, &mut result)?;
+                if xxh3_64(&result) != result_hash {
                     return Err(format!(
                         "the conversions of `{}` give another value than the index `{}` has. Undo \
                          your edit of them, or give the index another name, which builds it anew",

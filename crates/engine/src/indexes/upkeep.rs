@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use smallvec::SmallVec;
 
+use super::conversions::Conversion;
 use super::definition::{Index, IndexId};
 use super::functions::{Builtin, Indexes};
 use super::shard::{Change, Edit};
@@ -34,6 +35,8 @@ struct Noted {
     /// A plain field has been assigned, so the entity exists whatever its maps have.
     has_field: bool,
     entries: Vec<NotedEntry>,
+    /// All that decided those entries, or that an index has none.
+    conversions: Vec<Conversion>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -43,10 +46,8 @@ struct NotedEntry {
     values: ByteBuf,
 }
 
-/// The encoded values that an entity with this stored note has in an index.
-pub(super) fn noted_values(note: &[u8], index: IndexId) -> Option<ByteBuf> {
-    let Noted { entries, .. } = postcard::from_bytes(note).ok()?;
-    entries.into_iter().find(|it| it.index == index).map(|it| it.values)
+pub(super) fn noted_conversions(note: &[u8]) -> Vec<Conversion> {
+    postcard::from_bytes::<Noted>(note).unwrap_or_default().conversions
 }
 
 /// What a function has done since the entries were last moved.
@@ -114,7 +115,7 @@ impl<'a> Upkeep<'a> {
             if !is_assigned && !may_be_new {
                 continue;
             }
-            let new = if exists { self.entry(index)? } else { None };
+            let new = if exists { self.entry(index, &mut noted)? } else { None };
             let is_moved = self.replace(&mut noted, index.id, new.as_ref())?;
             let Some(new) = &new else { continue };
             // Only a complete index can tell that a value is free. Until then the note may be stale or missing,
@@ -130,6 +131,9 @@ impl<'a> Upkeep<'a> {
         while !exists && let Some(id) = noted.entries.first().map(|it| it.index) {
             self.replace(&mut noted, id, None)?;
         }
+        if !exists {
+            noted.conversions.clear();
+        }
         self.store(&stored, &noted);
         Ok(())
     }
@@ -140,8 +144,11 @@ impl<'a> Upkeep<'a> {
         let mut noted = stored.clone();
         let index = self.declared().find(|it| it.id == id);
         let new = match index {
-            Some(index) if self.exists(&mut noted)? => self.entry(index)?,
-            _ => None,
+            Some(index) if self.exists(&mut noted)? => self.entry(index, &mut noted)?,
+            _ => {
+                noted.conversions.retain(|it| it.index != id);
+                None
+            }
         };
         self.replace(&mut noted, id, new.as_ref())?;
         if let Some((index, new)) = index.zip(new) {
@@ -184,16 +191,20 @@ impl<'a> Upkeep<'a> {
         ids.try_fold(true, |so_far, id| Ok(so_far && self.scope.read(*id)?.is_none()))
     }
 
-    /// The entry that the fields call for now.
-    fn entry(&mut self, index: &Index) -> Result<Option<NotedEntry>, Stop> {
+    /// The entry that the fields call for now. Notes the conversions that this takes.
+    fn entry(&mut self, index: &Index, noted: &mut Noted) -> Result<Option<NotedEntry>, Stop> {
+        noted.conversions.retain(|it| it.index != index.id);
         let (mut encoded, mut first_end, mut is_blank) = (Vec::with_capacity(48), None, false);
         for (at, (field, ids)) in index.fields.iter().enumerate() {
             let (start, mut outcome) = (encoded.len(), None);
             for &id in ids {
                 if let Some(stored) = self.scope.read(id)? {
-                    let application = &*self.indexes.application;
-                    outcome =
-                        Some(encode(application, (index, at), id, bytes(stored), &mut encoded));
+                    let (application, stored) = (&*self.indexes.application, bytes(stored));
+                    outcome = Some(encode(application, (index, at), id, stored, &mut encoded));
+                    if id != ids[0] {
+                        let result = &encoded[start..];
+                        noted.conversions.push(Conversion::new(index.id, id, stored, result));
+                    }
                     break;
                 }
             }

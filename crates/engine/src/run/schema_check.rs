@@ -18,6 +18,7 @@ use crate::indexes::Converted;
 use crate::model::action::{PENDING, STUCK, TYPE};
 use crate::model::application::live_types;
 use crate::model::encoding::read_all;
+use crate::model::index::NOTED;
 use crate::model::job;
 use crate::model::key::{EntityKey, TypeTag};
 use crate::model::kind::{ENTITY, ENTRY, FIELD, OUTBOX};
@@ -114,7 +115,7 @@ impl SchemaCheck {
             let old = history.types.iter().find(|it| it.is_live() && it.name == *name);
             old.and_then(|it| separator(&it.parts)) != application.place_by_prefix(name)
         }));
-        let indexes = Some(Converted::of(&*application));
+        let indexes = Converted::of(&*application);
         Self { by_type: by_type.collect(), placed_anew, application, runs_timers: true, indexes }
     }
 
@@ -195,14 +196,14 @@ impl SchemaCheck {
     }
 
     fn check_small_fields(&self, key: &EntityKey, small: &[u8]) -> Result<(), Unreadable> {
-        small_fields(small).try_for_each(|(id, value)| self.check_field(key, id, value))?;
-        let Some(indexes) = &self.indexes else { return Ok(()) };
-        let checked = indexes.check(&*self.application, key.tag(), small);
-        checked.or_else(|problem| self.with_type(key, |_| Err(problem)))
+        small_fields(small).try_for_each(|(id, value)| self.check_field(key, id, value))
     }
 
     fn check_field(&self, key: &EntityKey, id: FieldId, value: &[u8]) -> Result<(), Unreadable> {
         self.with_type(key, |stored| {
+            if let Some(indexes) = self.indexes.as_ref().filter(|_| id == NOTED) {
+                return indexes.check(&*self.application, value);
+            }
             let Some(field) = stored.fields.get(&id) else { return Ok(()) };
             let Some(reader) = field.reader.as_ref()? else { return Ok(()) };
             if value == ERASED {

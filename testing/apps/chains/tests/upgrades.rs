@@ -34,7 +34,7 @@ impl Cluster {
     }
 
     fn try_upgrade(&mut self, next: Application) -> Result<(), String> {
-        let next: Arc<dyn epochwright_engine::Application> = Arc::new(next);
+        let next = epochwright_engine::actions::install(Arc::new(next));
         // As workers do, it reads the state through only for another version.
         let is_other = |engine: &Engine| engine.application().version() != next.version();
         if self.engines.engines.iter().any(is_other) {
@@ -1461,6 +1461,50 @@ fn data_without_shapes_needs_a_declaration_of_the_same_types() {
     let first = cluster.history.last_version().unwrap();
     cluster.refuse(new(), "could be misread");
     cluster.upgrade(new().same_types_as(&format!("{first:016x}")));
+}
+
+#[test]
+fn an_edit_of_an_indexed_conversion_is_refused_if_it_changes_any_result() {
+    macro_rules! converting {
+        ($body:expr) => {{
+            fn tidy(email: String) -> String {
+                let body: fn(&str) -> String = $body;
+                body(&email)
+            }
+            version!(Fan() { #[field(unique, convert = [tidy])] email: String })
+                .with_version(stringify!($body))
+        }};
+    }
+    let cases = [
+        ("short", "ada".into()),
+        ("no entry", " ".into()),
+        ("long result", "a".repeat(250)),
+        ("long stored value", format!("{:5000}", "ada")),
+        ("both long", "a".repeat(500)),
+    ];
+    let (edited, mut accepted) = (|| converting!(|it| format!("{}@x", it.trim())), Vec::new());
+    for (case, email) in cases {
+        let mut cluster = Cluster::new(version!(Fan() { email: String }), &format!("{email:?}"));
+        cluster.upgrade(converting!(|it| it.trim().into()));
+        // These epochs build the index.
+        let mut input = Input { shards: vec![Vec::new()], ..Input::default() };
+        for _ in 0..200 {
+            input.stamp.time += 1000;
+            cluster.engines.run(&input);
+        }
+        cluster.save();
+        cluster.upgrade(converting!(|it| it.trim_end().into()));
+        let Err(error) = cluster.try_upgrade(edited()) else {
+            accepted.push(case);
+            continue;
+        };
+        assert!(error.contains("`fan/ada`: the conversions of `email` give another"), "{error}");
+        // A value of the new type needs no conversion, and nothing of the old one stays.
+        cluster.set(r#""bo""#);
+        assert!(email.len() < 250 || !cluster.holds(&email), "{case}");
+        cluster.upgrade(edited());
+    }
+    assert!(accepted.is_empty(), "{accepted:?}");
 }
 
 // It uses the macros above.
