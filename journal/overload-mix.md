@@ -74,3 +74,4 @@ Two findings are open:
 - At 3.5 times the capacity, the test bed's fast cluster has a p99 of 322 ms in the first second. We blamed the removal of `work_per_wait` and put it back, which changed only the tenfold case, from 243 to 178 ms.
 - **The code is longer**, by about 190 lines. `Admission` gathers the reasons to stop input, but none of them went. The readers' own limit on shedding did, since their limit on bytes already bounds it.
   Two of 24 tuning values are now multiples of others, and the mix has two new constants.
+- Commits 819055d3, 96fa0fd0 and b49c4c38 together stop the shedding of a quiet function's batches in the test bed. They have not run on real processes, and are not in the tree.
