@@ -139,3 +139,14 @@ That is one run of under four minutes, so it cannot say what each change gave.
 
 Commit ac233bae relieves a worker once it has cost the others more than a move would, and keeps room for severe cases. In the coordinator's rig, with noise fitted to this sale, five minutes had 2 to 8 views instead of 49 to 56,
 and a machine that was stopped for two thirds of the time left in 1.5 to 2.2 s instead of a median of 13.7. One that lost 40% took longer, 20.8 s. It has not run on real processes.
+
+## The second sale
+
+### Its questions
+
+The first sale ran before its own fixes, and its load needed help. One machine has neither the disk nor the wandering noise to show whether they hold.
+
+1. Do 300 GB load without help, with every reply checked, and is the store cleaned up meanwhile?
+2. What is the p99 of the same twenty minutes and four faults now? How many views does relief make, and how soon does the slow machine leave?
+3. Is the p99 a third of cd38d0cb's, in turns on the same 25 VMs, also while a machine loses power?
+4. Do fewer and busier workers on each machine lower it? One earlier run hinted so.
