@@ -7,6 +7,7 @@ which `cargo xtask deploy` arranges. The host's programs stand in for those of a
 import os
 import shlex
 import signal
+import socket
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -18,6 +19,11 @@ FROM_THE_HOST = ["bin", "dev", "etc", "lib", "lib64", "sbin", "sys", "usr"]
 
 def shell(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True)
+
+
+def hardware_address(address: str) -> str:
+    """An IP address keeps its hardware address, since neighbours remember one for a while."""
+    return "02:00:" + socket.inet_aton(address).hex(":")
 
 
 class Network:
@@ -33,7 +39,7 @@ class Network:
         shell(f"""
             mount --bind {self._hosts} /etc/hosts
             ip link set lo up
-            ip link add bridge0 up type bridge
+            ip link add bridge0 address {hardware_address(f"{SUBNET}.1")} up type bridge
             ip address add {SUBNET}.1/24 dev bridge0""")
 
     def address(self, name: str) -> str:
@@ -103,11 +109,14 @@ class Container:
         pid = self.process.pid
         while os.readlink(f"/proc/{pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             pass
+        # A dead container's network outlives it while it has connections, and would still answer.
+        port, hardware = f"v{self.address}", hardware_address(self.address)
         shell(f"""
-            ip link add v{pid} master bridge0 up type veth peer name eth0 netns {pid}
+            ip link delete {port} 2>/dev/null || true
+            ip link add {port} master bridge0 up type veth peer name eth0 netns {pid}
             nsenter --target {pid} --net sh -ec '
                 ip link set lo up
-                ip link set eth0 up
+                ip link set eth0 address {hardware} up
                 ip address add {self.address}/24 dev eth0'""")
         assert self.process.stdin
         self.process.stdin.write(b"\n")

@@ -26,7 +26,7 @@ def test_the_services_commit_and_keep_their_data_when_they_are_replaced(network:
             ),
         )
         assert "ada" in str(http("http://gateway:7400/v1/entities/wallet"))
-        assert http("http://runner:7600/readyz"), "it idles, since Larkspur has no actions"
+        wait_for("a runner without actions", lambda: http("http://runner:7600/readyz"))
         wait_for("a backup", lambda: http("http://backup:7600/readyz"))
         for node in nodes:
             node.terminate()
