@@ -230,12 +230,14 @@ impl Tail {
 
 /// A disk that discards a whole segment at once stalls every sync meanwhile.
 fn delete_gradually(paths: &[LogPath]) -> io::Result<()> {
-    let step = TUNING.replica.deletion_step_bytes;
+    let switch = |name: &str, usual: u64| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let step = switch("EW_STEP", TUNING.replica.deletion_step_bytes);
+    let pause = std::time::Duration::from_millis(switch("EW_PAUSE", TUNING.replica.deletion_pause.as_millis() as u64));
     for path in paths {
         let file = fs::File::options().write(true).open(path)?;
         for steps_left in (1..file.metadata()?.len().div_ceil(step)).rev() {
             file.set_len(steps_left * step)?;
-            thread::sleep(TUNING.replica.deletion_pause / paths.len() as u32);
+            thread::sleep(pause / paths.len() as u32);
         }
         fs::remove_file(path)?;
     }
