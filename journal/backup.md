@@ -66,7 +66,19 @@ One race is left. A cluster that was restored from an old backup takes its first
 
 ## What it costs a call
 
-[The guide](../docs/operations/backup.md#what-it-costs) has the table. Over three runs of the sale, the p99 of a second was:
+    xtask/backups.py --seconds 80 --pause 7 --max-rates 100,0,50
+
+Commit fb58596 ran the sale at 250,000 calls a second, three times for 80 s, on [one 32-core machine](../docs/benchmarks/one-machine.md) with Kafka, Ceph and 8 workers. Full backups of 2 to 3 GB alternated with periods without a backup.
+They were written to the one disk that Kafka and Ceph also used. The table has the median of each second's p99, in ms. No call was refused.
+
+| backup | first run | second run | third run | all runs | seconds measured |
+|---|--:|--:|--:|--:|--:|
+| none | 45.5 | 47.5 | 47.5 | 47 | 64 |
+| 50 MB a second | 52.5 | 51 | 50 | 51 | 145 |
+| 100 MB a second | 58 | 51 | | 54 | 17 |
+| no limit, about 700 MB a second | 451 | 516 | 346 | 451 | 11 |
+
+Over those three runs, the p99 of a second was:
 
 | backup | median, ms | mean, ms | worst, ms |
 |---|--:|--:|--:|
@@ -83,7 +95,14 @@ The measurement does not separate those two, and a backup to another disk or to 
 
 A fixed rate is too low for an idle cluster or a large store. A rate that follows the cluster's latency would be better, but it would be a second controller, and we left it to the operator.
 
-A restore into Ceph ran at 176 to 590 MB a second, and `curl` at 203 to 604. Their order was random, and we do not know why Ceph varied so much. Into a folder, a restore was two to five times as fast as `cp` and `sync`,
+A restore copies files without decoding them, so the stores set its speed. These are for a backup of 3.3 GB that was in the page cache, in MB a second:
+
+| three runs | Epochwright | a plain copy of the same files |
+|---|---|---|
+| into a folder | 2,035, 2,873, 2,409 | `cp` and `sync`: 385, 1,374, 485 |
+| into Ceph | 590, 413, 176 | `curl`, 32 at a time: 203, 241, 604 |
+
+Their order was random, and we do not know why Ceph varied so much. Into a folder, a restore was two to five times as fast as `cp` and `sync`,
 because it writes 32 files at a time.
 
 ## How it is checked

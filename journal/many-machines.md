@@ -75,7 +75,7 @@ Median time of six empty steps on 96 processes. Runs of one to three seconds, so
 The last row is the best case for a hub on each machine, before its two local hops. The switch from
 direct to grid stays at 24, for want of a clear result.
 
-### Not built in this round
+### Not built
 
 - Sending the next epoch's input in this epoch's last step. A call still passes through that step, so
   only the wait for the next epoch shrinks: one step in thirteen of the tail.

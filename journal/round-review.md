@@ -1,4 +1,4 @@
-# A review of the round
+# A review of changes made side by side
 
 Many changes were written side by side since commit cb628a7. We then read them as someone who must carry them on.
 
