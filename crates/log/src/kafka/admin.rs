@@ -9,8 +9,10 @@ use parking_lot::Mutex;
 use rdkafka::TopicPartitionList;
 use rdkafka::admin::AdminClient;
 use rdkafka::bindings::rd_kafka_offsets_for_times;
+use rdkafka::error::RDKafkaErrorCode::OffsetOutOfRange;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
+use tokio::time::{sleep, timeout_at};
 
 use super::TopicPartition;
 use super::background_drop::BackgroundDrop;
@@ -94,14 +96,34 @@ impl Admin {
         let offset = rdkafka::Offset::Offset(first.try_into().map_err(LogError::unavailable)?);
         cut.add_partition_offset(&place.topic, place.partition, offset)
             .map_err(LogError::unavailable)?;
-        let client = self.client()?;
-        let request = client.delete_records(&cut, &settings::admin_options());
-        let outcome =
-            self.note(tokio::time::timeout(TUNING.timeout, request).await.map_or_else(
-                |late| Err(late.to_string()),
-                |outcome| outcome.map_err(|error| error.to_string()),
-            ))?;
-        outcome.elements().iter().try_for_each(|cut| cut.error()).map_err(LogError::unavailable)
+        let cut = &cut;
+        let ask = |client: Arc<Client>| async move {
+            let outcome = client.delete_records(cut, &settings::admin_options()).await?;
+            match outcome.elements().iter().try_for_each(|cut| cut.error()) {
+                Err(error) if error.rdkafka_error_code() != Some(OffsetOutOfRange) => Err(error),
+                answer => Ok(answer),
+            }
+        };
+        self.insist(ask).await?.map_err(LogError::unavailable)
+    }
+
+    /// Repeats a request for a few seconds. Each attempt is given up after one, to notice a frozen broker,
+    /// and a busy one may need longer.
+    pub(super) async fn insist<T, E: ToString, F: Future<Output = Result<T, E>>>(
+        &self,
+        ask: impl Fn(Arc<Client>) -> F,
+    ) -> Result<T, LogError> {
+        let deadline = Instant::now() + TUNING.timeout;
+        loop {
+            let outcome = match timeout_at(deadline.into(), ask(self.client()?)).await {
+                Ok(outcome) => self.note(outcome),
+                Err(late) => self.note(Err(late)),
+            };
+            if outcome.is_ok() || Instant::now() + TUNING.kafka.request_timeout > deadline {
+                return outcome;
+            }
+            sleep(TUNING.kafka.late).await;
+        }
     }
 
     pub(super) fn client(&self) -> Result<Arc<Client>, LogError> {
@@ -120,5 +142,21 @@ impl Admin {
         let since = &mut self.state.lock().failing_since;
         *since = outcome.is_err().then(|| since.unwrap_or_else(Instant::now));
         outcome.map_err(|error| LogError::Unavailable(error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_times_out_is_repeated() {
+        let admin = Admin::new(Brokers::new(&[], None).unwrap(), None);
+        admin.client().unwrap();
+        let next = Cell::new(Err("it timed out"));
+        assert_eq!(admin.insist(|_| ready(next.replace(Ok(7)))).await, Ok(7));
     }
 }

@@ -3,12 +3,14 @@
 //! The retention that the cluster applies is kept in the topic's `delete.retention.ms`, which Kafka
 //! ignores unless it compacts the topic. A topic without that setting keeps its events for ever.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rdkafka::admin::{AlterConfig, ConfigResource, ConfigSource, ResourceSpecifier};
 
 use super::KafkaTopics;
 use crate::LogError;
+use crate::kafka::admin::Client;
 use crate::kafka::deletion::{describe, duration, text};
 use crate::kafka::settings;
 use crate::tuning::TUNING;
@@ -66,7 +68,10 @@ impl KafkaTopics {
     }
 
     pub(super) async fn config(&self, name: &str) -> Result<ConfigResource, LogError> {
-        self.admin.note(describe(&*self.admin.client()?, ResourceSpecifier::Topic(name)).await)
+        let ask = |client: Arc<Client>| async move {
+            describe(&client, ResourceSpecifier::Topic(name)).await
+        };
+        self.admin.insist(ask).await
     }
 
     pub(super) async fn alter(
