@@ -11,9 +11,19 @@ use crate::jobs::{Job, Pool, tests_per_slot};
 /// The packages whose tests belong in [`Pool::Compute`].
 const CPU_BOUND: [&str; 3] = ["sim", "engine", "fuzz"];
 
-/// The modules of the slow tests that count views or members. A crowded machine slows some workers more
-/// than others, and the cluster then relieves those.
-const NEED_QUIET: [&str; 2] = ["chaos::", "zones::"];
+/// The slow tests, and the programs of quick ones, that a crowded machine can fail. They run last, with
+/// two slots each.
+const NEED_QUIET: [&str; 6] = [
+    // These count views or members, and the cluster relieves a worker that is slower than the others.
+    "chaos::",
+    "zones::",
+    // These allow no failed append, and so no timeout and no election.
+    "kafka::conforms",
+    "crates/log/tests/",
+    // These must get much work done within a deadline of the system's.
+    "crates/gateway/tests/",
+    "testing/apps/rogue/tests/",
+];
 
 pub(crate) struct TestProgram {
     /// The path of its main file, from the repository's root.
@@ -53,8 +63,13 @@ impl TestProgram {
         if is_cpu_bound { Pool::Compute } else { Pool::Timed }
     }
 
-    fn job(&self, name: String) -> Job {
+    /// `subject` is a test's name or the program's source.
+    fn job(&self, name: String, subject: &str) -> Job {
         let mut job = Job::new(name, self.pool(), &self.program);
+        if NEED_QUIET.iter().any(|start| subject.starts_with(start)) {
+            job = job.taking(2);
+            job.needs_quiet = true;
+        }
         job.command.current_dir(&self.folder);
         if self.pool() == Pool::Timed {
             job.command.args(["--test-threads", &tests_per_slot()]);
@@ -63,7 +78,7 @@ impl TestProgram {
     }
 
     pub(crate) fn quick_tests(&self) -> Job {
-        self.job(self.source.clone())
+        self.job(self.source.clone(), &self.source)
     }
 
     /// A job for each ignored test, so that no slot idles while a program's last test runs.
@@ -72,8 +87,7 @@ impl TestProgram {
         ensure!(listed.status.success(), "cannot list the tests of {}", self.source);
         let listed = String::from_utf8(listed.stdout)?;
         let job = |test: &str| {
-            let mut job = self.job(format!("slow {} {test}", self.source));
-            job.needs_quiet = NEED_QUIET.iter().any(|module| test.starts_with(module));
+            let job = self.job(format!("slow {} {test}", self.source), test);
             job.with("--ignored --exact").with(test)
         };
         Ok(listed.lines().filter_map(|line| line.strip_suffix(": test")).map(job).collect())

@@ -10,6 +10,8 @@ use futures::StreamExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::{Consumer, StreamConsumer};
+use rdkafka::error::KafkaError;
+use rdkafka::error::RDKafkaErrorCode::{AllBrokersDown, BrokerTransportFailure};
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use tokio::time::{sleep, timeout};
@@ -762,7 +764,16 @@ async fn any_consumer_reads_a_topic_of_events(cluster: &KafkaCluster) {
         (config.create::<StreamConsumer>().unwrap(), TopicPartitionList::new());
     first.add_partition_offset("new-events-tickets", 0, Offset::Beginning).unwrap();
     consumer.assign(&first).unwrap();
-    let message = consumer.recv().await.unwrap();
+    // The consumer also reports each connection that it loses, and then reconnects.
+    let first = async {
+        loop {
+            match consumer.recv().await {
+                Err(KafkaError::MessageConsumption(BrokerTransportFailure | AllBrokersDown)) => {}
+                received => break received.unwrap(),
+            }
+        }
+    };
+    let message = timeout(Duration::from_secs(60), first).await.expect("no message came");
     assert_eq!((message.key(), message.payload()), (Some(&sent.key[..]), Some(&sent.value[..])));
 
     let compacted = NewTopic::new("new-events-compacted", 2, TopicReplication::Fixed(3));
