@@ -36,3 +36,18 @@ In the first whole run, other work kept the machine's load average over 100, and
 Two trials with logs showed a relief each time: one worker of three lost more time than the others, and its CPU probe agreed. The tests in `zones` can wait in vain for all their workers for the same reason.
 Slow tests used to run with no builds beside them. The `chaos` and `zones` tests now do so again, last. The tests themselves are unchanged.
 Whether a relief should happen at all on a machine that is crowded for everyone is still open. It gains nothing there.
+
+Later the programs of the log, the gateway and the containment tests joined them, and Kafka's conformance test too. Each such job takes two slots, so two run at once on 32 cores.
+`other_calls_commit_while_hundreds_hang` shows why: at a load average of 540, a call waited for 41 s where 30 s are allowed.
+
+## Two tests that failed once
+
+**The idle runner did not answer its probe.** The first guess was that it started late, or gave up on its gateway. But a runner without actions is ready as soon as it listens.
+The test starts each container twice with one IP address, and each got a random hardware address. The test's neighbour cache kept the first, and an idle runner sends nothing that would correct it.
+It mostly passed because a bridge takes the lowest hardware address of its ports, and a change of that empties the cache. With the bridge's address fixed, it failed twice in two runs, with the stale entry in the cache.
+Hardware addresses now follow from the IP addresses.
+
+**Kafka's conformance test.** Its message was lost. In a loop at load averages of 135 to 350 it failed three times, each time in a trim that timed out.
+A trim had one attempt of a second, although it waits for all three brokers, while an append or a query of bounds has five seconds. Trims and queries of an event topic's settings are now repeated for five seconds too.
+A wrong guess was that a new topic's metadata had not reached every broker. `connect` straight after `create_topics` was right in 24 of 24 rounds, half of them with brokers frozen for 1.5 s at a time,
+and the first appends to 40 new logs took at most 0.7 s. An append can still be overdue: three were, at a load average of 450, while other clients created topics on the same brokers as fast as they could.
