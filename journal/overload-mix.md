@@ -62,8 +62,8 @@ The price is that a function with uneven traffic must grow more before it keeps 
 Two findings are open:
 
 - **Workers can shed a modest function's large batches during a flood.** In the test bed, two batches of 400 a second need under 1% of the cluster, yet 1,467 of their calls were refused in five seconds.
-  The count is the same without the rule for the mix. A reader calls a flow heavy by the length of its queue there, and not by its rate. To see it, add `(500, 400)` to the cases of
-  `a_flood_costs_nothing_to_a_steady_function_whose_calls_come_in_batches`.
+  The count is the same without the rule for the mix. A reader calls a flow heavy by the length of its queue there, and not by its rate. The test
+  `a_flood_costs_nothing_to_large_batches_either` shows it, and is expected to fail.
 - A bystander that began with two floods lost 5 of 1,156 calls in one of three runs, on a starved machine. We do not know why.
 
 ## What it leaves

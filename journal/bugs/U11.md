@@ -3,7 +3,7 @@
 **How it showed.** The three bundled Kafka brokers crashed twice, and each time one came back with a flipped bit in a topic's ID. In one run, at a load average near 300,
 nothing was lost, but no call committed within 45 s of the second restart. The cause was not found.
 
-**Verdict.** It does not show on the replicated log, which `--replicated` now starts instead of Kafka. `testing/known-bugs/log-recovers-from-two-crashes.py` takes the same course,
+**Verdict.** It does not show on the replicated log, which `--replicated` now starts instead of Kafka. `testing/known-bugs/log-recovers-from-two-crashes.py` of commit ddd5a903 takes the same course,
 with the same limit. In its second round, the damaged replica returns with one that is behind, and the only good one returns 25 s later.
 The log has no topic IDs, so the bit is flipped in one of the files that say who a replica is and how it voted. These are all the runs, of a debug build on 32 busy cores.
 

@@ -1,4 +1,4 @@
-"""The open bugs. Each line names a bug, the script that shows it, and optionally what is special about it."""
+"""The open bugs. Each line has a bug's number or name, the script that shows it, and optionally what is special about it."""
 
 from dataclasses import dataclass
 
@@ -25,4 +25,7 @@ BUGS = [
     Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
     Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
     Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
+    Bug("reboot", "rebooted-replica-waits-for-both-others.py"),
+    Bug("prediction", "loop-on-a-prediction-restarts-a-worker.py"),
+    Bug("screening", "quick-kills-start-screening.py", is_intermittent=True),
 ]
