@@ -42,3 +42,24 @@ upgrade procedures. All worked, and every option that those pages name for the r
 Each new feature got a page of its own, but the lists on older pages were not updated: abort codes, limits, alerts, sizing and promises. A new feature should check each of those.
 
 This was a single reading, and the same reader made the corrections. Nobody has read the corrected pages in the same way.
+
+## An audit of the changelog
+
+A program that follows the documents of commit cd38d0cb must keep working, or have its upgrade step in the changelog. Each change had added its own lines, and nothing had checked the whole. These checks compared that commit with ddd5a903.
+
+| check | result |
+|---|---|
+| Every subcommand's `--help`: 836 options | Only the two of the Kafka watchdog are gone. Only the default of `--checkpoint-gap` changes what an old command does. |
+| The old guide's Rust samples | All 13 pass. |
+| The old Python tests, with the old guide's samples | 341 pass, and 29 fail. |
+| Every line that the guide and the operations pages have lost, the clients' public names, and the Helm values | Read, and not run. No documented metric and no value was removed. |
+
+Of the 29 failures, 23 show changes that the changelog now names. Three match an error's old words, and one calls a private function. Two start a process without `PYTHONPATH`, which the uninstalled package needed.
+We left out the tests of the console, of sources and of slow checks, and those that run the checker. No old chart was upgraded.
+
+About a dozen steps were missing, or stood among the fixes, where nobody who upgrades would look. Two would have hit most users. The old pages advise an alert on a checkpoint that is 5 s old, which a healthy cluster now often has.
+And the chart starts two runners. One lost guard was not mentioned at all: `os.getpid()` in a Python function no longer aborts.
+
+The changelog went from 7,600 words to 3,100, mostly by leaving the list of fixed bugs to [their own index](bugs/README.md). The README went from 2,250 to under 1,000.
+
+A search of the sources for each name in the manual found none that was stale. Reading did: sizing still had redo logs and loaded every lost partition, and the lists in the language guides lacked actions, indexes and jobs. That is the lesson above once more.
