@@ -58,7 +58,7 @@ impl Routes {
     /// list.
     pub(crate) fn new(machines: &[impl PartialEq], me: WorkerIndex) -> Self {
         let has_network = machines.iter().any(|machine| *machine != machines[0]);
-        let largest = if has_network { MAX_WORKERS_PER_HUB } else { 1 };
+        let largest = if has_network || std::env::var("EW_HUB").is_ok() { MAX_WORKERS_PER_HUB } else { 1 };
         let (mut hub_of, mut hubs) = (Vec::new(), Vec::new());
         for spokes in machines.chunk_by(PartialEq::eq).flat_map(|all| all.chunks(largest)) {
             hubs.push(hub_of.len() as WorkerIndex);
