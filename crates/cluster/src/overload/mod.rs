@@ -18,7 +18,8 @@
 //! record never gives way for long.
 //!
 //! **Shedding.** Once a gateway reports overload, the late calls of the flows with the longest
-//! queues are shed. Each reply names its flow, and the gateway then throttles that flow.
+//! queues are shed. Each reply names its flow, and the gateway then throttles that flow. A flow's
+//! queue does not count while the cluster spends far more on another function, since it may be one batch.
 //!
 //! **One overloaded flow.** If a flow is offered several times what it gets while others get all
 //! that they ask for, it has little to lose. Its part of each epoch is then kept small. It is
@@ -31,7 +32,7 @@ mod flows;
 mod size;
 mod usage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwright_engine::{Batch, Trend};
@@ -44,7 +45,8 @@ pub use crate::tuning::overload::Tuning;
 
 /// An epoch may use the quota of up to this many before it that could take no input.
 const SAVED_EPOCHS: u32 = 3;
-/// A flow's late calls are shed only if its queue is at least this part of the longest one.
+/// A flow's late calls are shed only if its rate is at least this part of the highest one, and its
+/// queue this part of the longest.
 const HEAVY_SHARE: f64 = 0.25;
 
 /// What a shard gives to one epoch.
@@ -64,7 +66,7 @@ pub struct Scheduler {
     /// The calls that gateways have reported as throttled since the last epoch.
     throttled: u64,
     hot_entities: HotEntities,
-    /// A moving average of the work that each flow left in the queue.
+    /// A moving average of the work that each flow with a high rate left in the queue.
     backlogs: BTreeMap<Flow, f64>,
     /// The flows that left the most.
     heavy: Vec<Flow>,
@@ -134,7 +136,7 @@ impl Scheduler {
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;
             let gives_way = now < self.growing_until.max(self.shedding_until);
             let late = queue.iter().take_while(|record| gives_way && is_late(record)).count();
-            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer);
+            self.share_out(queue, late, [quota, limit, sizer.usual_quota() * part], sizer, now);
             self.choose(queue, late, max_bytes, sizer, now, usage);
             let mut first = 0;
             for record in queue.iter_mut() {
@@ -157,12 +159,20 @@ impl Scheduler {
         late: usize,
         [mut quota, limit, usual]: [f64; 3],
         sizer: &EpochSizer,
+        now: Duration,
     ) {
         let (longest, max_debt) = (self.longest().0, quota * sizer.shards);
         // For each flow: what it asks for at once, what it asks for in all, and its share.
         let mut flows = BTreeMap::<Flow, [f64; 3]>::new();
+        // Whose queues count. The longest may have a low rate only because of `limit`.
+        let mut counted = BTreeSet::from([longest]);
         for (index, record) in queue.iter().enumerate() {
+            // Rates leave out calls that never run, and those too can fill a queue.
+            let is_stuck = now - record.read_at > sizer.tuning.hopeless_wait / 2;
             for group in &record.groups {
+                if sizer.has_high_rate(group.function) || is_stuck && !group.calls.is_empty() {
+                    counted.insert(group.flow);
+                }
                 let work = group.calls.len() as f64 * sizer.weight(group.function);
                 let [first, all, _] = flows.entry(group.flow).or_default();
                 *first += if index < late && self.heavy.contains(&group.flow) { 0.0 } else { work };
@@ -187,7 +197,9 @@ impl Scheduler {
         for (flow, [_, all, share]) in flows {
             let debt = earlier.get(&flow).map_or(0.0, |left| (-left).clamp(0.0, max_debt));
             self.shares.insert(flow, if share < all - 1e-6 { share - debt } else { f64::MAX });
-            *self.backlogs.entry(flow).or_default() += all - share;
+            if counted.contains(&flow) {
+                *self.backlogs.entry(flow).or_default() += all - share;
+            }
         }
         self.backlogs.retain(|flow, backlog| *flow != NO_FLOW && *backlog > 1e-6);
         let min = self.longest().1 * HEAVY_SHARE;

@@ -124,27 +124,15 @@ fn a_flood_costs_nothing_to_a_function_that_is_steady_or_new_or_has_grown_differ
     }
 }
 
-fn assert_that_a_flood_spares_batches(gap: u32, batch: usize) {
-    let mut rng = StdRng::seed_from_u64(1);
-    let steady = Vec::from_iter((0..8000).map(|_| usize::from(rng.random_ratio(1, gap))));
-    let run = dear_and_cheap(|time| [if time < 3000 { 15 } else { 35 }, steady[time] * batch]);
-    assert!(run.total(0..8000, |seen| seen.refused_at[0]) > 0);
-    let lost = run.total(0..8000, |seen| seen.refused_at[1] + seen.timed_out);
-    assert_eq!(lost, 0, "batches of {batch} were refused");
-}
-
 #[test]
 fn a_flood_costs_nothing_to_a_steady_function_whose_calls_come_in_batches() {
-    for (gap, batch) in [(160, 40), (40, 200), (500, 100)] {
-        assert_that_a_flood_spares_batches(gap, batch);
+    for (gap, batch) in [(160, 40), (40, 200), (500, 100), (500, 400), (500, 1000)] {
+        let mut rng = StdRng::seed_from_u64(1);
+        let steady = Vec::from_iter((0..8000).map(|_| usize::from(rng.random_ratio(1, gap))));
+        let run = dear_and_cheap(|time| [if time < 3000 { 15 } else { 35 }, steady[time] * batch]);
+        assert!(run.total(0..8000, |seen| seen.refused_at[0]) > 0);
+        assert_eq!(run.total(0..8000, |seen| seen.refused_at[1] + seen.timed_out), 0, "{batch}");
     }
-}
-
-/// A known issue: see journal/overload-mix.md.
-#[test]
-#[should_panic = "batches of 400 were refused"]
-fn a_flood_costs_nothing_to_large_batches_either() {
-    assert_that_a_flood_spares_batches(500, 400);
 }
 
 #[test]
