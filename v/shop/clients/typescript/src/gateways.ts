@@ -1,0 +1,174 @@
+// Chooses the gateway for each HTTP request, and gives up on a request whose gateway is silent.
+//
+// A late reply does not show whether the gateway is frozen or the whole cluster is slow. So the
+// client then checks the health of all gateways, and moves on only if another one answers first.
+
+import { TUNING } from "./tuning.js";
+
+interface Gateway {
+  readonly url: string;
+  heardAt: number;
+  avoidUntil: number;
+  /** The running health check, which all late requests share. It gives true for "silent". */
+  check?: Promise<boolean> | undefined;
+}
+
+export interface HttpRequest {
+  path: string;
+  /** With a body the request is a POST. */
+  body?: string;
+  /** After this long without any data, the gateway's health is checked. */
+  lateAfter: number;
+  /** After this long without any data, the request fails in any case. */
+  failAfter: number;
+  signal?: AbortSignal | undefined;
+}
+
+/** The part of a response that has just arrived. The first one has no lines. */
+export interface Chunk {
+  status: number;
+  lines: string[];
+}
+
+export class Gateways {
+  /** What went wrong most recently, for the message of a timeout. */
+  lastError = "no reply yet";
+  readonly #all: Gateway[];
+  readonly #headers: Record<string, string>;
+  readonly #fetch: typeof fetch;
+  #turn: number;
+
+  constructor(urls: readonly string[], token: string | undefined, customFetch?: typeof fetch) {
+    if (urls.length === 0) throw new TypeError("a client needs at least one gateway's URL");
+    this.#all = urls.map((url) => ({ url: baseUrl(url), heardAt: 0, avoidUntil: 0 }));
+    this.#headers = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
+    this.#fetch = customFetch ?? ((input, init) => fetch(input, init));
+    this.#turn = Math.floor(Math.random() * urls.length);
+  }
+
+  /** Makes one request to one gateway, and yields its lines. Throws if it breaks off. */
+  async *send(request: HttpRequest): AsyncGenerator<Chunk> {
+    const gateway = this.#choose();
+    const controller = new AbortController();
+    const cancel = () => controller.abort(request.signal?.reason);
+    request.signal?.throwIfAborted();
+    request.signal?.addEventListener("abort", cancel);
+    const arriving = <T>(part: Promise<T>) => this.#await(part, gateway, request, controller);
+    try {
+      const response = await arriving(
+        this.#fetch(gateway.url + request.path, {
+          ...(request.body === undefined ? {} : { method: "POST", body: request.body }),
+          headers: this.#headers,
+          cache: "no-store",
+          signal: controller.signal,
+        }),
+      );
+      const { status } = response;
+      yield { status, lines: [] };
+      const reader = response.body?.getReader();
+      const decoder = new TextDecoder();
+      let partial = "";
+      while (reader) {
+        const { done, value } = await arriving(reader.read());
+        const lines = decoder.decode(value, { stream: !done }).split("\n");
+        lines[0] = partial + lines[0];
+        if (!done) partial = lines.pop()?.trimStart() ?? "";
+        yield { status, lines: lines.filter((line) => line.trim() !== "") };
+        if (done) return;
+      }
+    } catch (error) {
+      if (!request.signal?.aborted) {
+        gateway.avoidUntil = performance.now() + TUNING.avoidFailed;
+        this.lastError = `${gateway.url}: ${describe(error)}`;
+      }
+      throw error;
+    } finally {
+      request.signal?.removeEventListener("abort", cancel);
+      controller.abort();
+    }
+  }
+
+  /** Takes the gateways in turn. If all have failed recently, it takes the one that failed first. */
+  #choose(): Gateway {
+    const now = performance.now();
+    const healthy = this.#all.filter((gateway) => gateway.avoidUntil <= now);
+    return (
+      healthy[this.#turn++ % healthy.length] ??
+      this.#all.reduce((best, next) => (next.avoidUntil < best.avoidUntil ? next : best))
+    );
+  }
+
+  /** Waits for the next part of a response, and cancels the request if its gateway is silent. */
+  async #await<T>(
+    part: Promise<T>,
+    gateway: Gateway,
+    { lateAfter, failAfter }: HttpRequest,
+    controller: AbortController,
+  ): Promise<T> {
+    const start = performance.now();
+    let waiting = true;
+    const timer = setInterval(async () => {
+      const now = performance.now();
+      const isSilent =
+        now - start >= failAfter ||
+        (now - gateway.heardAt >= lateAfter / 2 && (await this.#isSilent(gateway)));
+      if (isSilent && waiting) controller.abort(new Error("the gateway does not respond"));
+    }, lateAfter);
+    try {
+      const arrived = await part;
+      gateway.heardAt = performance.now();
+      return arrived;
+    } finally {
+      waiting = false;
+      clearInterval(timer);
+    }
+  }
+
+  #isSilent(gateway: Gateway): Promise<boolean> {
+    gateway.check ??= new Promise<boolean>((decide) => {
+      for (const other of this.#all) {
+        this.#isHealthy(other).then((isHealthy) => {
+          if (other === gateway) decide(!isHealthy);
+          else if (isHealthy) setTimeout(decide, TUNING.healthMargin, true);
+        });
+      }
+    }).finally(() => {
+      gateway.check = undefined;
+    });
+    return gateway.check;
+  }
+
+  async #isHealthy(gateway: Gateway): Promise<boolean> {
+    try {
+      const signal = AbortSignal.timeout(TUNING.firstSilence);
+      await (await this.#fetch(`${gateway.url}/healthz`, { cache: "no-store", signal })).text();
+      gateway.heardAt = performance.now();
+      return true;
+    } catch {
+      return false;
+    }
+  }
+}
+
+/** The pause after `attempts` attempts have failed, with jitter. */
+export function backoff(attempts: number): number {
+  const pause = Math.min(TUNING.firstPause * 2 ** (attempts - 1), TUNING.maxPause);
+  return pause * (0.5 + Math.random() / 2);
+}
+
+export function sleep(milliseconds: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+}
+
+function baseUrl(text: string): string {
+  if (!/^https?:\/\//.test(text)) {
+    throw new TypeError(`"${text}" is not a gateway's URL, such as http://127.0.0.1:7400`);
+  }
+  return new URL(text).href.replace(/\/$/, "");
+}
+
+/** Node's `fetch` hides the useful part of an error in its cause. */
+function describe(error: unknown): string {
+  if (!(error instanceof Error)) return String(error);
+  return error.cause ? describe(error.cause) : error.message;
+}

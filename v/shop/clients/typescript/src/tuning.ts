@@ -1,0 +1,28 @@
+/** Every time and size that the client chooses for itself. Times are in milliseconds. */
+export const TUNING = {
+  /** Well under a gateway's limits of 10,000 lines and 64 MiB, so that replies start early. */
+  batchCalls: 1000,
+  /** Under the 1 MiB to which nginx limits a request by default. A larger call is sent alone. */
+  batchBytes: 1_000_000,
+  /** Further calls wait in the client, so that a burst does not open a connection for each batch. */
+  batchesInFlight: 64,
+  /** After this long one more batch leaves all the same, so that late replies hold up no other call. */
+  slotWait: 100,
+  /** How long a call waits for others to share its batch, while another batch is in flight. */
+  linger: 1,
+  /** A reply that is this late makes the client check the gateway's health. */
+  lateReply: 150,
+  /** The same for an event stream, which has a heartbeat twice a second. */
+  lateEvent: 2000,
+  /** A gateway is silent if its health check takes this much longer than another gateway's. */
+  healthMargin: 100,
+  /** Sending a call twice is safe, so the first attempt is given up early. */
+  firstSilence: 2000,
+  /** Later attempts outlast the 5 s in which a live gateway answers every call. */
+  laterSilence: 7000,
+  /** How long a gateway that failed is avoided, while there are others. */
+  avoidFailed: 5000,
+  /** The pause before a retry doubles from the first of these to the second. */
+  firstPause: 10,
+  maxPause: 1000,
+} as const;

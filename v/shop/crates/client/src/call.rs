@@ -1,0 +1,151 @@
+//! A call, serialized as one line of a batch.
+
+use std::time::{Duration, SystemTime};
+
+use rand::TryRngCore;
+use rand::rngs::OsRng;
+use serde::Serialize;
+
+use crate::{Error, Problem};
+
+const MAX_ID_BYTES: usize = 128;
+
+/// One function to run, with its request ID.
+#[derive(Clone, Debug)]
+pub struct Call {
+    id: String,
+    /// A JSON object with everything but the ID.
+    rest: Vec<u8>,
+    pub(crate) traceparent: Option<String>,
+    pub(crate) is_read: bool,
+    pub(crate) yields_to_overload: bool,
+}
+
+#[derive(Serialize)]
+struct Rest<'a, A> {
+    entity: &'a str,
+    key: &'a str,
+    function: &'a str,
+    args: &'a A,
+}
+
+impl Call {
+    /// Creates a call with a random ID. `arguments` must serialize to a JSON object, with no infinity
+    /// and no NaN.
+    pub fn new(
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: &impl Serialize,
+    ) -> Result<Self, Error> {
+        let mut rest = serde_json::to_string(&Rest { entity, key, function, args: arguments })
+            .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
+        if rest.contains("null") && !is_finite(arguments) {
+            return Err(Error::Usage("JSON has no infinity and no NaN".into()));
+        }
+        // Raw JSON may have line breaks between its tokens.
+        if rest.contains('\n') {
+            rest.retain(|it| it != '\n');
+        }
+        Ok(Self {
+            id: random_id(),
+            rest: rest.into_bytes(),
+            traceparent: None,
+            yields_to_overload: false,
+            is_read: false,
+        })
+    }
+
+    /// Sets the request ID. Calls with the same ID take effect once, whoever sends them and
+    /// whenever.
+    #[must_use]
+    pub fn with_id(self, id: impl Into<String>) -> Self {
+        Self { id: id.into(), ..self }
+    }
+
+    /// Makes the call part of a trace, given the W3C `traceparent` of the caller's span.
+    #[must_use]
+    pub fn with_traceparent(self, traceparent: impl Into<String>) -> Self {
+        Self { traceparent: Some(traceparent.into()), ..self }
+    }
+
+    /// Turns off retries on overload: if the cluster answers `overloaded`, that is this call's
+    /// reply. As after any `retry`, the call may still take effect.
+    #[must_use]
+    pub fn unless_overloaded(self) -> Self {
+        Self { yields_to_overload: true, ..self }
+    }
+
+    /// Makes the call's ID expire after `lifetime`, by this machine's clock. After that
+    /// the cluster forgets the ID, and the call's outcome can no longer be looked up.
+    #[must_use]
+    pub fn with_lifetime(self, lifetime: Duration) -> Self {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let second = now.saturating_add(lifetime).as_secs().saturating_add(1);
+        let id = format!("until:{second}:{}", self.id);
+        self.with_id(id)
+    }
+
+    /// Sends the call as a read, which is faster and leaves nothing in the cluster. If the function
+    /// would change anything, the read is rejected with `not_read_only`. A read's ID is only a
+    /// label.
+    #[must_use]
+    pub fn into_read(self) -> Self {
+        Self { is_read: true, ..self }
+    }
+
+    /// The request ID, which is the same in every attempt.
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    /// A gateway does not repeat a very long ID, so its rejection could not be matched to the call.
+    pub(crate) fn check_id(&self) -> Result<(), Problem> {
+        let length = self.id.len();
+        let problem = || Problem {
+            code: "bad_request".into(),
+            message: format!("a request ID must have 1 to {MAX_ID_BYTES} bytes, not {length}"),
+        };
+        (1..=MAX_ID_BYTES).contains(&length).then_some(()).ok_or_else(problem)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.id.len() + self.rest.len() + self.traceparent.as_ref().map_or(0, String::len)
+    }
+
+    /// Writes the ID first, so that the gateway can name it even if the rest of the line is
+    /// invalid.
+    pub(crate) fn write_line(&self, body: &mut Vec<u8>) {
+        body.extend_from_slice(b"{\"id\":");
+        serde_json::to_writer(&mut *body, &self.id).expect("a vector takes any write");
+        if let Some(traceparent) = &self.traceparent {
+            body.extend_from_slice(b",\"traceparent\":");
+            serde_json::to_writer(&mut *body, traceparent).expect("a vector takes any write");
+        }
+        body.extend_from_slice(if self.is_read { b",\"read\":true," } else { b"," });
+        body.extend_from_slice(&self.rest[1..]);
+        body.push(b'\n');
+    }
+}
+
+/// JSON has `null` for an infinity or a NaN, so this looks at the arguments as MessagePack.
+fn is_finite(arguments: &impl Serialize) -> bool {
+    fn check(value: &rmpv::Value) -> bool {
+        match value {
+            rmpv::Value::Array(items) => items.iter().all(check),
+            rmpv::Value::Map(entries) => entries.iter().all(|(_, value)| check(value)),
+            other => other.as_f64().is_none_or(f64::is_finite),
+        }
+    }
+    let mut packed = Vec::new();
+    arguments.serialize(&mut rmp_serde::Serializer::new(&mut packed).with_human_readable()).ok();
+    rmpv::decode::read_value(&mut &packed[..]).ok().is_none_or(|value| check(&value))
+}
+
+/// Each ID comes from the kernel. A generator in this process's memory would be copied by a fork, and
+/// both copies would make the same IDs.
+fn random_id() -> String {
+    let mut bytes = [0; 16];
+    OsRng.try_fill_bytes(&mut bytes).expect("the system has no source of randomness");
+    format!("{:032x}", u128::from_le_bytes(bytes))
+}

@@ -1,0 +1,259 @@
+//! A client that generates request IDs, batches calls and retries them.
+//!
+//! Calls wait in one queue, and a background task takes batches from it. The task sends a batch at
+//! once if none is in flight, and otherwise waits briefly for more calls. A single call therefore
+//! loses no time, while concurrent calls share HTTP requests. A call that gets no final reply
+//! goes to one gateway after another, until it is answered or has timed out.
+//!
+//! Invariants:
+//!
+//! - A call keeps its ID in every attempt, so it takes effect at most once.
+//! - [`Error::Aborted`] and [`Error::Rejected`] mean that no attempt had any effect. If an attempt
+//!   may have had one, the error is [`Error::Unknown`], which contains the ID to look up.
+//! - No batch contains an ID twice, because replies are matched to calls by ID.
+//! - No call waits for another's reply.
+//!
+//! Calls that are in flight together are not ordered. To order two calls, await the first.
+
+#![warn(missing_docs)]
+
+mod batch;
+mod call;
+mod events;
+mod gateways;
+mod liveness;
+mod reply;
+mod tuning;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[doc(inline)]
+pub use epochwright_api::Event;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::StatusCode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::batch::PendingCall;
+pub use crate::call::Call;
+pub use crate::events::{Backlog, Events};
+use crate::gateways::{Attempts, Gateways};
+pub use crate::liveness::Liveness;
+pub use crate::reply::{Error, Outcome, Problem, Reply};
+use crate::tuning::TUNING;
+
+/// The options of a [`Client`].
+#[derive(Clone)]
+pub struct Options {
+    /// The cluster's bearer token, if it has one.
+    pub token: Option<String>,
+    /// A PEM file with the certificates to trust for `https`, in place of the system's.
+    pub ca: Option<PathBuf>,
+    /// How long to keep trying before giving up with [`Error::Unknown`].
+    pub timeout: Duration,
+    /// If set, the request IDs that the client generates expire after this long, and the cluster
+    /// then forgets them. Otherwise the cluster keeps every reply forever.
+    pub id_lifetime: Option<Duration>,
+    /// Returns the W3C `traceparent` of the caller's current span, if it has one. It runs in the
+    /// caller's task, for each call that has none of its own.
+    pub traceparent: fn() -> Option<String>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            token: None,
+            ca: None,
+            timeout: Duration::from_secs(30),
+            id_lifetime: None,
+            traceparent: || None,
+        }
+    }
+}
+
+/// A connection to one cluster. Clones share their batches, so create one client and clone it.
+#[derive(Clone)]
+pub struct Client {
+    gateways: Arc<Gateways>,
+    queue: mpsc::Sender<PendingCall>,
+    timeout: Duration,
+    id_lifetime: Option<Duration>,
+    id_prefix: Arc<str>,
+    traceparent: fn() -> Option<String>,
+}
+
+impl Client {
+    /// Creates a client from base URLs, such as `http://127.0.0.1:7400`. It must be called inside a
+    /// tokio runtime, and does not connect yet.
+    pub fn new(gateways: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, Error> {
+        Self::with_options(gateways, Options::default())
+    }
+
+    /// Like [`new`](Self::new), with a token, a certificate to trust or other time limits.
+    pub fn with_options(
+        gateways: impl IntoIterator<Item: AsRef<str>>,
+        Options { token, ca, timeout, id_lifetime, traceparent }: Options,
+    ) -> Result<Self, Error> {
+        let confined =
+            token.as_deref().and_then(|it| it.trim().strip_prefix("ids~")?.split_once('~'));
+        let id_prefix = confined.map_or("", |(prefix, _)| prefix).into();
+        let gateways = Arc::new(Gateways::new(gateways, token, ca.as_deref())?);
+        let (queue, queued) = mpsc::channel(TUNING.queued_calls);
+        tokio::spawn(batch::dispatch(queued, gateways.clone()));
+        Ok(Self { gateways, queue, timeout, id_lifetime, id_prefix, traceparent })
+    }
+
+    /// What this client's request IDs must start with. It is empty unless the token is confined to a
+    /// prefix. The IDs that the client makes have it already.
+    pub fn id_prefix(&self) -> &str {
+        &self.id_prefix
+    }
+
+    /// Runs a function under a new request ID. `arguments` must serialize to a JSON object.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: impl Serialize,
+    ) -> Result<T, Error> {
+        self.send(self.prepare(entity, key, function, &arguments)?).await?.into_result()
+    }
+
+    /// Runs a function that changes nothing, as a [read](Call::into_read).
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: impl Serialize,
+    ) -> Result<T, Error> {
+        self.send(Call::new(entity, key, function, &arguments)?.into_read()).await?.into_result()
+    }
+
+    /// Creates a call with a new request ID, which has the lifetime set in the [`Options`].
+    pub fn prepare(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: &impl Serialize,
+    ) -> Result<Call, Error> {
+        let call = Call::new(entity, key, function, arguments)?;
+        let id = [self.id_prefix(), call.id()].concat();
+        Ok(self.id_lifetime.into_iter().fold(call.with_id(id), Call::with_lifetime))
+    }
+
+    /// Like [`call`](Self::call), but sends a prepared call and returns the whole reply.
+    ///
+    /// Dropping the future stops the retries, but the call may still take effect.
+    pub async fn send(&self, mut call: Call) -> Result<Reply, Error> {
+        self.gateways.check_process()?;
+        if let Err(problem) = call.check_id() {
+            let (id, outcome, error) = (Some(call.id().into()), Outcome::Rejected, Some(problem));
+            return Ok(Reply { id, outcome, error, result: None, position: None });
+        }
+        call.traceparent = call.traceparent.or_else(self.traceparent);
+        let (id, is_read) = (call.id().to_owned(), call.is_read);
+        let (answer, answered) = oneshot::channel();
+        let reply = async {
+            self.queue.send(PendingCall::new(call, answer)).await.ok()?;
+            answered.await.ok()
+        };
+        let reply = timeout(self.timeout, reply).await.ok().flatten();
+        reply.unwrap_or_else(|| {
+            let cause = self.gateways.last_error();
+            Err(if is_read { Error::Unreachable(cause) } else { Error::Unknown { id, cause } })
+        })
+    }
+
+    /// The final reply to a request, or `None` if none with this ID has been run so far. Once
+    /// the ID has expired, the error is [`Error::Unknown`].
+    pub async fn request(&self, id: &str) -> Result<Option<Reply>, Error> {
+        // A proxy may decode and tidy a path, but it leaves a query alone.
+        let path = format!("/v1/requests?id={}", utf8_percent_encode(id, NON_ALPHANUMERIC));
+        let reply: Reply = self.get(&path).await?;
+        match (reply.outcome, &reply.id) {
+            // It is the path that was not found, which says nothing of the request.
+            (Outcome::Rejected, None) => Err(reply.rejection()),
+            (Outcome::Rejected, Some(_)) => Ok(None),
+            _ => Ok(Some(reply)),
+        }
+    }
+
+    /// A reader of a topic's events. It starts from the oldest that is kept, and waits for new ones.
+    pub fn events(&self, topic: &str) -> Events {
+        Events::new(self.gateways.clone(), self.timeout, topic)
+    }
+
+    /// What a topic holds after a cursor, or in all.
+    pub async fn backlog(&self, topic: &str, after: Option<&str>) -> Result<Backlog, Error> {
+        self.get(&events::path("topics", topic, after)?).await
+    }
+
+    /// The body of `/v1/status`.
+    pub async fn status(&self) -> Result<Value, Error> {
+        self.get("/v1/status").await
+    }
+
+    /// What each function has recently done and cost, as `status` shows it. The format may change.
+    pub async fn functions(&self) -> Result<Vec<Value>, Error> {
+        let overview: Value = self.get("/v1/overview").await?;
+        Ok(overview["functions"].as_array().cloned().unwrap_or_default())
+    }
+
+    /// The calls that are slow, or that hang or crash workers, as in `/v1/suspects`.
+    pub async fn suspects(&self) -> Result<Vec<Value>, Error> {
+        let listing: Value = self.get("/v1/suspects").await?;
+        Ok(listing["suspects"].as_array().cloned().unwrap_or_default())
+    }
+
+    /// Aborts a call with `set_aside` before its next run, unless it has finished. `id` is its request
+    /// ID, or an `id` from [`suspects`](Self::suspects).
+    pub async fn cancel(&self, id: &str) -> Result<(), Error> {
+        let id = utf8_percent_encode(id, NON_ALPHANUMERIC);
+        let path = format!("/v1/suspects/{id}/cancel");
+        self.ask::<Value>(reqwest::Method::POST, &path).await.map(drop)
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.ask(reqwest::Method::GET, path).await
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        method: reqwest::Method,
+        path: &str,
+    ) -> Result<T, Error> {
+        self.gateways.check_process()?;
+        let asking = async {
+            let mut attempts = Attempts::new(&self.gateways);
+            loop {
+                let attempt = attempts.next().await;
+                let (status, body) = match attempt.ask(method.clone(), path).await {
+                    Ok(response) => response,
+                    Err(failure) => {
+                        attempt.failed(&failure.cause);
+                        continue;
+                    }
+                };
+                let answers = [StatusCode::OK, StatusCode::CONFLICT, StatusCode::NOT_FOUND];
+                match (serde_json::from_slice(&body), serde_json::from_slice::<Reply>(&body)) {
+                    (Ok(answer), _) if answers.contains(&status) => return Ok(answer),
+                    (_, Ok(reply)) if reply.outcome == Outcome::Rejected => {
+                        return Err(reply.rejection());
+                    }
+                    (_, Ok(reply)) => attempt.postponed(&reply.problem()),
+                    (_, Err(_)) => attempt.failed(&format!("an unexpected {status}")),
+                }
+            }
+        };
+        let answer = timeout(self.timeout, asking).await;
+        answer.unwrap_or_else(|_| Err(Error::Unreachable(self.gateways.last_error())))
+    }
+}

@@ -1,0 +1,135 @@
+//! An *output* is all that one worker wrote in one epoch: fields, replies, events, timers and
+//! deferred calls. A cut that has its epoch's outputs is *recorded*, and no recovery runs that epoch.
+//!
+//! Outputs are stored data. A later release must read these formats, and that of the engine's [`Writes`].
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochwright_engine::{WorkerIndex, Writes};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Cut;
+
+/// The first byte of a piece, where a record of calls has its format. A checksum of the rest follows.
+const PIECE_TAG: u8 = 0x80;
+const PIECE_HEADER_BYTES: usize = 1 + 8;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// A shard, and an offset in it.
+pub(crate) type Place = (u16, u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    #[serde(rename = "_0")]
+    Inline(Bytes),
+    /// It is compressed, and divided into records of the input log.
+    #[serde(rename = "_1")]
+    Pieces(Vec<Place>, Seal),
+    /// It is compressed to this length, and comes next in the *attachment* of the cut's record. The log
+    /// stores that with the record, and gives it only to readers that ask.
+    #[serde(rename = "_2")]
+    Attached(usize, Seal),
+}
+
+/// Where an output is that is not in its cut.
+pub(crate) enum Location<'a> {
+    Pieces(&'a [Place]),
+    /// These bytes of the cut's attachment.
+    Attached(Range<usize>),
+}
+
+/// Shows whether the records at an output's places are the ones that were put there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// Before compression.
+    #[serde(rename = "_0")]
+    pub(crate) bytes: usize,
+    #[serde(rename = "_1")]
+    checksum: u64,
+    /// The member that wrote it.
+    #[serde(rename = "_2")]
+    pub(crate) author: WorkerIndex,
+}
+
+/// Takes bytes that have passed a checksum. Only the version that wrote an output reads it.
+pub(crate) fn decode(encoded: Bytes) -> Writes {
+    Writes::decode(encoded).expect("this version encoded it")
+}
+
+pub(crate) fn compress(encoded: &[u8], author: WorkerIndex) -> (Bytes, Seal) {
+    let whole = zstd::bulk::compress(encoded, COMPRESSION_LEVEL).expect("any bytes compress");
+    let seal = Seal { bytes: encoded.len(), checksum: xxh3_64(&whole), author };
+    (whole.into(), seal)
+}
+
+/// The reverse of [`compress`]. `None` if the seal is that of other bytes.
+pub(crate) fn decompress(whole: &[u8], seal: Seal) -> Option<Vec<u8>> {
+    let is_sound = xxh3_64(whole) == seal.checksum;
+    is_sound.then(|| zstd::bulk::decompress(whole, seal.bytes).expect("a worker compressed it"))
+}
+
+/// Makes records of at most `record_bytes` from a compressed output.
+pub(crate) fn divide(whole: &[u8], record_bytes: usize) -> Vec<Bytes> {
+    let pieces = whole
+        .chunks(record_bytes - PIECE_HEADER_BYTES)
+        .map(|body| [&[PIECE_TAG], &xxh3_64(body).to_le_bytes()[..], body].concat().into());
+    pieces.collect()
+}
+
+/// The reverse of [`divide`] and [`compress`]. `None` if these are not its records.
+pub(crate) fn join<'a>(records: impl Iterator<Item = &'a Bytes>, seal: Seal) -> Option<Vec<u8>> {
+    decompress(&records.map(|it| piece_body(it)).collect::<Option<Vec<_>>>()?.concat(), seal)
+}
+
+/// `None` for a record of calls, and for a damaged record of either kind.
+pub(crate) fn piece_body(record: &[u8]) -> Option<&[u8]> {
+    let ([PIECE_TAG, checksum @ ..], body) = record.split_first_chunk::<PIECE_HEADER_BYTES>()?
+    else {
+        return None;
+    };
+    (*checksum == xxh3_64(body).to_le_bytes()).then_some(body)
+}
+
+impl Cut {
+    /// Whether only the version that made this epoch can recover it. Another version may run its calls
+    /// differently, and would take its outputs without checking that it can read them.
+    pub fn binds_version(&self) -> bool {
+        match &self.outputs {
+            Some(outputs) => !outputs.is_empty(),
+            None => self.inputs.iter().any(|(_, records)| !records.is_empty()),
+        }
+    }
+
+    /// Whether a recovery by this version takes the epoch's outputs, and does not replay it. Another
+    /// version's writes would bypass the schema check.
+    pub(crate) fn can_be_redone_by(&self, version: u64) -> bool {
+        self.outputs.is_some() && (self.application == version || !self.binds_version())
+    }
+
+    /// Its outputs that are not in the cut itself.
+    pub(crate) fn logged_outputs(&self) -> impl Iterator<Item = (Location<'_>, Seal)> {
+        let mut end = 0;
+        self.outputs.iter().flatten().filter_map(move |output| match output {
+            Output::Inline(_) => None,
+            Output::Pieces(places, seal) => Some((Location::Pieces(places), *seal)),
+            Output::Attached(length, seal) => {
+                end += length;
+                Some((Location::Attached(end - length..end), *seal))
+            }
+        })
+    }
+}
+
+#[test]
+fn only_an_outputs_own_pieces_in_their_order_are_joined() {
+    let encoded = Vec::from_iter((0..40u64).flat_map(|n| xxh3_64(&n.to_le_bytes()).to_le_bytes()));
+    let (whole, seal) = compress(&encoded, 0);
+    let pieces = divide(&whole, 100);
+    assert!(pieces.len() > 2 && pieces.iter().all(|piece| piece.len() <= 100));
+    assert_eq!(join(pieces.iter(), seal), Some(encoded.clone()));
+    assert_eq!(join(pieces.iter().rev(), seal), None);
+    assert_eq!(join(pieces.iter().skip(1), seal), None);
+    assert_eq!(join(divide(&compress(&encoded[1..], 0).0, 100).iter(), seal), None);
+}

@@ -1,0 +1,163 @@
+//! The records of the control log. See [`encoding`](super::encoding) before changing one, or any type in one.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochwright_engine::{Application, Epoch, Plan, SchemaHistory, Stamp};
+use serde::{Deserialize, Serialize};
+
+use super::encoding::is_default;
+use super::events::{EventProgress, TopicEnds};
+use super::lease;
+use super::output::Output;
+use super::topics::{TopicChange, TopicLedger};
+use crate::time::{TimeConfirmation, TimeRecord};
+use crate::{
+    Cancellation, CrashReport, Drain, Intent, Lease, Quarantine, ScreenedBatch, SlowCall, Upgrade,
+    UpgradeRefusal, View, ViewNumber,
+};
+
+/// The definition of one epoch, written once it has run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Cut {
+    #[serde(rename = "_0")]
+    pub view: ViewNumber,
+    #[serde(rename = "_1")]
+    pub epoch: Epoch,
+    /// The hash of the previous cut, or 0.
+    #[serde(rename = "_2")]
+    pub previous: u128,
+    /// The shards that gave the epoch input, each with its records in the order taken.
+    #[serde(rename = "_3", skip_serializing_if = "is_default")]
+    pub inputs: Vec<(u16, Vec<InputRecord>)>,
+    /// By shard: every record before this offset has run, in this epoch or an earlier one.
+    #[serde(rename = "_4")]
+    pub ends: Vec<u64>,
+    #[serde(rename = "_5")]
+    pub stamp: Stamp,
+    #[serde(rename = "_6", skip_serializing_if = "is_default")]
+    pub plan: Plan,
+    #[serde(rename = "_7")]
+    pub digest: u64,
+    /// A hash of the application's version.
+    #[serde(rename = "_8")]
+    pub application: u64,
+    /// The most epochs that any transaction has taken in this view.
+    #[serde(rename = "_9")]
+    pub max_epochs: u32,
+    /// The workers' total recent busy time, in thousandths of one worker's time.
+    #[serde(rename = "_10")]
+    pub busy_permille: u32,
+    /// Every worker is draining, so calls wait in the log.
+    #[serde(rename = "_11", skip_serializing_if = "is_default")]
+    pub draining: bool,
+    /// Every worker is draining, and everything that has run is in an announced checkpoint.
+    #[serde(rename = "_12", skip_serializing_if = "is_default")]
+    pub quiesced: bool,
+    #[serde(rename = "_13", skip_serializing_if = "is_default")]
+    pub events: EventProgress,
+    #[serde(skip_serializing_if = "is_default")]
+    pub topic_changes: Vec<TopicChange>,
+    /// An earlier epoch that every partition has now persisted.
+    #[serde(rename = "_14", skip_serializing_if = "is_default")]
+    pub checkpoint: Option<Checkpoint>,
+    /// Empty unless the cut announces a checkpoint.
+    #[serde(rename = "_15", skip_serializing_if = "is_default")]
+    pub metadata: CheckpointMetadata,
+    /// What each member wrote, if anything. `None` in the cuts of earlier releases, whose epochs a
+    /// recovery has to run again.
+    #[serde(rename = "_16", skip_serializing_if = "is_default")]
+    pub outputs: Option<Vec<Output>>,
+    #[serde(rename = "_20")]
+    pub time: TimeRecord,
+    /// The members took a checkpoint after this epoch, so standbys must too.
+    #[serde(rename = "_28", skip_serializing_if = "is_default")]
+    pub takes_checkpoint: bool,
+    /// Set when the cut is read from the log. See [`Cut::hash`].
+    #[serde(skip)]
+    pub stored_hash: Option<u128>,
+    /// It was read from a record of format 2, so one of the earliest builds ran its epoch.
+    #[serde(skip)]
+    pub is_legacy: bool,
+}
+
+/// How a cut names one record of its input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputRecord {
+    /// The record's offset in the shard, and the bytes that the epoch took if it did not take all.
+    #[serde(rename = "_0")]
+    At(u64, Option<Range<usize>>),
+    /// The record itself. It ran from a preview, and its append to the shard was late.
+    #[serde(rename = "_1")]
+    Inline(Bytes),
+}
+
+impl InputRecord {
+    pub fn offset(&self) -> Option<u64> {
+        match self {
+            Self::At(offset, _) => Some(*offset),
+            Self::Inline(_) => None,
+        }
+    }
+}
+
+/// State that must survive when the records that established it are trimmed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CheckpointMetadata {
+    pub(super) quarantine: Quarantine,
+    /// The offset of the newest checkpoint cut that this cut's writer had read, or 0.
+    pub(super) checkpoint_cut: u64,
+    /// The types and fields that the checkpoint may contain.
+    pub(super) schema: Box<SchemaHistory>,
+    pub(super) topic_ends: TopicEnds,
+    pub(super) topics: TopicLedger,
+    pub(super) restored_epoch: Epoch,
+    pub(crate) releases: Vec<lease::Release>,
+    /// Only in cuts of the earlier format, which kept the number of machines here.
+    #[serde(rename = "voters", skip_serializing_if = "is_default")]
+    pub(super) time: TimeRecord,
+}
+
+impl CheckpointMetadata {
+    /// Notes that `application` took the checkpoint.
+    pub(crate) fn taken_by(self, application: &dyn Application) -> Self {
+        Self { schema: self.schema.with(application).into(), ..self }
+    }
+
+    /// Takes what the cuts up to this one say of topics, even those that do not count yet.
+    pub(crate) fn with_topics(self, topic_ends: TopicEnds, topics: TopicLedger) -> Self {
+        Self { topic_ends, topics, ..self }
+    }
+
+    pub(crate) fn with_releases(self, releases: Vec<lease::Release>) -> Self {
+        Self { releases, ..self }
+    }
+}
+
+/// A complete checkpoint: each member of `view` has stored its partitions as of `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub epoch: Epoch,
+    pub view: View,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every record is a cut")]
+pub enum ControlRecord {
+    View(View),
+    #[serde(rename = "_0")]
+    Cut(Cut),
+    CrashReport(CrashReport),
+    Intent(Intent),
+    Drain(Drain),
+    ScreenedBatch(ScreenedBatch),
+    Lease(Lease),
+    Upgrade(Upgrade),
+    UpgradeRefusal(UpgradeRefusal),
+    TopicChange(TopicChange),
+    TimeConfirmation(TimeConfirmation),
+    SlowCall(SlowCall),
+    Cancellation(Cancellation),
+}

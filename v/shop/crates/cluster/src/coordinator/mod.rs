@@ -1,0 +1,314 @@
+//! The coordinator, which decides who the workers are.
+//!
+//! A coordinator receives heartbeats, follows the control log, and acts only by proposing the next
+//! view. Several run at once and never talk to each other: the log accepts the first proposal with
+//! each number. No answer depends on a coordinator being right. A wrong view costs only the epochs
+//! in flight. In order of urgency, a coordinator
+//!
+//! 1. bootstraps a view from the spares, if there is no view or none of its members can be heard;
+//! 2. evicts the members that the `detector` finds faulty, if the rest have `room` for the state;
+//! 3. renews the view for a member that needs a new one;
+//! 4. hands the cluster over to another version of the application, if an operator has asked for
+//!    that (`versions`). Every other change admits only spares of the members' version;
+//! 5. admits spares that have been healthy for long enough (`probation`), and releases members that
+//!    were told to stop, once cuts are being made again. This is not urgent, so it is prepared
+//!    first (`moves`);
+//! 6. releases, in the same way, the members whose machine makes them late (`relief`);
+//! 7. moves partitions among the same members, in the same way, if that evens out the load
+//!    (`balance`).
+//!
+//! Two rules keep coordinators from fighting. First, a coordinator's own failure to hear a worker
+//! is never enough: it also needs a prober's report, or a control log with no new cuts. Second, a
+//! change is proposed only after it has been wanted continuously for a while. The more members it
+//! would remove, the longer that wait is.
+//!
+//! Left out: placement by the size of partitions, or by the speed of machines.
+
+mod balance;
+mod change;
+mod detector;
+mod heartbeats;
+mod lateness;
+mod moves;
+mod probation;
+mod proposal;
+mod relief;
+mod room;
+mod versions;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use epochwright_engine::Secret;
+
+use self::balance::Balance;
+pub use self::balance::Imbalance;
+use self::change::{Change, Gathering};
+use self::detector::Detector;
+pub use self::detector::{Cause, Fault};
+use self::heartbeats::HeartbeatTable;
+use self::moves::Moves;
+use self::probation::{Departure, Probation};
+pub use self::proposal::{Proposal, Reason};
+use self::relief::Relief;
+use crate::health::awake::AwakeClock;
+use crate::tuning::TUNING;
+use crate::{ControlLog, ControlRecord, Heartbeat, Upgrade, View, next_view};
+
+/// How often a coordinator examines the heartbeats. It is well below the shortest timeout.
+const POLL_INTERVAL: Duration = TUNING.detection.tick.saturating_mul(2);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The number of partitions in the first view. Later views keep that number.
+    pub partitions: u32,
+    /// A random secret. It becomes the cluster's if this coordinator proposes the first view.
+    pub secret: Secret,
+    /// A view that starts from nothing waits briefly for this many workers.
+    pub expected_workers: Option<usize>,
+    /// A cluster that has been stopped may start with another version, without a request.
+    pub starts_any_version: bool,
+}
+
+#[derive(Debug)]
+pub struct Coordinator {
+    settings: Settings,
+    clock: AwakeClock,
+    log: ControlLog,
+    /// The part of the control log that must be read before acting.
+    unread: Option<Range<u64>>,
+    /// When the last view or cut was accepted.
+    progressed: Duration,
+    views_since_cut: u32,
+    /// How many of those views kept no member of the previous view.
+    takeovers_since_cut: u32,
+    /// A record has arrived since this coordinator caught up, so the whole cluster is not starting.
+    has_seen_live_record: bool,
+    has_seen_live_cut: bool,
+    /// The view that made the last cut.
+    last_running: Option<View>,
+    /// The last request for an upgrade, and when it was read.
+    upgrade: Option<(Upgrade, Duration)>,
+    heartbeats: HeartbeatTable,
+    detector: Detector,
+    relief: Relief,
+    /// The faulty members that stay, since the others could not hold the state.
+    irreplaceable: Vec<(String, Fault)>,
+    probation: Probation,
+    moves: Moves,
+    balance: Balance,
+    /// The change that is wanted, and when it falls due.
+    pending: Option<(Change, Duration)>,
+    /// While a bootstrap is wanted.
+    gathering: Option<Gathering>,
+    /// The earliest time for the next test of the log.
+    next_log_test: Duration,
+}
+
+impl Coordinator {
+    pub fn new(settings: Settings) -> Self {
+        let mut clock = AwakeClock::default();
+        clock.sleep = POLL_INTERVAL;
+        Self {
+            settings,
+            clock,
+            log: ControlLog::default(),
+            unread: None,
+            progressed: Duration::ZERO,
+            views_since_cut: 0,
+            takeovers_since_cut: 0,
+            has_seen_live_record: false,
+            has_seen_live_cut: false,
+            last_running: None,
+            upgrade: None,
+            heartbeats: HeartbeatTable::default(),
+            detector: Detector::default(),
+            relief: Relief::default(),
+            irreplaceable: Vec::new(),
+            probation: Probation::default(),
+            moves: Moves::default(),
+            balance: Balance::default(),
+            pending: None,
+            gathering: None,
+            next_log_test: Duration::ZERO,
+        }
+    }
+
+    /// Starts on the control log, or starts over after a trim. Records follow from `bounds.start`.
+    pub fn open(&mut self, bounds: Range<u64>) {
+        self.log = ControlLog::default();
+        self.moves.has_gap = true;
+        self.unread = Some(bounds);
+    }
+
+    pub fn record(&mut self, now: Duration, offset: u64, record: &ControlRecord) {
+        let now = self.clock.read(now);
+        let is_live = self.is_caught_up();
+        if let Some(unread) = &mut self.unread {
+            unread.start = offset + 1;
+        }
+        self.detector.waits.record(now, offset);
+        let is_member = |it| self.log.view().is_some_and(|view| view.members.contains(it));
+        let is_takeover =
+            matches!(record, ControlRecord::View(view) if !view.members.iter().any(is_member));
+        if !self.log.accept(offset, record) {
+            return;
+        }
+        match record {
+            ControlRecord::CrashReport(_)
+            | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::TopicChange(_)
+            | ControlRecord::UpgradeRefusal(_)
+            | ControlRecord::Drain(_)
+            | ControlRecord::TimeConfirmation(_)
+            | ControlRecord::SlowCall(_)
+            | ControlRecord::Cancellation(_)
+            | ControlRecord::Lease(_) => {
+                return;
+            }
+            ControlRecord::Upgrade(upgrade) => {
+                return self.upgrade = is_live.then_some((*upgrade, now));
+            }
+            ControlRecord::Intent(intent) => return self.moves.read(now, intent, self.log.view()),
+            ControlRecord::View(view) => {
+                self.moves = Moves::default();
+                self.views_since_cut += 1;
+                self.takeovers_since_cut += u32::from(is_takeover);
+                self.pending = None;
+                self.probation.view_changed(now, view, is_live, |worker| {
+                    Departure::of(self.relief.is_slow(worker), self.detector.suspected(worker))
+                });
+                self.balance.view_changed(view, |worker| self.probation.is_resting(worker));
+                self.detector.view_changed(now, view);
+            }
+            ControlRecord::Cut(cut) => {
+                if self.last_running.as_ref().is_none_or(|view| view.number != cut.view) {
+                    self.last_running = self.log.view().cloned();
+                }
+                (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
+                self.has_seen_live_cut |= is_live;
+                self.detector.cut(now, cut);
+                // A cut needs every member, so they are all alive, even if this coordinator cannot
+                // hear them.
+                self.pending.take_if(|(change, _)| change.reason == Reason::Bootstrap);
+            }
+        }
+        self.progressed = now;
+        self.has_seen_live_record |= is_live;
+    }
+
+    pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
+        self.heartbeats.hear(self.clock.read(now), heartbeat);
+    }
+
+    /// The connection that brought heartbeat number `beat` has closed.
+    pub fn disconnected(&mut self, incarnation: u64, beat: u64) {
+        self.heartbeats.hang_up(incarnation, beat);
+    }
+
+    /// Whether workers should run a CPU probe, so that one worker's slow probe can be compared with
+    /// theirs.
+    pub fn wants_cpu_probes(&self) -> bool {
+        self.detector.wants_cpu_probes
+            || self.probation.wants_cpu_probes
+            || self.relief.wants_cpu_probes()
+    }
+
+    /// The size of the late part for which this worker should test the store, if any.
+    pub fn wants_large_test(&self, incarnation: u64) -> Option<u64> {
+        self.detector.large_test(incarnation)
+    }
+
+    /// The longest recent stall that ended by itself. No timeout is less than a few times this.
+    pub fn noise(&self) -> Duration {
+        self.detector.noise.level
+    }
+
+    /// The members that should be evicted, and stay since the others could not hold the state.
+    pub fn irreplaceable(&self) -> &[(String, Fault)] {
+        &self.irreplaceable
+    }
+
+    pub fn view(&self) -> Option<&View> {
+        self.log.view()
+    }
+
+    pub fn poll(&mut self, now: Duration) -> Option<Proposal> {
+        let now = self.clock.read(now);
+        self.heartbeats.advance(now);
+        self.detector.noise.note_stall(std::mem::take(&mut self.clock.pause));
+        let wanted = if self.is_caught_up() { self.wanted_change(now) } else { None };
+        let bootstrap = wanted.as_ref().filter(|change| change.reason == Reason::Bootstrap);
+        self.gathering.take_if(|_| bootstrap.is_none() || self.pending.is_none());
+        let since = bootstrap.map_or(now, |change| {
+            self.gathering.get_or_insert_with(|| Gathering::new(now)).last_arrival(now, change)
+        });
+        if wanted.as_ref() != self.pending.as_ref().map(|(change, _)| change) {
+            self.pending = wanted.map(|change| {
+                let due = since + change.delay;
+                (change, due)
+            });
+        }
+        let Some((change, due)) = self.pending.as_mut().filter(|(_, due)| *due <= now) else {
+            return self.test_log(now);
+        };
+        let plan = || match (&change.reason, self.log.view()) {
+            (Reason::Bootstrap, view) | (_, view @ None) => next_view(
+                view,
+                change.members.clone(),
+                self.settings.partitions,
+                self.settings.secret,
+            ),
+            (Reason::FailedUpgrade, Some(view)) => {
+                // The old workers still hold the partitions that they had.
+                let before = self.last_running.as_ref().unwrap_or(view);
+                let back = next_view(Some(before), change.members.clone(), 0, view.secret);
+                View { number: view.number + 1, ..back }
+            }
+            (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
+            (Reason::Eviction(_) | Reason::Relief(_), Some(view)) => {
+                self.balance.swap(view, change.members.clone(), &self.heartbeats.health(Some(view)))
+            }
+            (_, Some(view)) => {
+                self.balance.plan(view, change.members.clone(), &self.heartbeats.health(Some(view)))
+            }
+        };
+        let record = if matches!(
+            change.reason,
+            Reason::Upgrade | Reason::Resize | Reason::Relief(_) | Reason::Imbalance(_)
+        ) {
+            self.moves.next_record(
+                now,
+                &self.heartbeats.health(self.log.view()),
+                &change.members,
+                matches!(change.reason, Reason::Relief(_)),
+                plan,
+            )?
+        } else {
+            *due = now + TUNING.views.proposal_timeout;
+            let health = self.heartbeats.health(self.log.view());
+            let follows_outage = change.is_for_outage(&health, &self.probation);
+            ControlRecord::View(View { follows_outage, ..plan() })
+        };
+        Some(Proposal { record, reason: change.reason.clone() })
+    }
+
+    fn test_log(&mut self, now: Duration) -> Option<Proposal> {
+        let is_due =
+            std::mem::take(&mut self.detector.waits.doubts_log) && now >= self.next_log_test;
+        let record = ControlRecord::View(self.log.view().filter(|_| is_due)?.clone());
+        self.next_log_test = now + TUNING.detection.standstill;
+        Some(Proposal { record, reason: Reason::LogTest })
+    }
+
+    /// How soon to [`poll`](Self::poll) again, unless a death is reported first.
+    pub fn poll_interval(&self) -> Duration {
+        let delay = self.pending.as_ref().map(|(change, _)| change.delay);
+        let usual = POLL_INTERVAL / if self.detector.noise.is_anyone_silent() { 4 } else { 1 };
+        delay.map_or(usual, |delay| delay.min(usual))
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.unread.as_ref().is_some_and(Range::is_empty) && !self.log.seeks_checkpoint_cut()
+    }
+}

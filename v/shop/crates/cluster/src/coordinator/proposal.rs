@@ -1,0 +1,77 @@
+//! What a coordinator asks the control log for, and why.
+
+use std::fmt;
+use std::time::Duration;
+
+use super::{Fault, Imbalance};
+use crate::ControlRecord;
+use crate::tuning::TUNING;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Bootstrap,
+    Eviction(Vec<(String, Fault)>),
+    /// The current view again, which changes nothing. It shows whether the log takes appends.
+    LogTest,
+    Renewal,
+    OutOfMemory,
+    Upgrade,
+    FailedUpgrade,
+    Resize,
+    /// These members are slow, and hand their work to the others.
+    Relief(Vec<String>),
+    Imbalance(Imbalance),
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Bootstrap => f.write_str("no member of an earlier view is left"),
+            Self::Eviction(faults) => {
+                f.write_str("evicting")?;
+                faults.iter().try_for_each(|(name, fault)| write!(f, " {name} ({fault})"))
+            }
+            Self::LogTest => f.write_str("a member waits for the log"),
+            Self::Renewal => f.write_str("a member cannot continue in this view"),
+            Self::OutOfMemory => f.write_str("a member has too little memory for its partitions"),
+            Self::Upgrade => f.write_str("another version of the application is taking over"),
+            Self::FailedUpgrade => {
+                f.write_str("going back, since the new version's workers failed")
+            }
+            Self::Resize => f.write_str("workers are joining or leaving"),
+            Self::Relief(names) => write!(f, "relieving slow workers: {}", names.join(" ")),
+            Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
+            Self::Imbalance(Imbalance::Counts) => {
+                f.write_str("equal partition counts would balance the load again")
+            }
+        }
+    }
+}
+
+/// A view or an intent to append to the control log. Whether the append succeeds need not be reported.
+#[derive(Debug)]
+pub struct Proposal {
+    pub record: ControlRecord,
+    pub reason: Reason,
+}
+
+impl Proposal {
+    /// Whether to repeat an append that has failed after this time. An eviction goes to the log's old leader if that
+    /// was lost with the workers, and should not wait for the next proposal.
+    pub fn is_worth_repeating(&self, age: Duration) -> bool {
+        matches!(self.reason, Reason::Eviction(_)) && age < TUNING.views.proposal_timeout
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.record {
+            _ if self.reason == Reason::LogTest => f.write_str("a test of the log")?,
+            ControlRecord::Intent(it) if it.ready => write!(f, "to enter view {}", it.view.number)?,
+            ControlRecord::Intent(it) => write!(f, "to prepare view {}", it.view.number)?,
+            ControlRecord::View(view) => write!(f, "view {}", view.number)?,
+            _ => {}
+        }
+        write!(f, ": {}", self.reason)
+    }
+}

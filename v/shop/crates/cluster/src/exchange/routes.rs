@@ -1,0 +1,145 @@
+//! Who sends to whom in each hop of a step.
+//!
+//! The first worker on each machine is its *hub*, and the others are that hub's *spokes*. Only hubs
+//! send across the network, and they are arranged in a grid. A worker that is alone on its machine
+//! is its own hub, and a few hubs form a grid of one row, so most clusters skip some of the four
+//! hops.
+
+use epochwright_engine::WorkerIndex;
+
+use super::Hop;
+use crate::View;
+
+/// Up to this many hubs, one hop with more frames is faster than two hops with fewer.
+const MAX_HUBS_IN_ONE_ROW: usize = 24;
+/// The same limit where hubs have spokes. It is higher, because each hub then saves its spokes
+/// their frames.
+const MAX_SHARED_HUBS_IN_ONE_ROW: usize = 32;
+/// A machine with more workers gets several hubs, so that no hub's load grows with the size of
+/// its machine.
+const MAX_WORKERS_PER_HUB: usize = 16;
+
+/// One worker's routes in one view.
+#[derive(Clone, Debug)]
+pub struct Routes {
+    me: WorkerIndex,
+    /// For each worker, the number of its hub.
+    hub_of: Vec<usize>,
+    /// The worker index of each hub, in ascending order.
+    hubs: Vec<WorkerIndex>,
+    grid: Grid,
+    /// By hop, and in ascending order.
+    receivers: [Vec<WorkerIndex>; 4],
+    senders: [Vec<WorkerIndex>; 4],
+}
+
+/// Filled row by row. The last row may be short, and then borrows the relays that it lacks from
+/// the row above.
+#[derive(Clone, Copy, Debug)]
+struct Grid {
+    places: usize,
+    columns: usize,
+}
+
+impl Grid {
+    /// The place in the column of `to` that receives batches from `from`.
+    fn relay(self, from: usize, to: usize) -> usize {
+        let relay = from - from % self.columns + to % self.columns;
+        if relay < self.places { relay } else { relay - self.columns }
+    }
+}
+
+impl Routes {
+    pub fn of(view: &View, me: WorkerIndex) -> Self {
+        Self::new(&Vec::from_iter(view.members.iter().map(|member| member.machine())), me)
+    }
+
+    /// `machines` has each worker's machine. Workers share a hub only if they are adjacent in that
+    /// list.
+    pub(crate) fn new(machines: &[impl PartialEq], me: WorkerIndex) -> Self {
+        let has_network = machines.iter().any(|machine| *machine != machines[0]);
+        let largest = if has_network { MAX_WORKERS_PER_HUB } else { 1 };
+        let (mut hub_of, mut hubs) = (Vec::new(), Vec::new());
+        for spokes in machines.chunk_by(PartialEq::eq).flat_map(|all| all.chunks(largest)) {
+            hubs.push(hub_of.len() as WorkerIndex);
+            hub_of.extend(spokes.iter().map(|_| hubs.len() - 1));
+        }
+        let places = hubs.len();
+        let row =
+            if places < hub_of.len() { MAX_SHARED_HUBS_IN_ONE_ROW } else { MAX_HUBS_IN_ONE_ROW };
+        let columns = if places <= row { places } else { (places - 1).isqrt() + 1 };
+        let grid = Grid { places, columns };
+
+        let here = hub_of[usize::from(me)];
+        let (receivers, senders) = if hubs[here] == me {
+            let others = |linked: &dyn Fn(usize) -> bool| {
+                let places = (0..places).filter(|&other| other != here && linked(other));
+                Vec::from_iter(places.map(|other| hubs[other]))
+            };
+            let spokes = Vec::from_iter((0..).zip(&hub_of).filter_map(|(worker, spokes)| {
+                (*spokes == here && worker != me).then_some(worker)
+            }));
+            let row_out = others(&|other| grid.relay(here, other) == other);
+            let row_in = others(&|other| grid.relay(other, here) == here);
+            let column = others(&|other| other % columns == here % columns);
+            ([vec![], row_out, column.clone(), spokes.clone()], [spokes, row_in, column, vec![]])
+        } else {
+            let hub = || vec![hubs[here]];
+            ([hub(), vec![], vec![], vec![]], [vec![], vec![], vec![], hub()])
+        };
+        Self { me, hub_of, hubs, grid, receivers, senders }
+    }
+
+    /// All that this worker sends to or hears from, in order. The relation is symmetric.
+    pub fn neighbours(&self) -> Vec<WorkerIndex> {
+        let mut all = [self.receivers.concat(), self.senders.concat()].concat();
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
+    /// This worker's hub, which may be the worker itself.
+    pub(crate) fn hub(&self) -> WorkerIndex {
+        self.hubs[self.hub_of[usize::from(self.me)]]
+    }
+
+    /// The others whose hub this worker is.
+    pub(crate) fn spokes(&self) -> &[WorkerIndex] {
+        self.receivers(Hop::FromHub)
+    }
+
+    /// The first neighbour on the route to `to`, or `None` if `to` is this worker.
+    pub(crate) fn toward(&self, to: WorkerIndex) -> Option<WorkerIndex> {
+        let hops = [Hop::ToHub, Hop::Row, Hop::Column, Hop::FromHub];
+        hops.into_iter().map(|hop| self.next(hop, to)).find(|next| *next != self.me)
+    }
+
+    pub(super) fn me(&self) -> WorkerIndex {
+        self.me
+    }
+
+    #[cfg(test)]
+    pub(super) fn workers(&self) -> u16 {
+        self.hub_of.len() as u16
+    }
+
+    pub(super) fn receivers(&self, hop: Hop) -> &[WorkerIndex] {
+        &self.receivers[hop as usize]
+    }
+
+    pub(super) fn senders(&self, hop: Hop) -> &[WorkerIndex] {
+        &self.senders[hop as usize]
+    }
+
+    /// Where a batch for `to` that is now at this worker must be after `hop`.
+    pub(super) fn next(&self, hop: Hop, to: WorkerIndex) -> WorkerIndex {
+        let [here, there] = [self.me, to].map(|worker| self.hub_of[usize::from(worker)]);
+        match hop {
+            _ if to == self.me => to,
+            Hop::ToHub => self.hubs[here],
+            Hop::Row => self.hubs[self.grid.relay(here, there)],
+            Hop::Column => self.hubs[there],
+            Hop::FromHub => to,
+        }
+    }
+}

@@ -1,0 +1,199 @@
+use bytes::Bytes;
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+/// The workers whose summaries were merged, once for each merge.
+type Merged = Vec<WorkerIndex>;
+
+impl Merge for Merged {
+    fn merge(&mut self, other: &Self) {
+        self.extend(other);
+    }
+}
+
+const STEPS: u32 = 3;
+
+fn message_batch(step: u32, from: WorkerIndex, to: WorkerIndex) -> Bytes {
+    let empty = (step + u32::from(from + to)).is_multiple_of(3);
+    if empty { Bytes::new() } else { format!("{step}:{from}>{to}").into() }
+}
+
+/// Each worker's machine, where a machine has up to `most` of them.
+fn machines(workers: u16, most: usize, random: &mut StdRng) -> Vec<usize> {
+    let spokes = |machine| vec![machine; random.random_range(1..=most)];
+    (0..).flat_map(spokes).take(workers.into()).collect()
+}
+
+struct Peer {
+    exchange: Exchange<Merged>,
+    mailbox: Mailbox<Merged>,
+    step: u32,
+}
+
+impl Peer {
+    fn begin_next(&mut self, wire: &mut Vec<Frame<Merged>>) {
+        self.step += 1;
+        if self.step <= STEPS {
+            let (me, workers) = (self.exchange.routes.me(), self.exchange.routes.workers());
+            let message_batches =
+                (0..workers).map(|to| (to, message_batch(self.step, me, to))).collect();
+            let step = StepId { view: 1, epoch: 1, step: self.step };
+            self.exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
+        }
+    }
+
+    fn run(&mut self, wire: &mut Vec<Frame<Merged>>) {
+        if self.step == 0 && self.mailbox.has_begun(1, 1) {
+            self.begin_next(wire);
+        }
+        loop {
+            self.exchange.relay(&mut self.mailbox, |frame| wire.push(frame));
+            let Some(mut got) = self.exchange.deliver(&mut self.mailbox) else { return };
+            let (me, all) = (self.exchange.routes.me(), 0..self.exchange.routes.workers());
+            got.summary.sort_unstable();
+            assert_eq!(got.summary, Vec::from_iter(all.clone()));
+            assert_eq!(
+                got.message_batches,
+                Vec::from_iter(
+                    all.map(|from| (from, message_batch(self.step, from, me)))
+                        .filter(|it| !it.1.is_empty())
+                )
+            );
+            self.begin_next(wire);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// One worker begins, and the others when they hear of it. Frames arrive in any order, some
+    /// twice, and some are lost with their link, which comes back only when nothing else is moving.
+    #[test]
+    fn every_message_batch_and_summary_arrives_exactly_once(
+        workers in 1..110_u16,
+        most in proptest::sample::select(&[1, 3, 8, 40]),
+        seed: u64,
+    ) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let machines = machines(workers, most, &mut random);
+        let mut peers = Vec::from_iter((0..workers).map(|me| Peer {
+            exchange: Exchange::new(Routes::new(&machines, me)),
+            mailbox: Mailbox::default(),
+            step: 0,
+        }));
+        let (mut wire, mut broken) = (Vec::new(), Vec::new());
+        peers.iter_mut().for_each(|peer| peer.mailbox.enter(1));
+        let first = &mut peers[random.random_range(..usize::from(workers))];
+        first.begin_next(&mut wire);
+        first.run(&mut wire);
+        loop {
+            while !wire.is_empty() {
+                let frame = wire.swap_remove(random.random_range(..wire.len()));
+                if random.random_bool(0.05) {
+                    broken.push((frame.from, frame.to));
+                    continue;
+                }
+                let mut bytes = Vec::new();
+                frame.encode(&mut bytes);
+                let peer = &mut peers[usize::from(frame.to)];
+                peer.mailbox.put(Frame::decode(&bytes.into()).unwrap());
+                peer.run(&mut wire);
+                if random.random_bool(0.05) {
+                    wire.push(frame);
+                }
+            }
+            let Some((from, to)) = broken.pop() else { break };
+            wire.extend(peers[usize::from(from)].exchange.sent_to(to).cloned());
+        }
+        prop_assert!(peers.iter().all(|peer| peer.step > STEPS));
+    }
+
+    #[test]
+    fn frames_grow_with_the_square_root_and_links_are_mutual(
+        workers in 25..1100_u16,
+        most in proptest::sample::select(&[1, 3, 8, 40, 1100]),
+        me: u16,
+        seed: u64,
+    ) {
+        let machines = machines(workers, most, &mut StdRng::seed_from_u64(seed));
+        let routes = Routes::new(&machines, me % workers);
+        let hops = std::iter::successors(Some(Hop::ToHub), |hop| hop.next());
+        let frames: usize = hops.map(|hop| routes.receivers(hop).len()).sum();
+        let square_root = 2 * usize::from(workers.isqrt());
+        let bound = if most == 1 { square_root } else { square_root.max(31) + 15 };
+        prop_assert!(frames <= bound);
+        for other in routes.neighbours() {
+            prop_assert!(Routes::new(&machines, other).neighbours().contains(&routes.me()));
+        }
+    }
+
+    #[test]
+    fn decoding_survives_any_bytes(bytes: Vec<u8>) {
+        let _ = Frame::<Merged>::decode(&bytes.into());
+    }
+}
+
+#[test]
+fn frames_wait_for_their_view_unless_a_newer_one_is_seen() {
+    let frame = |view| {
+        let step = StepId { view, epoch: 7, step: 1 };
+        Frame {
+            step,
+            hop: Hop::Row,
+            from: 1,
+            to: 0,
+            summary: Merged::new(),
+            message_batches: Vec::new(),
+        }
+    };
+    let mut mailbox = Mailbox::default();
+    mailbox.enter(2);
+    for view in [1, 2, 3, 4, 3] {
+        mailbox.put(frame(view));
+    }
+    assert_eq!([1, 2, 3, 4].map(|view| mailbox.has_begun(view, 7)), [false, true, false, true]);
+    mailbox.enter(4);
+    assert_eq!([2, 4].map(|view| mailbox.has_begun(view, 7)), [false, true]);
+}
+
+/// The most frames that one worker sends in a step, and how many cross the network in all.
+fn frames_of_a_step(workers: u16, on_each_machine: u16) -> (usize, usize) {
+    let machines = Vec::from_iter((0..workers).map(|worker| worker / on_each_machine));
+    let start = |me| {
+        let (mut exchange, mut wire) = (Exchange::new(Routes::new(&machines, me)), Vec::new());
+        let message_batches = (0..workers).map(|to| (to, Bytes::from_static(b"outbox"))).collect();
+        let (step, mut mailbox) = (StepId { view: 0, epoch: 1, step: 2 }, Mailbox::default());
+        exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
+        exchange.relay(&mut mailbox, |frame| wire.push(frame));
+        ((exchange, mailbox), wire)
+    };
+    let (mut peers, wires): (Vec<_>, Vec<_>) = (0..workers).map(start).unzip();
+    let (mut wire, mut sent, mut done) = (wires.concat(), vec![0; workers.into()], 0);
+    let mut crossings = 0;
+    while let Some(frame) = wire.pop() {
+        sent[usize::from(frame.from)] += 1;
+        crossings += usize::from(frame.from / on_each_machine != frame.to / on_each_machine);
+        let (exchange, mailbox) = &mut peers[usize::from(frame.to)];
+        mailbox.put(frame);
+        exchange.relay(mailbox, |frame| wire.push(frame));
+        done += u16::from(exchange.deliver(mailbox).is_some());
+    }
+    assert_eq!(done, workers);
+    (sent.into_iter().max().unwrap(), crossings)
+}
+
+#[test]
+fn a_step_of_a_thousand_workers_takes_62_frames_from_each() {
+    let most = [12, 24, 48, 96, 256, 1000].map(|workers| frames_of_a_step(workers, 1).0);
+    assert_eq!(most, [11, 23, 12, 18, 30, 62]);
+}
+
+#[test]
+fn two_machines_exchange_one_frame_a_step_however_many_workers_they_have() {
+    assert_eq!(frames_of_a_step(96, 8), (11 + 7, 12 * 11));
+    assert_eq!(frames_of_a_step(96, 3), (31 + 2, 32 * 31));
+}

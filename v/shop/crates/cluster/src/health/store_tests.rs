@@ -1,0 +1,112 @@
+//! Decides when a worker tests the store with a write, which costs more than the usual probe.
+//!
+//! A member begins to test once an epoch or a checkpoint is late, and goes on until a test passes,
+//! even as a spare. So coordinators can tell an outage of the store from one worker's fault, and do
+//! not admit a worker that still cannot write.
+//!
+//! A coordinator may also ask for a test that is as large as a late part, and writes the same object on every
+//! worker. A member runs at most one of those for each checkpoint or recovery.
+
+use std::time::Duration;
+
+use epochwright_engine::Epoch;
+
+use crate::tuning::TUNING;
+use crate::{Activity, Condition, StoreTest, ViewNumber};
+
+/// The time until a failed test with a large object may be repeated. Such tests make a slow store slower.
+const LARGE_TEST_PAUSE: Duration = Duration::from_secs(100);
+
+#[derive(Debug, Default)]
+pub(super) struct StoreTests {
+    /// The last finished epoch and the checkpoint in flight, each with the time when it changed.
+    epoch: (Option<Epoch>, Duration),
+    checkpoint: (Option<Epoch>, Duration),
+    is_needed: bool,
+    next: Duration,
+    /// The start of the first test since the last that passed.
+    unanswered_since: Option<Duration>,
+    /// Whether the last test passed, and when it ended.
+    last: Option<(bool, Duration)>,
+    /// The last large test, and the view and the checkpoint, if any, during which it began.
+    large: Option<(StoreTest, (ViewNumber, Option<Epoch>))>,
+    /// When a failure of that test is forgotten, so that a coordinator can ask for another.
+    large_failure_expires: Option<Duration>,
+    /// The size of the large test that a coordinator has asked for since the last tick.
+    pub(super) wanted_bytes: Option<u64>,
+}
+
+impl StoreTests {
+    /// Returns whether to begin a test now.
+    pub(super) fn begin(&mut self, now: Duration, condition: Condition) -> bool {
+        self.expire_large_failure(now);
+        let is_late = |seen: &mut (Option<Epoch>, Duration), epoch: Option<Epoch>| {
+            if seen.0 != epoch {
+                *seen = (epoch, now);
+            }
+            epoch.is_some() && now - seen.1 >= TUNING.detection.overdue
+        };
+        let is_member = condition.activity != Activity::Spare;
+        self.is_needed |= is_late(&mut self.epoch, is_member.then_some(condition.epoch))
+            | is_late(&mut self.checkpoint, condition.checkpoint.map(|it| it.epoch));
+        let is_due = self.is_needed && now >= self.next;
+        if is_due {
+            self.unanswered_since.get_or_insert(now);
+            self.next = now + TUNING.detection.standstill;
+        }
+        is_due
+    }
+
+    pub(super) fn finish(&mut self, now: Duration, has_passed: bool) {
+        (self.last, self.is_needed) = (Some((has_passed, now)), !has_passed);
+        self.unanswered_since.take_if(|_| has_passed);
+    }
+
+    pub(super) fn has_missed_one(&self, now: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since > TUNING.detection.standstill / 2)
+    }
+
+    /// Returns the size of the large test to begin now, if any.
+    pub(super) fn begin_large(&mut self, condition: Condition) -> Option<u64> {
+        let (bytes, checkpoint) = (self.wanted_bytes.take()?, checkpoint_of(condition));
+        if self.large.is_some_and(|(test, during)| test == StoreTest::Open || during == checkpoint)
+        {
+            return None;
+        }
+        self.large = Some((StoreTest::Open, checkpoint));
+        Some(bytes)
+    }
+
+    pub(super) fn finish_large(&mut self, has_passed: bool) {
+        if let Some((test, _)) = &mut self.large {
+            *test = if has_passed { StoreTest::Passed } else { StoreTest::Failed };
+        }
+    }
+
+    fn expire_large_failure(&mut self, now: Duration) {
+        let expires = self.large_failure_expires.take().unwrap_or(now + LARGE_TEST_PAUSE);
+        if matches!(self.large, Some((StoreTest::Failed, _))) {
+            self.large_failure_expires = Some(expires).filter(|it| now < *it);
+            self.large.take_if(|_| now >= expires);
+        }
+    }
+
+    pub(super) fn large_result(&self, condition: Condition) -> StoreTest {
+        let current = self.large.filter(|(_, during)| *during == checkpoint_of(condition));
+        current.map_or(StoreTest::NotNeeded, |(test, _)| test)
+    }
+
+    pub(super) fn result(&self, now: Duration) -> StoreTest {
+        let max_age = TUNING.detection.standstill + TUNING.detection.overdue;
+        match self.last.filter(|(_, at)| now - *at <= max_age) {
+            Some((true, _)) => StoreTest::Passed,
+            Some((false, _)) => StoreTest::Failed,
+            None if self.is_needed => StoreTest::Open,
+            None => StoreTest::NotNeeded,
+        }
+    }
+}
+
+fn checkpoint_of(condition: Condition) -> (ViewNumber, Option<Epoch>) {
+    (condition.view, condition.checkpoint.map(|it| it.epoch))
+}

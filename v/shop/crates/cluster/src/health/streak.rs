@@ -1,0 +1,99 @@
+//! Whether workers keep failing for no known reason, so that input must be screened.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::control::encoding::is_default;
+use crate::tuning::TUNING;
+
+/// The unexplained failures since the cluster was last *calm*.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Streak {
+    #[serde(rename = "short_views")]
+    recurrences: u8,
+    /// How many more were not counted, because they came late or ended all the workers of a machine.
+    #[serde(skip_serializing_if = "is_default")]
+    excused: u8,
+    /// The cuts since the last failure: how many, and the cluster's time at the first and the last.
+    cuts: u32,
+    first_cut: u64,
+    pub(super) last_cut: u64,
+    /// The outages in a row with no calm between them, and the time of the first cut since.
+    #[serde(skip_serializing_if = "is_default")]
+    outages: u8,
+    #[serde(skip_serializing_if = "is_default")]
+    resumed: Option<u64>,
+}
+
+impl Streak {
+    pub(super) fn cut(&mut self, time: u64) {
+        if self.cuts == 0 {
+            self.first_cut = time;
+        }
+        (self.cuts, self.last_cut) = (self.cuts.saturating_add(1), time);
+        if self.outages > 0 {
+            let since = time.saturating_sub(*self.resumed.get_or_insert(time));
+            if Duration::from_micros(since) >= TUNING.quarantine.calm {
+                (self.outages, self.resumed) = (0, None);
+            }
+        }
+    }
+
+    /// Counts an outage. Only a few in a row are believed, since input can also freeze a process, fill
+    /// its memory or break its links.
+    pub(super) fn excuses_outage(&mut self) -> bool {
+        (self.outages, self.resumed) = (self.outages.saturating_add(1), None);
+        self.outages <= TUNING.quarantine.max_excused
+    }
+
+    pub(super) fn fail(&mut self, lost_machines: bool) {
+        let is_late = !self.screens() && self.has_run_for(TUNING.quarantine.soon);
+        if self.is_calm() {
+            self.forget_failures();
+        } else if (lost_machines || is_late) && self.excused < TUNING.quarantine.max_excused {
+            self.excused += 1;
+        } else {
+            self.recurrences = self.recurrences.saturating_add(1);
+        }
+        self.cuts = 0;
+    }
+
+    pub(crate) fn forget_failures(&mut self) {
+        (self.recurrences, self.excused) = (0, 0);
+    }
+
+    fn has_run_for(&self, time: Duration) -> bool {
+        self.cuts > 0 && Duration::from_micros(self.last_cut.saturating_sub(self.first_cut)) >= time
+    }
+
+    fn is_calm(&self) -> bool {
+        self.has_run_for(TUNING.quarantine.calm) || self.cuts >= TUNING.quarantine.calm_cuts
+    }
+
+    pub(crate) fn screens(&self) -> bool {
+        self.recurrences >= TUNING.quarantine.recurrences_to_screen && !self.is_calm()
+    }
+
+    pub(crate) fn sheds(&self) -> bool {
+        self.recurrences >= TUNING.quarantine.recurrences_to_shed && !self.is_calm()
+    }
+}
+
+#[test]
+fn failures_that_come_seconds_apart_start_screening_later() {
+    let failures_until_screening = |gap: u64| {
+        let (mut streak, mut time) = (Streak::default(), 0);
+        (1..).find(|&view| {
+            // The first failure follows a calm.
+            streak.cut(time);
+            time += if view == 1 { 20_000_000 } else { gap };
+            streak.cut(time);
+            streak.fail(false);
+            streak.screens()
+        })
+    };
+    assert_eq!(failures_until_screening(1_900_000), Some(3));
+    assert_eq!(failures_until_screening(2_000_000), Some(7));
+}

@@ -1,0 +1,81 @@
+//! What an epoch did, and what that took. Workers add it up in the next epoch's first step.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochwright_engine::{Cost, Function, FunctionId};
+use serde::{Deserialize, Serialize};
+
+use super::{Flow, Flows, Waiting};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The busiest worker's time.
+    pub work: Duration,
+    /// The whole epoch's.
+    pub(super) took: Duration,
+    /// The calls that were deferred to it, and those that it deferred.
+    pub(super) deferred: [u64; 2],
+    /// The new calls that it ran, and the timers that it started.
+    pub(crate) started: u64,
+    /// Those of them that passed another flow's longer queue.
+    pub(super) other_calls: u64,
+    /// The calls that it left in the readers' queues, and in how many shards.
+    pub(crate) queued: u64,
+    pub(super) backlogged_shards: u16,
+    /// The calls that readers shed, and that gateways throttled.
+    pub(super) refused: u64,
+    /// The longest wait of a call that a gateway reported in the queued records, if there were any.
+    pub(crate) longest_wait: Option<Duration>,
+    /// The most flows with long queues at any one reader.
+    pub(super) heavy_flows: usize,
+    /// The calls a second and the wait that workers with experience expect, for those with none.
+    pub(super) expected: Option<(u64, Duration)>,
+    pub(super) costs: BTreeMap<Flow, Cost>,
+}
+
+impl Usage {
+    /// Adds what one worker's engine counted.
+    pub fn add_epoch(
+        &mut self,
+        took: Duration,
+        deferred: [u64; 2],
+        costs: &[(FunctionId, Cost)],
+        functions: &[Function],
+    ) {
+        (self.took, self.deferred) = (took, deferred);
+        self.costs.extend(costs.iter().filter_map(|(FunctionId(index), cost)| {
+            let Function { entity, name, .. } = functions.get(usize::from(*index))?;
+            Some((Flows::of(entity, "", name).function, *cost))
+        }));
+    }
+
+    /// Adds the calls that the epoch leaves in one shard's queue. Returns whether there are any.
+    pub(super) fn add_queue<'a>(&mut self, queue: impl Iterator<Item = &'a Waiting>) -> bool {
+        let calls: u64 = queue.map(|record| record.requests as u64).sum();
+        self.queued += calls;
+        self.backlogged_shards += u16::from(calls > 0);
+        calls > 0
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.work = self.work.max(other.work);
+        self.took = self.took.max(other.took);
+        self.deferred = self.deferred.max(other.deferred);
+        self.expected = self.expected.max(other.expected);
+        self.started += other.started;
+        self.queued += other.queued;
+        self.backlogged_shards += other.backlogged_shards;
+        self.other_calls += other.other_calls;
+        self.refused += other.refused;
+        self.longest_wait = self.longest_wait.max(other.longest_wait);
+        self.heavy_flows = self.heavy_flows.max(other.heavy_flows);
+        for (flow, Cost { time, runs, finished, bytes }) in &other.costs {
+            let sum = self.costs.entry(*flow).or_default();
+            sum.time += *time;
+            sum.runs += runs;
+            sum.finished += finished;
+            sum.bytes += bytes;
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The part of the control log that a worker may still need: the cuts from the newest checkpoint
+//! on, those that its replicas have yet to apply, and their views.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use epochwright_engine::{Epoch, PartitionId};
+
+use crate::control::lease::Leases;
+use crate::control::output::Location;
+use crate::worker::Halt;
+use crate::{
+    Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, Seal, UnreadableRecord, View,
+    ViewNumber,
+};
+
+#[derive(Default)]
+pub(crate) struct History {
+    log: ControlLog,
+    next_offset: u64,
+    /// Consecutive.
+    cuts: VecDeque<AcceptedCut>,
+    views: BTreeMap<ViewNumber, View>,
+    pub(crate) leases: Leases,
+}
+
+/// A cut that was read from the control log and accepted, with the size and the offset of its record. Only
+/// this module can make one.
+pub(crate) struct AcceptedCut(Cut, usize, u64);
+
+impl AcceptedCut {
+    pub(crate) fn cut(&self) -> &Cut {
+        &self.0
+    }
+
+    pub(crate) fn offset(&self) -> u64 {
+        self.2
+    }
+}
+
+/// The oldest things that recovery from an announced checkpoint needs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrimPoint {
+    pub checkpoint: Checkpoint,
+    /// Older checkpoints that commands are reading, and that the store must keep too.
+    pub pinned: Vec<Checkpoint>,
+    /// The first offset to keep in the control log.
+    pub control: u64,
+    /// The first offset to keep in each shard.
+    pub shards: Vec<u64>,
+}
+
+/// What a record turned out to be.
+pub(crate) enum Entry {
+    View,
+    Intent(Intent),
+    Drain(Drain),
+    Cut,
+    /// A cut that announces this checkpoint.
+    Announcement(Epoch),
+    Other,
+}
+
+impl History {
+    pub(crate) fn starting_at(offset: u64) -> Self {
+        Self { next_offset: offset, ..Self::default() }
+    }
+
+    pub(crate) fn read(&mut self, offset: u64, bytes: &[u8]) -> Result<Entry, Halt> {
+        if offset != self.next_offset {
+            // The record is from a reader that has been replaced or overtaken, or from a hub that
+            // is ahead.
+            return Ok(Entry::Other);
+        }
+        self.next_offset += 1;
+        let record = ControlRecord::decode(bytes).map_err(|error| match error {
+            UnreadableRecord::Damaged => Halt::ControlLog(format!("{error}, at offset {offset}")),
+            UnreadableRecord::Unknown(_) => Halt::LaterRelease { offset, error },
+        })?;
+        // Several records are accepted at once only while catching up, when entries are ignored.
+        let mut entry = Entry::Other;
+        self.log.read(offset, &record, |at, accepted| {
+            entry = Self::keep(&mut self.cuts, accepted, bytes.len(), at);
+            if let ControlRecord::View(view)
+            | ControlRecord::Cut(Cut { checkpoint: Some(Checkpoint { view, .. }), .. }) =
+                accepted
+            {
+                self.views.entry(view.number).or_insert_with(|| view.clone());
+            }
+        });
+        match record {
+            // A lease also stands if it lies before the cut from which this reader decides.
+            ControlRecord::Lease(lease) => self.leases.read(offset, lease),
+            ControlRecord::Cut(cut)
+                if self.last_cut().is_some_and(|last| last.stamp == cut.stamp) =>
+            {
+                self.leases.take_cut(cut.stamp.time, &cut.metadata.releases);
+            }
+            _ => {}
+        }
+        Ok(entry)
+    }
+
+    fn keep(
+        cuts: &mut VecDeque<AcceptedCut>,
+        record: &ControlRecord,
+        bytes: usize,
+        offset: u64,
+    ) -> Entry {
+        let cut = match record {
+            ControlRecord::Cut(cut) => cut,
+            ControlRecord::View(_) => return Entry::View,
+            ControlRecord::CrashReport(_)
+            | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::TimeConfirmation(_)
+            | ControlRecord::SlowCall(_)
+            | ControlRecord::Cancellation(_)
+            | ControlRecord::Upgrade(_)
+            | ControlRecord::TopicChange(_)
+            | ControlRecord::UpgradeRefusal(_)
+            | ControlRecord::Lease(_) => return Entry::Other,
+            ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
+            ControlRecord::Drain(drain) => return Entry::Drain(*drain),
+        };
+        assert!(cuts.back().is_none_or(|last| last.0.epoch + 1 == cut.epoch), "a gap in the cuts");
+        // An accepted cut cannot be taken back, so in production this would stop every worker for good.
+        if cfg!(debug_assertions)
+            && let Some(AcceptedCut(last, ..)) = cuts.back()
+        {
+            cut.assert_follows(last.epoch, last.stamp.time, &last.ends);
+        }
+        cuts.push_back(AcceptedCut(cut.clone(), bytes, offset));
+        cut.checkpoint.as_ref().map_or(Entry::Cut, |it| Entry::Announcement(it.epoch))
+    }
+
+    /// Drops the cuts that are before both `epoch` and the checkpoint.
+    pub(crate) fn forget_before(&mut self, epoch: Epoch) {
+        let first = epoch.min(self.base());
+        while self.cuts.pop_front_if(|accepted| accepted.0.epoch < first).is_some() {}
+        if let Some(AcceptedCut(oldest, ..)) = self.cuts.front() {
+            self.views.retain(|number, _| *number >= oldest.view);
+        }
+    }
+
+    /// About the memory that the cuts before `epoch` take.
+    pub(crate) fn bytes_before(&self, epoch: Epoch) -> usize {
+        let before = self.cuts.iter().take_while(|accepted| accepted.0.epoch < epoch);
+        before.map(|accepted| size_of_val(accepted) + accepted.1).sum()
+    }
+
+    pub(crate) fn view_numbered(&self, number: ViewNumber) -> Option<&View> {
+        self.views.get(&number)
+    }
+
+    /// Whether the output of `cut` with this seal may have a part for the partition.
+    pub(crate) fn may_have_written(&self, cut: &Cut, seal: Seal, id: PartitionId) -> bool {
+        self.view_numbered(cut.view)
+            .is_none_or(|it| it.placement.owners[id as usize] == seal.author)
+    }
+
+    /// False while the cuts have no outputs, as those of earlier releases.
+    pub(crate) fn can_be_followed(&self) -> bool {
+        self.last_cut().is_none_or(|cut| cut.outputs.is_some())
+    }
+
+    /// That of the last accepted cut, or 0.
+    pub(crate) fn last_epoch(&self) -> Epoch {
+        self.last_cut().map_or(0, |cut| cut.epoch)
+    }
+
+    pub(crate) fn next_offset(&self) -> u64 {
+        self.next_offset
+    }
+
+    pub(crate) fn has_read(&self, end: u64) -> bool {
+        if self.next_offset == end && self.log.seeks_checkpoint_cut() {
+            tracing::warn!("the control log has lost its start; check that nothing else trims it");
+        }
+        self.next_offset >= end && !self.log.seeks_checkpoint_cut()
+    }
+
+    pub(crate) fn log(&self) -> &ControlLog {
+        &self.log
+    }
+
+    pub(crate) fn view(&self) -> Option<&View> {
+        self.log.view()
+    }
+
+    pub(crate) fn view_number(&self) -> ViewNumber {
+        self.log.view_number()
+    }
+
+    pub(crate) fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.log.checkpoint()
+    }
+
+    /// The newest checkpoint's epoch, or 0 for the empty state.
+    pub(crate) fn base(&self) -> Epoch {
+        self.checkpoint().map_or(0, |checkpoint| checkpoint.epoch)
+    }
+
+    pub(crate) fn last_cut(&self) -> Option<&Cut> {
+        self.log.last_cut()
+    }
+
+    pub(crate) fn last_hash(&self) -> u128 {
+        self.log.last_hash()
+    }
+
+    pub(crate) fn accepted(&self, epoch: Epoch) -> Option<&AcceptedCut> {
+        self.cuts.get(epoch.checked_sub(self.cuts.front()?.0.epoch)? as usize)
+    }
+
+    /// The accepted cuts of these epochs, which must not begin before the checkpoint.
+    pub(crate) fn cuts(&self, epochs: RangeInclusive<Epoch>) -> impl Iterator<Item = &Cut> {
+        epochs.map_while(|epoch| self.accepted(epoch)).map(AcceptedCut::cut)
+    }
+
+    /// The control log keeps the checkpoint's own cut, for its offsets. A view has at most one
+    /// checkpoint in flight, so the checkpoint cut that the announcement names is not after that
+    /// cut. So it keeps the attachments of all later cuts too.
+    ///
+    /// The outputs of the next few epochs may have reached a shard before the checkpoint's input did. Those
+    /// of the announcing epoch cannot, since it began after the checkpoint's cut, and nor can later ones.
+    pub(crate) fn trim_point(&self) -> Option<TrimPoint> {
+        let checkpoint = self.checkpoint()?.clone();
+        let mut shards = self.accepted(checkpoint.epoch)?.0.ends.clone();
+        let outputs = self.cuts(checkpoint.epoch + 1..=Epoch::MAX).flat_map(Cut::logged_outputs);
+        let places = outputs.flat_map(|(location, _)| match location {
+            Location::Pieces(places) => places,
+            Location::Attached(_) => &[],
+        });
+        for &(shard, offset) in places {
+            shards[usize::from(shard)] = offset.min(shards[usize::from(shard)]);
+        }
+        Some(TrimPoint { checkpoint, pinned: Vec::new(), control: self.log.trim_offset(), shards })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_damage_is_blamed_on_the_log() {
+        let advice = |bytes: &[u8]| History::default().read(0, bytes).err().unwrap().to_string();
+        let later = [&[200][..], &crc_fast::crc32_iso_hdlc(&[200]).to_le_bytes()].concat();
+        assert!(advice(&later).contains("needs no repair"));
+        assert!(advice(&[200, 0, 0, 0, 0]).contains("Repair the log"));
+    }
+}

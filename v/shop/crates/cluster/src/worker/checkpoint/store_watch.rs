@@ -1,0 +1,276 @@
+//! Makes the log and the store vouch for each other.
+//!
+//! - **The log is no older than the store.** A snapshot is stored only after its cut. So a process
+//!   lists the store once, and enters no view while the store has an epoch that the log lacks. Its
+//!   predecessor's [`Witness`] covers the epochs since the last snapshot.
+//! - **The newest checkpoint is whole.** Worker 0 *audits* it before each trim. If objects are
+//!   gone, their owners save those stacks again from memory. If a recovery would need them, the
+//!   cluster drains and trims nothing until an audit passes. An audit reads no segments, so each
+//!   owner also *scrubs* its own. Damage that is beyond repair is treated in the same way.
+//! - **The members share one store.** In a view's first checkpoint, a worker's part counts as saved
+//!   only once that worker can see worker 0's part. If it cannot, the cluster drains too. A new log
+//!   takes no input before its first checkpoint.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochwright_engine::{Epoch, PartitionId};
+
+use crate::worker::{Context, Effect, Halt, Wake};
+use crate::{ControlLog, ViewNumber};
+
+/// One partition's entries of one [kind](epochwright_engine::kind).
+pub(crate) type Stack = (PartitionId, u8);
+
+/// What an audit has found missing from a checkpoint, or a scrub has found beyond repair.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Loss {
+    pub detail: String,
+    /// It is false if a load needs none of it, as with large values. Those fail only the calls that read them.
+    pub stops_recovery: bool,
+    /// The stacks that lack a segment. It is empty if a manifest is gone.
+    pub stacks: Vec<LostStack>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostStack {
+    pub partition: PartitionId,
+    pub kind: u8,
+    /// The last of its objects that is gone.
+    pub object: String,
+}
+
+/// Says that a log has had a cut. A worker keeps it in its folder, where it may be lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Witness {
+    pub epoch: Epoch,
+    /// It fails if the witness is damaged, or is that of another cluster.
+    pub checksum: u64,
+}
+
+impl Witness {
+    pub(crate) fn of(log: &ControlLog, epoch: Epoch) -> Option<Self> {
+        let mut hash = blake3::Hasher::new_derive_key("epochwright witness");
+        hash.update(&log.view()?.secret.reveal().to_le_bytes());
+        hash.update([log.restored_epoch()?.to_le_bytes(), epoch.to_le_bytes()].as_flattened());
+        let checksum = u64::from_le_bytes(*hash.finalize().as_bytes().first_chunk()?);
+        Some(Self { epoch, checksum })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct StoreWatch {
+    /// What the last process in this worker's folder has left.
+    pub(crate) witness: Witness,
+    inspection: Inspection,
+    /// The view in which an audit is running.
+    auditing: Option<ViewNumber>,
+    /// The checkpoint of the last audit that stopped the cluster, and when to audit it again.
+    failed: Option<(Epoch, Duration)>,
+    /// The newest checkpoint from which an audit has shown that the cluster can recover.
+    whole: Epoch,
+    /// What was logged last.
+    reported: Option<String>,
+    /// What the last audit has found lost, and no checkpoint has been asked to save again.
+    unsaved: Vec<LostStack>,
+    /// The same for this worker's own stacks in which it has met a damaged object.
+    damaged: Vec<LostStack>,
+    /// The scrub in this view has found that no checkpoint before this epoch could be loaded.
+    whole_from: (ViewNumber, Epoch),
+    needs_checkpoint: bool,
+    /// Memory may lack a stack too. So it is saved once in each view for each object that it loses.
+    saved_again: BTreeMap<Stack, (ViewNumber, String)>,
+    /// Some worker said in the last epoch that the store is unsound.
+    pub(crate) stops_input: bool,
+}
+
+#[derive(Default)]
+enum Inspection {
+    #[default]
+    Unasked,
+    Asked {
+        is_joining: bool,
+    },
+    /// It failed while this worker was a spare, and is repeated when a view needs it.
+    Postponed,
+    Done(Result<Epoch, String>),
+    Passed,
+}
+
+impl StoreWatch {
+    pub(crate) fn is_log_current(&self) -> bool {
+        matches!(self.inspection, Inspection::Passed)
+    }
+
+    pub(crate) fn is_listing(&self) -> bool {
+        matches!(self.inspection, Inspection::Asked { .. })
+    }
+
+    /// A spare asks too, so that no view has to wait for the listing. An error holds only if the
+    /// view is still the newest, since a newer one would have stored later epochs.
+    pub(crate) fn inspect(&mut self, cx: &mut Context, is_joining: bool) -> Result<(), Halt> {
+        let Some(view) = cx.history.view() else { return Ok(()) };
+        let logged = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        let witness = self.witness;
+        let is_behind_witness = || {
+            witness.epoch > logged && Witness::of(cx.history.log(), witness.epoch) == Some(witness)
+        };
+        self.inspection = match (std::mem::take(&mut self.inspection), is_joining) {
+            (Inspection::Unasked, _) | (Inspection::Postponed, true) => {
+                cx.effects.push_back(Effect::InspectStore(view.secret));
+                Inspection::Asked { is_joining }
+            }
+            (Inspection::Done(Ok(stored)), _) if stored <= logged && !is_behind_witness() => {
+                Inspection::Passed
+            }
+            (Inspection::Done(Ok(stored)), true) if stored <= logged => {
+                return Err(Halt::ForgottenCuts { logged, seen: witness.epoch });
+            }
+            (Inspection::Done(Ok(stored)), true) => return Err(Halt::OldLog { logged, stored }),
+            (Inspection::Done(Err(detail)), true) => return Err(Halt::Snapshot(detail)),
+            (Inspection::Done(Err(_)), false) => Inspection::Postponed,
+            (unchanged, _) => unchanged,
+        };
+        Ok(())
+    }
+
+    pub(crate) fn inspected(&mut self, newest: Result<Epoch, String>) {
+        self.inspection = match (&self.inspection, newest) {
+            (Inspection::Asked { is_joining: false }, Err(_)) => Inspection::Postponed,
+            (_, newest) => Inspection::Done(newest),
+        };
+    }
+
+    /// Whether the cluster can recover without anything up to the checkpoint at `epoch`. If that is
+    /// not known, an audit of the newest checkpoint begins.
+    pub(crate) fn has_superseded(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
+        if self.whole <= epoch && self.failed.is_none() {
+            self.audit(cx);
+        }
+        self.whole > epoch
+    }
+
+    /// Repeats an audit that failed, also if this is no longer worker 0.
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> Wake {
+        let (checkpoint, again) = self.failed?;
+        if checkpoint == cx.history.base() && cx.now.elapsed < again {
+            return Some(again);
+        }
+        self.audit(cx);
+        None
+    }
+
+    fn audit(&mut self, cx: &mut Context) {
+        let view = cx.history.view_number();
+        if let Some(checkpoint) = cx.history.checkpoint()
+            && self.auditing.replace(view) != Some(view)
+        {
+            cx.effects.push_back(Effect::Audit { view, checkpoint: checkpoint.clone() });
+        }
+    }
+
+    pub(crate) fn audited(&mut self, cx: &Context, checkpoint: Epoch, loss: Option<Loss>) {
+        let view = cx.history.view_number();
+        let was_failing = self.failed.take().is_some();
+        self.auditing = None;
+        let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
+        let is_news = !detail.is_empty() && self.reported.as_ref() != Some(&detail);
+        if stops_recovery {
+            self.failed = Some((checkpoint, cx.now.elapsed + cx.settings.trim_gap));
+            if is_news {
+                tracing::error!(
+                    "no worker could recover from checkpoint {checkpoint}, so the cluster takes no \
+                     calls until the workers have saved it again from memory or it is put back. Do \
+                     not stop them meanwhile: {detail}"
+                );
+            }
+        } else {
+            self.whole = checkpoint;
+            if was_failing {
+                tracing::info!(checkpoint, "the store has a whole checkpoint again");
+            }
+            if is_news {
+                tracing::error!("large values are lost, unless memory still has them: {detail}");
+            }
+        }
+        self.reported = Some(detail);
+        // Any new checkpoint replaces a manifest. If that one's is gone too, the usual ones will do.
+        self.needs_checkpoint = stops_recovery && stacks.is_empty() && !was_failing;
+        self.unsaved = self.untried(view, stacks);
+    }
+
+    pub(crate) fn found_damage(&mut self, view: ViewNumber, stacks: Vec<LostStack>) {
+        self.damaged = self.untried(view, stacks);
+    }
+
+    pub(crate) fn scrubbed(&mut self, view: ViewNumber, stored: Epoch, loss: Option<Loss>) {
+        let Loss { detail, stops_recovery, stacks } = loss.unwrap_or_default();
+        let was_stopping = self.whole_from == (view, Epoch::MAX);
+        if stops_recovery {
+            self.whole_from = (view, Epoch::MAX);
+            tracing::error!(
+                "no worker could recover from the store, so the cluster takes no calls until this \
+                 worker has saved its state again from memory or the object is put back. Do not \
+                 stop it meanwhile: {detail}"
+            );
+        } else if was_stopping {
+            self.whole_from = (view, stored);
+            tracing::info!(checkpoint = stored, "the store has a whole checkpoint again");
+        } else if !stacks.is_empty() {
+            tracing::error!(
+                "large values or old replies are lost, unless memory still has them: {detail}"
+            );
+        }
+        self.found_damage(view, stacks);
+    }
+
+    fn untried(&self, view: ViewNumber, mut stacks: Vec<LostStack>) -> Vec<LostStack> {
+        stacks.retain(|it| {
+            let last = self.saved_again.get(&(it.partition, it.kind));
+            last.is_none_or(|(at, object)| (*at, object) != (view, &it.object))
+        });
+        stacks
+    }
+
+    /// Whether this worker's audit or scrub has shown that a recovery would fail.
+    pub(crate) fn has_failed(&self, cx: &Context) -> bool {
+        let (view, epoch) = self.whole_from;
+        self.failed.is_some() || (view == cx.history.view_number() && cx.history.base() < epoch)
+    }
+
+    /// Whether any member's audit has failed. All report that, since a coordinator may not hear the
+    /// one that audits. Before the view's first checkpoint, input may have stopped for another reason.
+    pub(crate) fn knows_of_loss(&self, cx: &Context) -> bool {
+        let saved_in = cx.history.checkpoint().map(|it| it.view.number);
+        self.has_failed(cx) || (self.stops_input && saved_in == Some(cx.history.view_number()))
+    }
+
+    pub(crate) fn wants_checkpoint(&self) -> bool {
+        self.needs_checkpoint || !self.unsaved.is_empty()
+    }
+
+    /// The stacks that the checkpoint which is being requested begins to save again.
+    pub(crate) fn take_unsaved(&mut self, view: ViewNumber) -> Vec<Stack> {
+        self.needs_checkpoint = false;
+        take_all(&mut self.unsaved, view, &mut self.saved_again)
+    }
+
+    pub(crate) fn has_damage(&self) -> bool {
+        !self.damaged.is_empty()
+    }
+
+    /// This worker's stacks that the checkpoint which is being taken begins to save again too.
+    pub(crate) fn take_damaged(&mut self, view: ViewNumber) -> Vec<Stack> {
+        take_all(&mut self.damaged, view, &mut self.saved_again)
+    }
+}
+
+fn take_all(
+    waiting: &mut Vec<LostStack>,
+    view: ViewNumber,
+    saved_again: &mut BTreeMap<Stack, (ViewNumber, String)>,
+) -> Vec<Stack> {
+    let stacks = Vec::from_iter(waiting.iter().map(|it| (it.partition, it.kind)));
+    saved_again.extend(waiting.drain(..).map(|it| ((it.partition, it.kind), (view, it.object))));
+    stacks
+}

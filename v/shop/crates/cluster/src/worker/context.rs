@@ -1,0 +1,79 @@
+//! What every role of a worker works with: who and when it is, the control log, the engine, and the
+//! effects that it has asked for.
+//!
+//! All other state belongs to one role. A function that needs another role's state takes it as an argument.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochwright_engine::{Engine, Epoch, SchemaHistory};
+
+use super::checkpoint::history::History;
+use super::{Effect, Now, Settings};
+use crate::Member;
+
+/// What stays the same for the life of a worker's process.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub member: Member,
+    pub application_version: String,
+    /// How many shards the input log has.
+    pub shards: u16,
+    /// Random. The seeds of the epochs that this worker stamps derive from it.
+    pub seed: u64,
+}
+
+/// When a role next has something to do, unless an event comes first.
+pub(super) type Wake = Option<Duration>;
+
+pub(super) struct Context {
+    pub(super) identity: Identity,
+    pub(super) settings: Settings,
+    pub(super) now: Now,
+    pub(super) history: History,
+    pub(super) engine: Engine,
+    pub(super) effects: VecDeque<Effect>,
+}
+
+impl Context {
+    pub(super) fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {
+        engine.retain(settings.retention);
+        let effects = VecDeque::from([Effect::OpenControl]);
+        Self {
+            identity,
+            settings,
+            now: Now::default(),
+            history: History::default(),
+            engine,
+            effects,
+        }
+    }
+
+    /// The hash of the application's version.
+    pub(super) fn application(&self) -> u64 {
+        self.identity.member.version
+    }
+
+    /// Where each shard ended after `epoch`, unless its cut has been trimmed.
+    pub(super) fn ends_after(&self, epoch: Epoch) -> Option<Vec<u64>> {
+        let logged = self.history.accepted(epoch).map(|accepted| accepted.cut().ends.clone());
+        logged.or_else(|| (epoch == 0).then(|| vec![0; self.identity.shards.into()]))
+    }
+
+    /// Whether another version of the application took the newest checkpoint.
+    pub(super) fn inherits(&self) -> bool {
+        let taken = self.history.accepted(self.history.base());
+        taken.is_some_and(|accepted| accepted.cut().application != self.application())
+    }
+
+    pub(super) fn is_clusters_version(&self) -> bool {
+        self.history.log().version() == Some(self.application())
+    }
+
+    /// The schema to check against when reading the newest checkpoint, if another version took it.
+    /// A cut needs every member, so a later cut of this version shows that all of it has passed.
+    pub(super) fn schema_to_check(&self) -> Option<SchemaHistory> {
+        (self.inherits() && !self.is_clusters_version())
+            .then(|| self.history.log().schema().clone())
+    }
+}

@@ -1,0 +1,81 @@
+//! Relays control records, so that each machine needs only one fast reader of the control log.
+//!
+//! Every fetch of a cut loads one broker, and competes on the network with the next epoch's frames.
+//! So a hub forwards every record that it reads to its spokes, which then poll the log only slowly.
+//!
+//! Fencing still works. The record at an offset never changes, so it does not matter who delivers
+//! it. A worker takes records only in the order of their offsets, and decides for itself which are
+//! accepted. An evicted hub therefore cannot tell its spokes anything false, or hide a view from
+//! them.
+//!
+//! If a message is lost, the slow reader delivers the record a little later. If a later message
+//! reveals the gap, or the hub falls silent, the worker switches to a fast reader.
+
+use bytes::Bytes;
+use epochwright_engine::WorkerIndex;
+
+use super::peer_message::{Payload, PeerMessage};
+use super::{Context, Effect};
+use crate::{Member, Routes, View};
+
+#[derive(Default)]
+pub(super) struct ControlRelay {
+    /// This hub's spokes, by index and incarnation, while it keeps links to them.
+    spokes: Vec<(WorkerIndex, u64)>,
+    /// This worker's hub in the newest view. `None` if it is itself a hub, or not a member.
+    hub: Option<Member>,
+    /// A slow reader lags behind the hub, so a trim that overtakes it may have removed nothing
+    /// unread.
+    pub(super) reads_slowly: bool,
+}
+
+impl ControlRelay {
+    /// Relays to its spokes in `view`, whose links have just been requested.
+    pub(super) fn serve(&mut self, view: &View, me: WorkerIndex) {
+        let with_incarnation = |&it| (it, view.members[usize::from(it)].incarnation);
+        self.spokes = Routes::of(view, me).spokes().iter().map(with_incarnation).collect();
+    }
+
+    pub(super) fn serve_nobody(&mut self) {
+        self.spokes.clear();
+    }
+
+    pub(super) fn pass_on(&self, cx: &mut Context, offset: u64, bytes: &Bytes) {
+        for &(to, incarnation) in &self.spokes {
+            let payload = Payload::Control { offset, bytes: bytes.clone() };
+            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
+        }
+    }
+
+    /// A hub has forwarded a record, so its link is up. After a gap its messages are useless, and a
+    /// slow reader might never close the gap while records keep arriving.
+    pub(super) fn heard(&mut self, cx: &mut Context, offset: u64) {
+        self.read(cx, self.hub.is_some() && offset <= cx.history.next_offset());
+    }
+
+    /// The view that evicts a hub must not wait for its spokes' slow readers.
+    pub(super) fn peer_is_silent(&mut self, cx: &mut Context, peer: u64) {
+        if self.hub.as_ref().is_some_and(|hub| hub.incarnation == peer) {
+            self.read(cx, false);
+        }
+    }
+
+    /// A worker with a new hub, or none, reads for itself until it hears from one.
+    pub(super) fn view_changed(&mut self, cx: &mut Context) {
+        let hub = cx.history.view().and_then(|view| {
+            let me = view.index_of(&cx.identity.member)?;
+            let hub = Routes::of(view, me).hub();
+            (hub != me).then(|| view.members[usize::from(hub)].clone())
+        });
+        if std::mem::replace(&mut self.hub, hub) != self.hub {
+            self.read(cx, false);
+        }
+    }
+
+    /// Starts a reader at the first unread record, unless there is one of that speed.
+    pub(super) fn read(&mut self, cx: &mut Context, slowly: bool) {
+        if std::mem::replace(&mut self.reads_slowly, slowly) != slowly {
+            cx.effects.push_back(Effect::ReadControl { from: cx.history.next_offset(), slowly });
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The IO that a worker asks its process to perform. Effects are started in order, and none may
+//! block.
+//!
+//! Readers, loads and saves retry through outages, with a
+//! [`retry_pause`](super::Settings::retry_pause) between attempts, until they succeed, find damage
+//! or are cancelled.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{
+    Absent, Changes, Epoch, EventChunk, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
+    Topic, WorkerIndex,
+};
+
+use super::{Observation, PeerFrame, PeerMessage, Replies, Snapshot, TrimPoint};
+use crate::{Checkpoint, FedOutput, Member, Subscription, View, ViewNumber};
+
+#[allow(clippy::large_enum_variant, reason = "most effects are frames")]
+pub enum Effect {
+    /// Follow the control log from its first offset, in place of any earlier reader.
+    OpenControl,
+    /// Follow it from an offset, without a `ControlOpened` event. A slow reader may deliver each
+    /// record late.
+    ReadControl {
+        from: u64,
+        slowly: bool,
+    },
+    /// Append a cut, or a planned view, to the control log.
+    Append {
+        view: ViewNumber,
+        attempt: u32,
+        /// Its epoch, if it is a cut.
+        cut: Option<Epoch>,
+        record: Bytes,
+        /// The parts of what is to be stored with the record, or not at all. Readers do not get it.
+        attachment: Vec<Bytes>,
+    },
+    /// Read the attachments of these records of the control log.
+    ReadAttachments {
+        view: ViewNumber,
+        offsets: Range<u64>,
+    },
+
+    /// Follow a shard, in place of any earlier reader of it.
+    ReadShard {
+        view: ViewNumber,
+        shard: u16,
+        from: u64,
+    },
+    /// Append a piece of an output to a shard, once.
+    AppendPiece {
+        append: PieceAppend,
+        record: Bytes,
+    },
+    /// Read these records of a shard, among which are pieces of outputs.
+    ReadPieces {
+        view: ViewNumber,
+        shard: u16,
+        offsets: Range<u64>,
+    },
+    /// Advice: these shards may be read within seconds, from these offsets or later ones.
+    ExpectShards(Vec<(u16, u64)>),
+    PauseShard {
+        shard: u16,
+        paused: bool,
+    },
+
+    /// Put these events in their topic, in order, again and again until that succeeds or the view is left.
+    Publish {
+        view: ViewNumber,
+        topic: Topic,
+        chunks: Vec<EventChunk>,
+    },
+
+    /// Keep a link to exactly these peers.
+    Link(Vec<(WorkerIndex, Member)>),
+    /// Send a frame to its `to`, or drop it if that link is down.
+    Send(PeerFrame),
+    /// Send a message to its `to`, or drop it if that link is down.
+    SendMessage(PeerMessage),
+    Reply(Replies),
+
+    /// Add this to the process's [`Feed`](crate::Feed).
+    Feed(FedOutput),
+    /// Follow this worker's feed, in place of any earlier subscription to it. It outlives the view.
+    Subscribe(Member, Subscription),
+    /// End the subscription to the worker with this incarnation.
+    Unsubscribe(u64),
+
+    /// Mark the store as this cluster's, unless it is another's. It outlives the view. Every other
+    /// use of the store finds damage unless the store is marked with the secret of that use's view.
+    ClaimStore(Secret),
+    /// Find the newest epoch of which this cluster's store has a snapshot. It outlives the view.
+    InspectStore(Secret),
+    /// Check that the store has every object of this checkpoint.
+    Audit {
+        view: ViewNumber,
+        checkpoint: Checkpoint,
+    },
+    /// Prepare to save, and to compact, this worker's snapshots in `view`.
+    OpenSnapshots {
+        view: View,
+        me: WorkerIndex,
+        from: Option<Checkpoint>,
+    },
+    Save(Snapshot),
+    /// Look for these IDs' replies in this view's snapshots.
+    LookUpReplies(Vec<ReplyLookup>),
+    /// Load partitions, without their large values. Loads outlive the view that asked for them.
+    Load {
+        ticket: LoadTicket,
+        checkpoint: Checkpoint,
+        partitions: Vec<PartitionId>,
+        /// If another version stored them, its schema. All their fields must then be checked,
+        /// including the large values, before any partition is delivered.
+        schema: Option<SchemaHistory>,
+        /// The most bytes to read in a second, unless the cluster is waiting for them.
+        rate: Option<f64>,
+    },
+    CancelLoads,
+    /// Check what another version, with this schema, has written since a load.
+    Check {
+        changes: Vec<Changes>,
+        schema: SchemaHistory,
+    },
+    /// Read a large value from this view's snapshots.
+    Fetch {
+        wanted: Absent,
+        with_neighbours: bool,
+    },
+    /// Cancel the readers of shards and attachments, an audit, and all that `OpenSnapshots` began.
+    LeaveView,
+
+    /// Delete everything before the trim point. If that fails, the next trim makes up for it.
+    Trim(TrimPoint),
+    /// Free these partitions on a thread where that delays nothing.
+    Discard(Vec<Partition>),
+    Observe(Observation),
+    /// End the process, as it was told to.
+    Exit,
+}
+
+/// Names a load, so that a late answer to a cancelled one is recognised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoadTicket {
+    pub(super) number: u64,
+    pub(super) checkpoint: Epoch,
+    pub(super) is_urgent: bool,
+}
+
+/// One attempt to append one piece of an output.
+#[derive(Clone, Copy, Debug)]
+pub struct PieceAppend {
+    pub shard: u16,
+    pub(crate) view: ViewNumber,
+    pub(super) epoch: Epoch,
+    pub(super) index: usize,
+    pub(super) began: Duration,
+}

@@ -1,0 +1,306 @@
+//! Worker 0's extra work: it stamps each epoch, appends its cut, and trims behind checkpoints.
+//!
+//! A cut is a draft until the readers have reported where its input is in the log, and every member
+//! has reported its output. The outputs that came with those reports are attached to the cut, so one
+//! append makes the whole epoch durable.
+//!
+//! Appends are pipelined. If one fails, the later ones name a cut that may be missing, and are then
+//! not accepted. So all unconfirmed cuts are appended again, in order. If a cut had been accepted
+//! after all, its duplicate no longer names the last cut, and is ignored.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Epoch, EpochReport, Stamp, WorkerIndex};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::status::EpochStatus;
+use crate::control::events::TopicEnds;
+use crate::control::topics::TopicLedger;
+use crate::time::{Previous, TimeRecord};
+use crate::tuning::TUNING;
+use crate::worker::checkpoint::store_watch::StoreWatch;
+use crate::worker::peer_message::{Logged, Recorded};
+use crate::worker::{Context, Effect, TrimPoint, Wake};
+use crate::{Checkpoint, ControlRecord, Cut, View, ViewNumber, Wait, shard_reader};
+
+pub(crate) struct CutWriter {
+    view: ViewNumber,
+    workers: WorkerIndex,
+    previous: u128,
+    ends: Vec<u64>,
+    time: u64,
+    time_record: TimeRecord,
+    max_epochs: u32,
+    /// As of the newest draft.
+    topic_ends: TopicEnds,
+    topics: TopicLedger,
+    drafts: VecDeque<Draft>,
+    /// The last epoch whose cut was complete, and the reports for later ones by epoch and shard.
+    completed: Epoch,
+    reports: BTreeMap<(Epoch, u16), Logged>,
+    /// The same for outputs, by epoch and member.
+    outputs: BTreeMap<Epoch, BTreeMap<WorkerIndex, Recorded>>,
+    /// Each cut's record and attachment.
+    unconfirmed: VecDeque<(Epoch, Bytes, Vec<Bytes>)>,
+    /// Counts the rounds of appends, so that one outage causes one more round and not many.
+    attempt: u32,
+    retry_at: Option<Duration>,
+    /// A round has failed since a cut was last accepted. Only then does the next wait, since a log's client
+    /// waits for a new leader by itself.
+    has_failed: bool,
+    /// The next trim, and its time. The delay protects readers that are a little behind.
+    next_trim: Option<(TrimPoint, Duration)>,
+    /// The store is cleaned only up to this checkpoint, until this time, because standbys are being
+    /// loaded from it or from a later one. They need nothing from the logs.
+    kept_for_loads: Option<(Checkpoint, Duration)>,
+    /// Some member was loading standbys in the last epoch.
+    has_seen_load: bool,
+    /// A cut was too large for the log. Only a new view can run its epoch again, with less input.
+    pub(crate) has_given_up: bool,
+}
+
+/// A cut that lacks its input, its outputs and its place in the chain.
+struct Draft {
+    cut: Cut,
+    previous_time: u64,
+    /// The shards that gave it input.
+    shards: Vec<u16>,
+    /// Whether the members report their outputs.
+    awaits_outputs: bool,
+    handover: Option<View>,
+}
+
+impl CutWriter {
+    /// Carries on from the end of the control log.
+    pub(crate) fn new(cx: &Context) -> Self {
+        let last = cx.history.last_cut();
+        Self {
+            view: cx.history.view_number(),
+            workers: cx.history.view().expect("this worker is in it").placement.workers,
+            previous: cx.history.last_hash(),
+            ends: last.map_or_else(|| vec![0; cx.identity.shards.into()], |cut| cut.ends.clone()),
+            time: last.map_or(0, |cut| cut.stamp.time),
+            time_record: cx.history.log().time(),
+            max_epochs: 0,
+            topic_ends: cx.history.log().all_topic_ends().clone(),
+            topics: cx.history.log().topics().clone(),
+            drafts: VecDeque::new(),
+            completed: last.map_or(0, |cut| cut.epoch),
+            reports: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+            unconfirmed: VecDeque::new(),
+            attempt: 0,
+            retry_at: None,
+            has_failed: false,
+            next_trim: None,
+            kept_for_loads: None,
+            has_seen_load: false,
+            has_given_up: false,
+        }
+    }
+
+    /// A stamp with the last epoch's time, which the workers' clocks then [advance](crate::time).
+    pub(crate) fn stamp(&self, cx: &Context, epoch: Epoch) -> Stamp {
+        let name = [self.view.to_le_bytes(), epoch.to_le_bytes()];
+        Stamp { time: self.time, seed: xxh3_64_with_seed(name.as_flattened(), cx.identity.seed) }
+    }
+
+    pub(crate) fn previous_time(&self, cx: &Context) -> Previous {
+        let confirmation = cx.history.log().time_confirmation();
+        Previous { time: self.time, record: self.time_record, confirmation }
+    }
+
+    pub(crate) fn draft(
+        &mut self,
+        cx: &Context,
+        epoch: Epoch,
+        status: &EpochStatus,
+        report: &EpochReport,
+        checkpoint: Option<Checkpoint>,
+        quiesced: bool,
+    ) {
+        let previous_time = self.time;
+        (self.time, self.time_record) = (report.stamp.time, status.time);
+        self.has_seen_load = status.loads_standbys;
+        self.max_epochs = self.max_epochs.max(report.max_epochs);
+        let topic_changes = self.topics.take_cut(self.time, cx.history.log().topic_requests());
+        self.topic_ends.add(&status.events, &topic_changes, self.time);
+        let mut metadata = || {
+            self.topic_ends.forget_old(self.time);
+            let metadata = cx.history.log().metadata(epoch).taken_by(cx.engine.application());
+            let releases = cx.history.leases.releases(self.time);
+            metadata
+                .with_topics(self.topic_ends.clone(), self.topics.clone())
+                .with_releases(releases)
+        };
+        let cut = Cut {
+            view: self.view,
+            epoch,
+            previous: 0,
+            inputs: Vec::new(),
+            ends: Vec::new(),
+            outputs: (epoch >= cx.settings.first_recorded_epoch).then(Vec::new),
+            stamp: report.stamp,
+            time: status.time,
+            plan: report.plan.clone(),
+            digest: report.digest,
+            application: cx.application(),
+            max_epochs: self.max_epochs,
+            busy_permille: status.busy_permille,
+            draining: usize::from(status.draining) == status.clocks.len(),
+            quiesced,
+            takes_checkpoint: status.checkpoint,
+            events: status.events.clone(),
+            topic_changes,
+            metadata: checkpoint.as_ref().map(|_| metadata()).unwrap_or_default(),
+            checkpoint,
+            ..Cut::default()
+        };
+        self.drafts.push_back(Draft {
+            cut,
+            previous_time,
+            shards: status.shards.clone(),
+            awaits_outputs: false,
+            handover: None,
+        });
+    }
+
+    /// Makes the newest draft wait for the output of every member.
+    pub(crate) fn await_outputs(&mut self) {
+        self.drafts.back_mut().expect("a cut was just drafted").awaits_outputs = true;
+    }
+
+    /// Has a view appended behind the newest draft. If that fails, a later cut is the next chance.
+    pub(crate) fn hand_over(&mut self, handover: View) {
+        self.drafts.back_mut().expect("a cut was just drafted").handover = Some(handover);
+    }
+
+    pub(crate) fn logged(&mut self, cx: &mut Context, inputs: Vec<Logged>, outputs: Vec<Recorded>) {
+        let news = inputs.into_iter().filter(|logged| logged.epoch > self.completed);
+        self.reports.extend(news.map(|logged| ((logged.epoch, logged.shard), logged)));
+        for report in outputs.into_iter().filter(|report| report.epoch > self.completed) {
+            assert!(report.worker < self.workers, "an output from outside the view");
+            self.outputs.entry(report.epoch).or_default().insert(report.worker, report);
+        }
+        self.append_complete(cx);
+    }
+
+    /// A member whose report the oldest draft lacks.
+    fn awaited(&self) -> Option<WorkerIndex> {
+        let Draft { cut, shards, awaits_outputs, .. } = self.drafts.front()?;
+        let shard = shards.iter().find(|it| !self.reports.contains_key(&(cut.epoch, **it)));
+        let reader = shard.map(|it| shard_reader(*it, self.ends.len(), self.workers.into()));
+        let outputs = self.outputs.get(&cut.epoch);
+        let lacks =
+            |worker: &_| *awaits_outputs && outputs.is_none_or(|it| !it.contains_key(worker));
+        reader.or_else(|| (0..self.workers).find(lacks))
+    }
+
+    /// Appends the oldest drafts, as far as they have all their reports.
+    pub(crate) fn append_complete(&mut self, cx: &mut Context) {
+        while !self.has_given_up
+            && self.awaited().is_none()
+            && let Some(Draft { mut cut, previous_time, shards, handover, .. }) =
+                self.drafts.pop_front()
+        {
+            let (epoch, mut attachment) = (cut.epoch, Vec::new());
+            for report in self.outputs.remove(&epoch).unwrap_or_default().into_values() {
+                let outputs = cut.outputs.as_mut().expect("the members agree on what is recorded");
+                outputs.extend(report.output);
+                attachment.extend(report.attachment);
+            }
+            (cut.previous, cut.ends) = (self.previous, self.ends.clone());
+            for logged in shards.iter().filter_map(|shard| self.reports.remove(&(epoch, *shard))) {
+                cut.ends[usize::from(logged.shard)] = logged.end;
+                cut.inputs.push((logged.shard, logged.records));
+            }
+            cut.assert_follows(self.completed, previous_time, &self.ends);
+            self.ends.clone_from(&cut.ends);
+            let record = Bytes::from(ControlRecord::Cut(cut).encode());
+            (self.previous, self.completed) = (Cut::hash_of(&record), epoch);
+            let bytes = record.len() + attachment.iter().map(Bytes::len).sum::<usize>();
+            if bytes > cx.settings.record_bytes {
+                tracing::error!(epoch, bytes, "a cut is too large, so this view ends");
+                self.has_given_up = true;
+                return;
+            }
+            if self.retry_at.is_none() {
+                cx.effects.push_back(self.effect(Some(epoch), &record, &attachment));
+                let view = handover.map(|next| Bytes::from(ControlRecord::View(next).encode()));
+                cx.effects.extend(view.map(|record| self.effect(None, &record, &[])));
+            }
+            self.unconfirmed.push_back((epoch, record, attachment));
+        }
+    }
+
+    /// What keeps the oldest cut from being accepted.
+    pub(crate) fn wait(&self) -> Option<Wait> {
+        if let Some((epoch, ..)) = self.unconfirmed.front() {
+            return Some(Wait::Append(*epoch));
+        }
+        Some(Wait::Report { epoch: self.drafts.front()?.cut.epoch, from: self.awaited()? })
+    }
+
+    pub(crate) fn append_failed(&mut self, cx: &Context, attempt: u32) {
+        if attempt == self.attempt {
+            self.attempt += 1;
+            let pauses = u32::from(std::mem::replace(&mut self.has_failed, true));
+            self.retry_at = Some(cx.now.elapsed + pauses * cx.settings.retry_pause);
+        }
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        store: &mut StoreWatch,
+        is_view_planned: bool,
+    ) -> Wake {
+        let now = cx.now.elapsed;
+        let accepted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        while self.unconfirmed.pop_front_if(|(epoch, ..)| *epoch <= accepted).is_some() {
+            self.has_failed = false;
+        }
+        if self.retry_at.take_if(|at| *at <= now).is_some() {
+            cx.effects.extend(
+                self.unconfirmed.iter().map(|(epoch, record, attachment)| {
+                    self.effect(Some(*epoch), record, attachment)
+                }),
+            );
+        }
+        self.trim(cx, store, is_view_planned);
+        self.retry_at
+    }
+
+    /// Needs no timer of its own, since even an idle cluster has epochs.
+    fn trim(&mut self, cx: &mut Context, store: &mut StoreWatch, is_view_planned: bool) {
+        let (now, newest) = (cx.now.elapsed, cx.history.base());
+        let is_due = |(old, at): &mut (TrimPoint, _)| {
+            *at <= now
+                && old.checkpoint.epoch < newest
+                && store.has_superseded(cx, old.checkpoint.epoch)
+        };
+        if let Some((mut trim_point, _)) = self.next_trim.take_if(is_due) {
+            let is_loading = self.has_seen_load || is_view_planned;
+            self.kept_for_loads.take_if(|(_, until)| !is_loading || *until <= now);
+            if is_loading {
+                let timeout = TUNING.views.load_timeout(cx.settings.state_bytes as u64);
+                let first = (trim_point.checkpoint, now + timeout);
+                trim_point.checkpoint = self.kept_for_loads.get_or_insert(first).0.clone();
+            }
+            assert!(trim_point.checkpoint.epoch < newest, "a trim reaches the newest checkpoint");
+            trim_point.pinned = cx.history.leases.pinned();
+            trim_point.control = trim_point.control.min(cx.history.leases.oldest_offset());
+            cx.effects.push_back(Effect::Trim(trim_point));
+        }
+        if self.next_trim.is_none() {
+            self.next_trim = cx.history.trim_point().map(|next| (next, now + cx.settings.trim_gap));
+        }
+    }
+
+    fn effect(&self, cut: Option<Epoch>, record: &Bytes, attachment: &[Bytes]) -> Effect {
+        let (record, attachment) = (record.clone(), attachment.to_vec());
+        Effect::Append { view: self.view, attempt: self.attempt, cut, record, attachment }
+    }
+}

@@ -1,0 +1,166 @@
+//! The shards that this worker reads, and the input that they give to epochs.
+//!
+//! An epoch takes records from the log, and [`Preview`]s of records that are still being appended,
+//! so the append and the epoch overlap. Once the reader has found all of an epoch's records in its
+//! shard, it reports their offsets to worker 0, which needs them for the cut.
+//!
+//! - A cut either names a record that is in the log or contains it, so nothing is answered before
+//!   its input is durable.
+//! - An epoch may take a preview ahead of an older record. A cut therefore lists its records, and
+//!   its `ends` stop at the first record that has not run.
+//! - An epoch may take only part of a record. The cut names that part, and the rest waits.
+//! - A new view continues reading from those ends, and may run a record again. That is safe because
+//!   each request ID runs only once.
+//! - A shard may stall, or a gateway may die before its append, and the replies of all later epochs
+//!   would then wait. So the reader reports a late record in full, and the cut contains it. If it
+//!   reaches the shard after all, it is treated as a repeat.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Batch, Epoch, Refusals, WorkerIndex};
+
+use super::shard::Shard;
+use crate::overload::{EpochSizer, Usage};
+use crate::worker::peer_message::Logged;
+use crate::worker::{Context, Effect, Halt, Wake};
+use crate::{Cut, Preview, View, Wait, shard_reader};
+
+/// An epoch's records, by shard.
+pub(crate) type Input = Vec<(u16, Vec<Batch>)>;
+
+#[derive(Default)]
+pub(crate) struct InputReader {
+    shards: Vec<Shard>,
+    /// This worker's part of the running epoch, or of the last.
+    pub(crate) usage: Usage,
+    /// The reports for epochs whose cuts have not been accepted yet.
+    reports: VecDeque<Logged>,
+    /// When to send the reports again, since a message may be lost.
+    report_at: Duration,
+}
+
+/// Those of the shards, with their offsets, that `me` reads in `view`.
+pub(crate) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
+    let all = (0..).zip(offsets.iter().copied());
+    all.filter(|(shard, _)| shard_reader(*shard, offsets.len(), view.members.len()) == me).collect()
+}
+
+impl InputReader {
+    /// Starts reading at `from`, which has an offset for every shard, and forgets what was read before.
+    pub(crate) fn open(&mut self, cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) {
+        let is_reopened = !std::mem::take(&mut self.shards).is_empty();
+        for (number, from) in shards_of(view, me, from) {
+            cx.effects.push_back(Effect::ReadShard { view: view.number, shard: number, from });
+            let mut shard = Shard::new(number, from);
+            shard.is_reopened = is_reopened;
+            self.shards.push(shard);
+        }
+    }
+
+    pub(crate) fn accept(
+        &mut self,
+        cx: &mut Context,
+        number: u16,
+        offset: u64,
+        record: Bytes,
+        read_at: Duration,
+    ) -> Result<(), Halt> {
+        let shard =
+            self.shard(number).expect("input comes only from the shards that this view opened");
+        let accepted = shard.accept(cx, offset, record, read_at);
+        accepted.map_err(|detail| Halt::InputLog { shard: number, detail })
+    }
+
+    pub(crate) fn preview(&mut self, preview: Preview, read_at: Duration, shards: u16) {
+        if let Some(shard) = self.shard(preview.shard) {
+            shard.preview(preview, read_at, shards);
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.shards.iter().all(Shard::is_empty)
+    }
+
+    pub(crate) fn awaits_record(&self) -> bool {
+        self.shards.iter().any(Shard::awaits_record)
+    }
+
+    pub(crate) fn wait(&self) -> Option<Wait> {
+        self.shards.iter().find_map(Shard::wait)
+    }
+
+    /// Takes a new epoch's input from each shard, and returns it with the calls that are shed.
+    pub(crate) fn take_share(&mut self, cx: &mut Context, size: &EpochSizer) -> (Input, Refusals) {
+        let (mut input, mut refusals) = (Input::new(), Refusals::new());
+        for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty() || shard.has_skipped) {
+            let (batches, shed) = shard.take_share(cx, size, &mut self.usage);
+            let refusal = |(index, refusal)| ((shard.number, index), refusal);
+            refusals.append(&mut shed.into_iter().map(refusal).collect());
+            input.push((shard.number, batches));
+        }
+        (input, refusals)
+    }
+
+    /// Call this when a recovery ends.
+    pub(crate) fn note_stale(&mut self, cx: &Context) {
+        let time = cx.now.elapsed.saturating_sub(cx.settings.overload.hopeless_wait);
+        self.shards.iter_mut().for_each(|shard| shard.note_stale(time));
+    }
+
+    /// Counts the waiting calls for an epoch that takes no input.
+    pub(crate) fn take_nothing(&mut self) {
+        self.shards.iter_mut().for_each(|shard| shard.take_nothing(&mut self.usage));
+    }
+
+    /// Assigns the oldest input that has no epoch to `epoch`, and returns its shards. The input may have waited to be
+    /// screened.
+    pub(crate) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {
+        let numbers = Vec::from_iter(share.iter().map(|(number, _)| *number));
+        let giving = self.shards.iter_mut().filter(|shard| numbers.contains(&shard.number));
+        giving.for_each(|shard| shard.give(epoch));
+        numbers
+    }
+
+    /// Takes a logged epoch's input, once all of it is here.
+    pub(crate) fn take_cut(&mut self, cx: &mut Context, cut: &Cut) -> Option<Input> {
+        let part = |shard: &Shard| {
+            let listed = cut.inputs.iter().find(|(number, _)| *number == shard.number);
+            listed.map(|(_, records)| (&records[..], cut.ends[usize::from(shard.number)]))
+        };
+        let mut giving =
+            Vec::from_iter(self.shards.iter_mut().filter_map(|shard| Some((part(shard)?, shard))));
+        let is_here =
+            giving.iter_mut().all(|((records, end), shard)| shard.reach(cx, records, *end));
+        let taken = giving
+            .into_iter()
+            .map(|((records, end), shard)| (shard.number, shard.take_listed(cx, records, end)));
+        is_here.then(|| taken.collect())
+    }
+
+    /// The reports to send to worker 0 now: either none, or all that it may lack.
+    pub(crate) fn report(&mut self, cx: &mut Context) -> Vec<Logged> {
+        let (now, accepted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
+        self.reports.retain(|logged| logged.epoch > accepted);
+        let known = self.reports.len();
+        for shard in &mut self.shards {
+            self.reports.extend(std::iter::from_fn(|| shard.next_logged(cx)));
+        }
+        if self.reports.len() == known && now < self.report_at {
+            return Vec::new();
+        }
+        self.report_at = now + cx.settings.retry_pause;
+        self.reports.iter().cloned().collect()
+    }
+
+    /// When there will next be something to report, unless a record comes first.
+    pub(crate) fn next_report(&self, now: Duration) -> Wake {
+        let late = self.shards.iter().filter_map(|shard| shard.next_late(now));
+        late.chain((!self.reports.is_empty()).then_some(self.report_at)).min()
+    }
+
+    fn shard(&mut self, number: u16) -> Option<&mut Shard> {
+        self.shards.iter_mut().find(|shard| shard.number == number)
+    }
+}

@@ -1,0 +1,290 @@
+//! A worker's membership of one view. It drives the engine and the exchange through the steps of an
+//! epoch, whether new or replayed.
+
+use bytes::Bytes;
+use epochwright_engine::{
+    Epoch, EpochInput, EpochReport, Inbox, Outbox, Progress, StepSummary, WorkerIndex,
+};
+
+use super::carryover::Steps;
+use super::clock::Clock;
+use super::fetches::Fetches;
+use super::input_reader::InputReader;
+use super::status::{EpochStatus, PeerSummary};
+use crate::exchange::{Exchange, Hop, Mailbox, Routes, StepId};
+use crate::time::{self, LastSends, Reading};
+use crate::worker::{Context, Effect, Now, Observation, Pressure};
+use crate::{Member, Position, View, ViewNumber, Wait};
+
+pub(crate) struct Membership {
+    pub(crate) view: View,
+    pub(crate) me: WorkerIndex,
+    pub(crate) input_reader: InputReader,
+    /// The epoch behind which the shards have been opened.
+    opened_after: Option<Epoch>,
+    /// The partitions have been in the engine in this view.
+    has_started: bool,
+    pub(crate) fetches: Fetches,
+    /// The next peer on the way to worker 0, unless this is worker 0.
+    pub(crate) toward_first: Option<WorkerIndex>,
+    exchange: Exchange<PeerSummary>,
+    /// A delivered step that waits for the store.
+    held: Option<Inbox>,
+    /// An epoch's first step, while the workers read their clocks a second time.
+    untimed: Option<Inbox>,
+    steps_sent: LastSends,
+    /// Whether the epoch is a replay, whose steps wait for as long as it takes.
+    is_replay: bool,
+    /// The last epoch that finished.
+    epoch: Epoch,
+    /// The step of the next epoch that is being exchanged, or 0 between epochs.
+    step: u32,
+    /// The merged status of all workers, once the first step is complete.
+    status: EpochStatus,
+}
+
+pub(crate) enum StepOutcome {
+    /// Waiting for frames, or for the store.
+    Waiting,
+    Stepped,
+    Finished(Box<EpochReport>, Box<EpochStatus>),
+}
+
+impl Membership {
+    pub(crate) fn join(cx: &mut Context, view: View) -> Self {
+        let me = view.index_of(&cx.identity.member).expect("only a member joins a view");
+        view.assert_places_every_partition();
+        let routes = Routes::of(&view, me);
+        let peer = |index| (index, view.members[usize::from(index)].clone());
+        cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
+        let toward_first = routes.toward(0);
+        let (exchange, epoch) = (Exchange::new(routes), cx.history.base());
+        let (input_reader, fetches, held, status) = Default::default();
+        Self {
+            view,
+            me,
+            input_reader,
+            opened_after: None,
+            has_started: false,
+            fetches,
+            toward_first,
+            exchange,
+            held,
+            untimed: None,
+            steps_sent: LastSends::default(),
+            is_replay: false,
+            epoch,
+            step: 0,
+            status,
+        }
+    }
+
+    /// Begins a step that the members use for recovery. Those before the partitions are first promoted
+    /// belong to epoch 0. Later ones follow the steps of the last epoch that was redone or replayed.
+    pub(crate) fn begin_recovery_step(&mut self, cx: &mut Context, message_batches: Vec<Bytes>) {
+        let epoch = if self.has_started { self.epoch } else { 0 };
+        let last = self.sent().filter(|(step, _)| step.epoch == epoch).map_or(0, |it| it.0.step);
+        let step = StepId { view: self.view.number, epoch, step: last + 1 };
+        let summary =
+            PeerSummary { engine: StepSummary::default(), status: EpochStatus::default() };
+        assert_eq!(message_batches.len(), self.view.members.len());
+        self.exchange.begin_step(step, (0..).zip(message_batches).collect(), summary, |frame| {
+            cx.effects.push_back(Effect::Send(frame))
+        });
+    }
+
+    /// Returns that step's message batches, once all have arrived.
+    pub(crate) fn finish_recovery_step(
+        &mut self,
+        cx: &mut Context,
+        mailbox: &mut Mailbox<PeerSummary>,
+    ) -> Option<Vec<Bytes>> {
+        self.exchange.relay(mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
+        let delivery = self.exchange.deliver(mailbox)?;
+        let mut by_sender = vec![Bytes::new(); self.view.members.len()];
+        for (from, message_batch) in delivery.message_batches {
+            by_sender[usize::from(from)] = message_batch;
+        }
+        Some(by_sender)
+    }
+
+    /// Opens the shards where `epoch` left them, unless they are open there.
+    pub(crate) fn open_shards(&mut self, cx: &mut Context, epoch: Epoch) {
+        if self.opened_after.replace(epoch) != Some(epoch) {
+            let ends = cx.ends_after(epoch).expect("cuts are kept from the checkpoint on");
+            self.input_reader.open(cx, &self.view, self.me, &ends);
+        }
+    }
+
+    /// The engine's partitions are at `epoch`, and can run the next.
+    pub(crate) fn start_after(&mut self, cx: &mut Context, epoch: Epoch) {
+        self.open_shards(cx, epoch);
+        (self.epoch, self.has_started) = (epoch, true);
+    }
+
+    pub(crate) fn is_in(&self, view: ViewNumber) -> bool {
+        self.view.number == view
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub(crate) fn step(&self) -> u32 {
+        self.step
+    }
+
+    pub(crate) fn sent(&self) -> Option<Position> {
+        self.exchange.position()
+    }
+
+    pub(crate) fn wait(&self, mailbox: &Mailbox<PeerSummary>) -> Option<Wait> {
+        let store =
+            self.held.as_ref().map(|_| if self.is_replay { Wait::Store } else { Wait::Cluster });
+        self.input_reader.wait().or_else(|| self.exchange.wait(mailbox)).or(store)
+    }
+
+    pub(crate) fn awaited(
+        &self,
+        mailbox: &Mailbox<PeerSummary>,
+    ) -> Option<(Hop, Vec<WorkerIndex>)> {
+        self.exchange.missing(mailbox).map(|((_, hop), missing)| (hop, missing.collect()))
+    }
+
+    pub(crate) fn is_between_epochs(&self) -> bool {
+        self.step == 0
+    }
+
+    /// This worker's vote on the time.
+    pub(crate) fn read_clocks(&self, clock: &Clock, now: Now) -> Vec<Reading> {
+        vec![clock.read(self.me, now)]
+    }
+
+    /// Whether its last step was long ago. Other workers may have read their clocks at any time since.
+    pub(crate) fn is_late(&self, now: Now) -> bool {
+        self.steps_sent.is_late(now)
+    }
+
+    pub(crate) fn begin(
+        &mut self,
+        cx: &mut Context,
+        steps: &mut Steps,
+        epoch_input: EpochInput,
+        status: EpochStatus,
+    ) {
+        assert!(self.is_between_epochs() && epoch_input.epoch == self.epoch + 1);
+        cx.engine.set_store_is_late(self.fetches.is_store_late(cx));
+        self.is_replay = epoch_input.replay.is_some();
+        let outbox = cx.engine.begin(epoch_input);
+        self.begin_step(cx, steps, outbox, status);
+        let began = Observation::Began { epoch: self.epoch + 1, at: cx.now.elapsed };
+        cx.effects.push_back(Effect::Observe(began));
+    }
+
+    /// Forwards frames, and returns whether there were any. Other workers wait for them, so they
+    /// should leave before the engine runs.
+    pub(crate) fn relay(&mut self, cx: &mut Context, mailbox: &mut Mailbox<PeerSummary>) -> bool {
+        let queued = cx.effects.len();
+        self.exchange.relay(mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
+        cx.effects.len() > queued
+    }
+
+    /// Takes the next step, if the last has been delivered.
+    pub(crate) fn next_step(
+        &mut self,
+        cx: &mut Context,
+        steps: &mut Steps,
+        pressure: Pressure,
+    ) -> StepOutcome {
+        if self.relay(cx, &mut steps.mailbox) {
+            return StepOutcome::Stepped;
+        }
+        let Some(inbox) = self.next_inbox(cx, steps) else { return StepOutcome::Waiting };
+        if std::mem::take(&mut self.status.is_late) {
+            self.untimed = Some(inbox);
+            let outbox = Outbox { message_batches: Vec::new(), summary: StepSummary::default() };
+            let status = EpochStatus {
+                clocks: self.read_clocks(&steps.clock, cx.now),
+                ..EpochStatus::default()
+            };
+            self.begin_step(cx, steps, outbox, status);
+            return StepOutcome::Stepped;
+        }
+        let mut lacking = cx.engine.lacks(&inbox);
+        lacking.retain(|wanted| {
+            self.is_replay || self.fetches.is_worth_waiting_for(cx, pressure, wanted)
+        });
+        if !lacking.is_empty() {
+            self.fetches.want(lacking);
+            self.held = Some(inbox);
+            return StepOutcome::Waiting;
+        }
+        match cx.engine.step(inbox) {
+            Progress::Continue(outbox) => {
+                self.begin_step(cx, steps, outbox, EpochStatus::default());
+                StepOutcome::Stepped
+            }
+            Progress::Finished(report) => {
+                (self.epoch, self.step) = (self.epoch + 1, 0);
+                self.fetches.epoch_finished(cx, pressure);
+                StepOutcome::Finished(Box::new(report), Box::new(std::mem::take(&mut self.status)))
+            }
+        }
+    }
+
+    pub(crate) fn resend(&self, cx: &mut Context, peer: &Member) {
+        if let Some(peer) = self.view.index_of(peer) {
+            cx.effects.extend(self.exchange.sent_to(peer).cloned().map(Effect::Send));
+        }
+    }
+
+    fn next_inbox(&mut self, cx: &mut Context, steps: &mut Steps) -> Option<Inbox> {
+        if self.held.is_some() {
+            return self.held.take();
+        }
+        let mut delivery = self.exchange.deliver(&mut steps.mailbox)?;
+        let delivered = Observation::Step { step: self.step_id(), at: cx.now.elapsed };
+        cx.effects.push_back(Effect::Observe(delivered));
+        let PeerSummary { engine: mut summary, mut status } = delivery.summary;
+        if let Some(first) = self.untimed.take() {
+            (delivery.message_batches, summary) = (first.message_batches, first.summary);
+        }
+        if let Some(previous) = status.previous_time.or(self.status.previous_time)
+            && !(status.is_late || status.clocks.is_empty())
+        {
+            let verdict = time::decide(previous, &self.view.members, &status.clocks);
+            steps.clock.follow(
+                verdict,
+                previous.time,
+                self.steps_sent.is_reply_fresh(cx.now),
+                cx.now,
+            );
+            summary.set_time(verdict.time);
+            (status.time, self.status.time) = (verdict.record, verdict.record);
+        }
+        if self.step == 1 {
+            cx.engine.block_topics(status.blocked_topics.clone());
+            self.status = status;
+        }
+        Some(Inbox { message_batches: delivery.message_batches, summary })
+    }
+
+    fn begin_step(
+        &mut self,
+        cx: &mut Context,
+        steps: &mut Steps,
+        outbox: Outbox,
+        status: EpochStatus,
+    ) {
+        self.step += 1;
+        self.steps_sent.note(cx.now);
+        steps.reads.step_sent(cx.now.elapsed);
+        let summary = PeerSummary { engine: outbox.summary, status };
+        let send = |frame| cx.effects.push_back(Effect::Send(frame));
+        self.exchange.begin_step(self.step_id(), outbox.message_batches, summary, send);
+    }
+
+    fn step_id(&self) -> StepId {
+        StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step }
+    }
+}

@@ -1,0 +1,101 @@
+//! The reads that have arrived, and when each may begin.
+//!
+//! A read must see every transaction that was answered before the read was sent. This worker cannot
+//! know that from its own state. The step that it is waiting for may have been an epoch's last,
+//! whose cut and replies are already out, or the worker may have been evicted long ago. So a read
+//! becomes eligible to run only when this worker sends its next step. The epoch's cut needs this
+//! step, so the cut is appended after the read arrived. The read's reply waits for that cut, so an
+//! evicted worker never sends one.
+//!
+//! Between epochs every read is eligible, since the next epoch cannot end without this worker. The
+//! argument does not depend on any clock.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochwright_engine::Batch;
+
+use crate::ReadBatch;
+use crate::worker::Context;
+
+/// Reads are shed once their queue is larger than this, which bounds its memory.
+const READ_QUEUE_BYTES: usize = 8 << 20;
+/// The time after each step in which reads may begin, so that too many reads cannot stop the
+/// calls.
+const READ_TIME_PER_STEP: Duration = Duration::from_millis(4);
+/// A read is dropped after this long in the queue, since its gateway has given up on it.
+const MAX_READ_WAIT: Duration = Duration::from_secs(5);
+/// A read sees the time of the last epoch. If that epoch may have begun more than this long
+/// before the read arrived, the read waits for the next. It is over twice the gap between idle
+/// epochs, so that reads of an idle cluster do not wait.
+const MAX_READ_CLOCK_AGE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct ReadQueue {
+    /// Each with the time when it arrived.
+    batches: VecDeque<(ReadBatch, Duration)>,
+    bytes: usize,
+    /// How many of them arrived before the last step was sent.
+    eligible: usize,
+    /// When the first read since that step began.
+    running_since: Option<Duration>,
+    last_step_at: Duration,
+    /// No worker began the running epoch before this, so the epoch's time is no older.
+    earliest_start: Duration,
+    /// The same for the last new epoch of this view, if one has finished.
+    state_time: Option<Duration>,
+}
+
+impl ReadQueue {
+    pub(crate) fn arrive(&mut self, cx: &mut Context, reads: ReadBatch) {
+        let now = cx.now.elapsed;
+        while self.batches.front().is_some_and(|(_, arrived)| now - *arrived > MAX_READ_WAIT) {
+            self.pop();
+        }
+        if self.bytes > READ_QUEUE_BYTES {
+            return cx.engine.shed_reads(&reads.batch);
+        }
+        self.bytes += reads.batch.bytes();
+        self.batches.push_back((reads, now));
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub(crate) fn step_sent(&mut self, now: Duration) {
+        self.last_step_at = now;
+        (self.eligible, self.running_since) = (self.batches.len(), None);
+    }
+
+    /// Other workers may have begun it long ago, but not before this one's last step in the
+    /// previous epoch.
+    pub(crate) fn epoch_begins(&mut self) {
+        self.earliest_start = self.last_step_at;
+    }
+
+    pub(crate) fn epoch_finished(&mut self) {
+        self.state_time = Some(self.earliest_start);
+    }
+
+    pub(crate) fn leave_view(&mut self) {
+        self.state_time = None;
+    }
+
+    /// Takes the next batch that may begin now.
+    pub(crate) fn next(&mut self, cx: &Context, is_between_epochs: bool) -> Option<Batch> {
+        let now = cx.now.elapsed;
+        let (reads, arrived) = self.batches.front()?;
+        let may_begin = (self.eligible > 0 || is_between_epochs)
+            && reads.view <= cx.history.view_number()
+            && self.state_time.is_some_and(|time| time + MAX_READ_CLOCK_AGE >= *arrived)
+            && now - *self.running_since.get_or_insert(now) < READ_TIME_PER_STEP;
+        may_begin.then(|| self.pop())
+    }
+
+    fn pop(&mut self) -> Batch {
+        let (ReadBatch { batch, .. }, _) = self.batches.pop_front().expect("it has a front");
+        (self.bytes, self.eligible) = (self.bytes - batch.bytes(), self.eligible.saturating_sub(1));
+        batch
+    }
+}

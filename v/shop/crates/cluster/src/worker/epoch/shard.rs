@@ -1,0 +1,364 @@
+//! One shard as its reader sees it. [`input_reader`](super::input_reader) has the rules.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Batch, Epoch, Refusal};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::control::output;
+use crate::overload::{EpochSizer, Scheduler, Selection, Usage, Waiting};
+use crate::tuning::TUNING;
+use crate::worker::peer_message::Logged;
+use crate::worker::{Context, Effect, Observation, Wake};
+use crate::{InputRecord, Preview, Wait};
+
+/// How many bytes of previews may wait for their records, in all shards together. A slow log puts them into
+/// a cut, which it must then send to every machine.
+const PREVIEW_BYTES: usize = 1 << 20;
+
+pub(crate) struct Shard {
+    pub(crate) number: u16,
+    scheduler: Scheduler,
+    /// The offset of the next record to come from the log.
+    next: u64,
+    /// The log is known to have the records before this offset.
+    known_end: u64,
+    /// The records from the log that no epoch has taken, by offset.
+    waiting: VecDeque<(u64, Record)>,
+    waiting_bytes: usize,
+    paused: bool,
+    /// This view has read the shard before, and records from that reader may still come.
+    pub(crate) is_reopened: bool,
+    /// Pieces of outputs have come since its last share. They are trimmed only once a share has moved the
+    /// shard's end past them, so it gives one even if it has no calls.
+    pub(crate) has_skipped: bool,
+    /// So many of the first of those are stale: see [`note_stale`](Self::note_stale).
+    stale: usize,
+    /// The fingerprints of the records just before `next`, newest first.
+    recent: VecDeque<u64>,
+    /// Neither taken by an epoch, nor found in the log.
+    previews: Vec<Record>,
+    /// Each share and its epoch, until it has been reported. Oldest first.
+    taken: VecDeque<(Option<Epoch>, Vec<Place>)>,
+}
+
+/// What a shard gives to an epoch, and the requests that are refused, by their index.
+type Share = (Vec<Batch>, Vec<(usize, Refusal)>);
+
+#[derive(Clone)]
+struct Record {
+    bytes: Bytes,
+    /// The requests that no epoch has taken.
+    part: Waiting,
+}
+
+/// Where a record is that an epoch has taken.
+enum Place {
+    /// With the parts that were taken.
+    Logged(u64, Vec<Batch>),
+    Awaited(Awaited),
+}
+
+struct Awaited {
+    bytes: Bytes,
+    /// What was taken of it. The rest waits until the record is in the log.
+    parts: Vec<Batch>,
+    rest: Option<Record>,
+    /// From then on it goes into the cut instead.
+    late_at: Duration,
+}
+
+impl Shard {
+    pub(crate) fn new(number: u16, next: u64) -> Self {
+        let (scheduler, waiting, waiting_bytes, paused, recent, previews, taken) =
+            Default::default();
+        Self {
+            number,
+            scheduler,
+            next,
+            known_end: next,
+            waiting,
+            waiting_bytes,
+            paused,
+            is_reopened: false,
+            has_skipped: false,
+            stale: 0,
+            recent,
+            previews,
+            taken,
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.previews.is_empty()
+    }
+
+    /// Whether an epoch has taken a preview whose record has not come from the log.
+    pub(crate) fn awaits_record(&self) -> bool {
+        self.awaited().next().is_some()
+    }
+
+    /// The next record, if it is known to be in the log and the reader is not paused.
+    pub(crate) fn wait(&self) -> Option<Wait> {
+        (self.next < self.known_end && !self.paused)
+            .then_some(Wait::Input { shard: self.number, offset: self.next })
+    }
+
+    /// Takes the log's next record. An error describes damage.
+    pub(crate) fn accept(
+        &mut self,
+        cx: &mut Context,
+        offset: u64,
+        bytes: Bytes,
+        read_at: Duration,
+    ) -> Result<(), String> {
+        if offset != self.next && self.is_reopened {
+            return Ok(());
+        }
+        if offset != self.next {
+            return Err(format!("offset {offset} came in place of {}", self.next));
+        }
+        self.next += 1;
+        self.recent.truncate(TUNING.worker.max_previews);
+        self.recent.push_front(fingerprint(&bytes));
+        if output::piece_body(&bytes).is_some() {
+            self.has_skipped = true;
+            return Ok(());
+        }
+        self.previews.retain(|preview| preview.bytes != bytes);
+
+        let mut places = self.taken.iter_mut().flat_map(|(_, places)| places);
+        let place = places.find(|place| place.awaited().is_some_and(|it| it.bytes == bytes));
+        let record = if let Some(place) = place {
+            let Awaited { parts, rest, .. } = place.awaited().expect("it was found so");
+            self.scheduler.note_record(&parts[0]);
+            let rest = rest.clone();
+            *place = Place::Logged(offset, parts.clone());
+            let Some(rest) = rest else { return Ok(()) };
+            rest
+        } else {
+            let batch = Batch::verify(bytes.clone());
+            let batch = batch.map_err(|error| format!("{error}, at offset {offset}"))?;
+            self.scheduler.note_record(&batch);
+            Record { bytes, part: Waiting::new(batch, read_at) }
+        };
+        self.waiting_bytes += record.bytes.len();
+        self.waiting.push_back((offset, record));
+        // Cuts wait for an awaited record, so the reader must go on to it.
+        if self.waiting_bytes > cx.settings.read_ahead_bytes && self.awaited().next().is_none() {
+            self.pause(cx, true);
+        }
+        Ok(())
+    }
+
+    /// Keeps a preview only if its record is still to come, and it fits in this shard's room.
+    pub(crate) fn preview(&mut self, preview: Preview, read_at: Duration, shards: u16) {
+        let Preview { earliest, record: bytes, .. } = preview;
+        self.known_end = self.known_end.max(earliest);
+        let Some(read_since) = self.next.checked_sub(earliest) else { return };
+        let is_new = read_since <= self.recent.len() as u64
+            && self
+                .recent
+                .iter()
+                .take(read_since as usize)
+                .all(|read| *read != fingerprint(&bytes));
+        let awaited = self.awaited().map(|it| &it.bytes);
+        let held = self.previews.iter().map(|it| &it.bytes).chain(awaited).chain([&bytes]);
+        let room = PREVIEW_BYTES / usize::from(shards);
+        if is_new
+            && held.map(Bytes::len).sum::<usize>() <= room
+            && self.previews.len() + self.awaited().count() < TUNING.worker.max_previews
+            && let Ok(batch) = Batch::verify(bytes.clone())
+        {
+            self.previews.push(Record { bytes, part: Waiting::new(batch, read_at) });
+        }
+    }
+
+    /// Marks the records that were read before `time`, and have waited through a recovery. Their
+    /// calls are not run, since most clients have given up, and slow ones would hold up the new calls.
+    /// Gateways append those again that still have a client.
+    pub(crate) fn note_stale(&mut self, time: Duration) {
+        self.stale = self.waiting.iter().take_while(|(_, it)| it.part.read_at < time).count();
+    }
+
+    fn take_stale(&mut self, cx: &mut Context, max_bytes: usize) -> Share {
+        let (mut batches, mut places, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (offset, record) in self.waiting.iter_mut().take(self.stale) {
+            if bytes > max_bytes {
+                break;
+            }
+            bytes += record.bytes.len();
+            let batch = record.part.take_all();
+            places.push(Place::Logged(*offset, vec![batch.clone()]));
+            batches.push(batch);
+        }
+        self.stale -= batches.len();
+        self.remove(cx, |_, record| record.part.is_empty());
+        self.taken.push_back((None, places));
+        let requests = batches.iter().flat_map(Batch::requests).count();
+        (batches, (0..requests).map(|index| (index, Refusal::SendAgain)).collect())
+    }
+
+    /// Takes as many requests as the scheduler says. Previews come after all that is in the log.
+    /// Those that do not fit are dropped, and their records come through the log.
+    pub(crate) fn take_share(
+        &mut self,
+        cx: &mut Context,
+        size: &EpochSizer,
+        usage: &mut Usage,
+    ) -> Share {
+        let max_bytes = cx.settings.epoch_bytes / usize::from(cx.identity.shards);
+        self.has_skipped = false;
+        if self.stale > 0 {
+            return self.take_stale(cx, max_bytes);
+        }
+        let all = self.waiting.iter_mut().map(|(_, record)| record).chain(&mut self.previews);
+        let mut queue = Vec::from_iter(all.map(|record| &mut record.part));
+        let Selection { parts, shed } =
+            self.scheduler.take(&mut queue, max_bytes, size, cx.now.elapsed, usage);
+        let batches = parts.concat();
+        let (mut parts, mut places) = (parts.into_iter(), Vec::new());
+        let logged = self.waiting.iter().zip(&mut parts);
+        for ((offset, record), parts) in logged.filter(|(_, parts)| !parts.is_empty()) {
+            record.observe(cx);
+            places.push(Place::Logged(*offset, parts));
+        }
+        for (record, parts) in self.previews.drain(..).zip(parts).filter(|it| !it.1.is_empty()) {
+            record.observe(cx);
+            let (bytes, rest) =
+                (record.bytes.clone(), Some(record).filter(|it| !it.part.is_empty()));
+            let late_at = cx.now.elapsed + cx.settings.preview_timeout;
+            places.push(Place::Awaited(Awaited { bytes, parts, rest, late_at }));
+        }
+        self.remove(cx, |_, record| record.part.is_empty());
+        self.taken.push_back((None, places));
+        (batches, shed.into_iter().map(|(at, flow)| (at, Refusal::Overloaded(flow))).collect())
+    }
+
+    pub(crate) fn take_nothing(&mut self, usage: &mut Usage) {
+        self.scheduler.skip(self.waiting.iter().map(|(_, record)| &record.part), usage);
+    }
+
+    pub(crate) fn give(&mut self, epoch: Epoch) {
+        let oldest = self.taken.iter_mut().find(|(given_to, _)| given_to.is_none());
+        oldest.expect("a share was taken, and not given yet").0 = Some(epoch);
+    }
+
+    /// Returns whether a cut's records are here, and reads on if they are not.
+    pub(crate) fn reach(&mut self, cx: &mut Context, records: &[InputRecord], end: u64) -> bool {
+        let mut offsets = records.iter().filter_map(InputRecord::offset);
+        let is_here = end <= self.next && offsets.all(|offset| offset < self.next);
+        if !is_here {
+            self.known_end = self.known_end.max(end).max(self.next + 1);
+            self.pause(cx, false);
+        }
+        is_here
+    }
+
+    /// Takes a cut's records. Those from `end` on also stay, since a later view may have run them again.
+    pub(crate) fn take_listed(
+        &mut self,
+        cx: &mut Context,
+        records: &[InputRecord],
+        end: u64,
+    ) -> Vec<Batch> {
+        let batches = Vec::from_iter(records.iter().map(|record| match record {
+            InputRecord::At(offset, part) => {
+                let index = self.waiting.binary_search_by_key(offset, |(offset, _)| *offset);
+                let index = index.expect("no cut lists a record before the previous cut's end");
+                let record = &self.waiting[index].1;
+                record.observe(cx);
+                let whole = record.part.batch.clone();
+                part.clone().map(|part| whole.with_part(part)).unwrap_or(whole)
+            }
+            InputRecord::Inline(bytes) => {
+                Batch::verify(bytes.clone()).expect("it was verified, and a cut has a checksum")
+            }
+        }));
+        self.remove(cx, |offset, _| offset < end);
+        batches
+    }
+
+    /// The oldest epoch's input that has not been reported, once each record is in the log or late.
+    pub(crate) fn next_logged(&mut self, cx: &mut Context) -> Option<Logged> {
+        let (epoch, places) = self.taken.front()?;
+        let (epoch, now) = ((*epoch)?, cx.now.elapsed);
+        if !places.iter().filter_map(Place::awaited).all(|it| it.late_at <= now) {
+            return None;
+        }
+        let records = places.iter().flat_map(Place::for_cut).collect();
+        let late = places.iter().filter_map(Place::awaited);
+        cx.effects.extend(late.map(|_| Effect::Observe(Observation::LateRecord)));
+        self.taken.pop_front();
+        let later = self.taken.iter().flat_map(|(_, places)| places).filter_map(Place::offset);
+        let first_waiting = self.waiting.front().map(|(offset, _)| *offset);
+        let end = later.chain(first_waiting).min().unwrap_or(self.next);
+        Some(Logged { epoch, shard: self.number, records, end })
+    }
+
+    /// When the next awaited record becomes late.
+    pub(crate) fn next_late(&self, now: Duration) -> Wake {
+        self.awaited().map(|awaited| awaited.late_at).find(|late_at| *late_at > now)
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = &Awaited> {
+        self.taken.iter().flat_map(|(_, places)| places).filter_map(Place::awaited)
+    }
+
+    fn remove(&mut self, cx: &mut Context, is_done: impl Fn(u64, &Record) -> bool) {
+        self.waiting.retain(|(offset, record)| !is_done(*offset, record));
+        self.waiting_bytes = self.waiting.iter().map(|(_, record)| record.bytes.len()).sum();
+        if self.waiting_bytes <= cx.settings.read_ahead_bytes / 2 {
+            self.pause(cx, false);
+        }
+    }
+
+    fn pause(&mut self, cx: &mut Context, paused: bool) {
+        if std::mem::replace(&mut self.paused, paused) != paused {
+            cx.effects.push_back(Effect::PauseShard { shard: self.number, paused });
+        }
+    }
+}
+
+impl Record {
+    /// Reports that an epoch has taken some of it.
+    fn observe(&self, cx: &mut Context) {
+        let Waiting { ref batch, read_at, .. } = self.part;
+        if let Some(first) = batch.requests().next() {
+            let (gateway, first_ticket) = (batch.gateway(), first.ticket);
+            let taken = Observation::Taken { gateway, first_ticket, read_at };
+            cx.effects.push_back(Effect::Observe(taken));
+        }
+    }
+}
+
+impl Place {
+    fn for_cut(&self) -> impl Iterator<Item = InputRecord> {
+        let (Self::Logged(_, parts) | Self::Awaited(Awaited { parts, .. })) = self;
+        parts.iter().map(|batch| match self.offset() {
+            Some(offset) => InputRecord::At(offset, batch.part()),
+            None => InputRecord::Inline(batch.to_record()),
+        })
+    }
+
+    fn offset(&self) -> Option<u64> {
+        match self {
+            Self::Logged(offset, _) => Some(*offset),
+            Self::Awaited(_) => None,
+        }
+    }
+
+    fn awaited(&self) -> Option<&Awaited> {
+        match self {
+            Self::Logged(..) => None,
+            Self::Awaited(awaited) => Some(awaited),
+        }
+    }
+}
+
+/// A record begins with its checksum. Two that share a fingerprint only cost a preview.
+fn fingerprint(record: &[u8]) -> u64 {
+    xxh3_64(&record[..record.len().min(32)])
+}

@@ -1,0 +1,315 @@
+//! What each event does to a worker. The control log's records are the ones that change its phase.
+
+use bytes::Bytes;
+use epochwright_engine::{Epoch, Partition};
+
+use super::checkpoint::history::{Entry, History};
+use super::control_relay::ControlRelay;
+use super::epoch::fetches::Fetches;
+use super::peer_message::Payload;
+use super::recovery::planned_view::PlannedView;
+use super::recovery::shutdown::Shutdown;
+use super::{Effect, Event, Halt, Observation, Phase, Pressure, StoreClaim, Worker};
+use crate::tuning::TUNING;
+
+impl Worker {
+    pub(super) fn take(&mut self, event: Event) -> Result<(), Halt> {
+        let can_defer = matches!(self.phase, Phase::Running(_));
+        let cx = &mut self.context;
+        match (event, self.phase.membership()) {
+            (Event::Frame(frame), _) => self.steps.mailbox.put(frame),
+            (Event::PeerMessage(message), _)
+                if message.incarnation == cx.identity.member.incarnation =>
+            {
+                self.hear(message.payload)?;
+            }
+            (Event::Reads(reads), _) => self.steps.reads.arrive(cx, reads),
+            (Event::PeerSilent(peer), _) => self.relay.peer_is_silent(cx, peer),
+            (Event::CutOff(is_cut_off), _) => self.carryover.is_cut_off = is_cut_off,
+            (Event::ShutdownRequested, _) => {
+                self.shutdown.get_or_insert(Shutdown::requested(cx.now.elapsed));
+            }
+            (Event::Fed(owner, parts), _) => self.replicas.fed(cx, owner, parts),
+            (Event::Checked, _) => self.replicas.checked(cx),
+            (Event::Connected(peer), Some(membership)) => membership.resend(cx, &peer),
+            (Event::ControlOpened { bounds }, _) => {
+                cx.history = History::starting_at(bounds.start);
+                self.phase = Phase::CatchingUp { end: Some(bounds.end) };
+                self.finish_catching_up()?;
+            }
+            (Event::Control { offset, bytes }, _) => self.read_control(offset, &bytes)?,
+            (Event::ControlTrimmed, _) if self.relay.reads_slowly => self.relay.read(cx, false),
+            (Event::ControlTrimmed, _) => self.start_over(),
+            (Event::ControlDamaged(detail), _) => return Err(Halt::ControlLog(detail)),
+            (Event::Input { view, shard, offset, bytes, read_at }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                membership.input_reader.accept(cx, shard, offset, bytes, read_at)?;
+            }
+            (Event::Preview { preview, read_at }, Some(membership)) => {
+                membership.input_reader.preview(preview, read_at, cx.identity.shards);
+            }
+            (Event::InputLost { view, shard, detail }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                self.halt_unless_view_is_over(Halt::InputLog { shard, detail });
+            }
+            (Event::PieceAppended { append, offset }, Some(membership))
+                if membership.is_in(append.view) =>
+            {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.recorder.appended(cx, append, offset);
+                }
+            }
+            (Event::Published { view, topic, ends }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.publisher.published(cx, &topic, &ends);
+                }
+            }
+            (Event::PieceRead { view, shard, offset, bytes }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                if let Phase::Recovering(recovery) = &mut self.phase {
+                    recovery
+                        .redo
+                        .read(&self.progress, |reader| reader.read_piece((shard, offset), bytes));
+                }
+            }
+            (Event::AttachmentRead { view, offset, bytes }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                if let Phase::Recovering(recovery) = &mut self.phase {
+                    recovery
+                        .redo
+                        .read(&self.progress, |reader| reader.read_attachment(offset, &bytes));
+                }
+            }
+            (Event::AttachmentLost { view, detail }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                self.halt_unless_view_is_over(Halt::ControlLog(detail));
+            }
+            (Event::Claimed(claimed), _) => {
+                self.claim = StoreClaim::Made(claimed.map_err(Halt::Claim)?)
+            }
+            (Event::Inspected(newest), _) => self.store.inspected(newest),
+            (Event::CoordinatorTimes(times), _) => self.steps.clock.coordinators = times,
+            (Event::Audited { view, checkpoint, loss }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                self.store.audited(cx, checkpoint, loss);
+            }
+            (Event::StacksDamaged { view, stacks }, Some(membership)) if membership.is_in(view) => {
+                self.store.found_damage(view, stacks);
+            }
+            (Event::Scrubbed { view, stored, loss }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                self.store.scrubbed(view, stored, loss);
+            }
+            (Event::FirstSnapshotUnseen { view }, Some(membership)) if membership.is_in(view) => {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.first_snapshot_unseen();
+                }
+            }
+            (Event::CompactionBehind { view, is_behind }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.admission.is_compaction_behind = is_behind;
+                }
+            }
+            (Event::Loaded { ticket, partitions }, _) => {
+                self.replicas.loaded(cx, &self.progress, ticket, partitions)
+            }
+            (Event::Unreadable(unreadable), _) => return Err(unreadable.into()),
+            (Event::LoadFailed { ticket, detail }, _) => {
+                let is_needed = self.replicas.load_failed(cx, ticket, &detail);
+                if is_needed {
+                    self.halt_unless_view_is_over(Halt::Snapshot(detail));
+                }
+            }
+            (Event::Fetched { view, key, found }, Some(membership)) if membership.is_in(view) => {
+                // A replay may be waiting for it.
+                self.progress.advance();
+                let wanted = membership.fetches.answered(cx, &key);
+                match found {
+                    Ok(found) => Fetches::deliver(cx, &self.memory_guard, &wanted, &found),
+                    Err(_) if !cx.engine.still_lacks(&wanted) => {}
+                    Err(detail) if can_defer => {
+                        membership.fetches.retry_later(cx, wanted);
+                        let unreadable = Observation::ValueUnreadable { view, detail };
+                        cx.effects.push_back(Effect::Observe(unreadable));
+                    }
+                    // A replay cannot go on without the value.
+                    Err(detail) => self.halt_unless_view_is_over(Halt::Snapshot(detail)),
+                }
+            }
+            (Event::SnapshotsDamaged { view, detail }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                self.halt_unless_view_is_over(Halt::Snapshot(detail));
+            }
+            (Event::Saved { view, epoch }, Some(membership)) if membership.is_in(view) => {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.saved(epoch);
+                }
+            }
+            (Event::RepliesLookedUp { view, answers }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                cx.engine.replies_looked_up(answers);
+            }
+            (Event::Memory(pressure), _) => {
+                self.memory_guard.pressure = pressure;
+                cx.engine.set_short_of_memory(pressure >= Pressure::Short);
+            }
+            (Event::AppendFailed { view, attempt }, Some(membership)) if membership.is_in(view) => {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.append_failed(cx, attempt);
+                }
+            }
+            // The remaining events answer effects of a view that is over.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, payload: Payload) -> Result<(), Halt> {
+        match payload {
+            Payload::Control { .. } if matches!(self.phase, Phase::CatchingUp { .. }) => {}
+            Payload::Control { offset, bytes } => {
+                self.relay.heard(&mut self.context, offset);
+                self.read_control(offset, &bytes)?;
+            }
+            Payload::Logged { view, inputs, outputs } => {
+                if let Phase::Running(running) = &mut self.phase
+                    && running.membership.is_in(view)
+                {
+                    running.report(&mut self.context, inputs, outputs);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_control(&mut self, offset: u64, bytes: &Bytes) -> Result<(), Halt> {
+        let cx = &mut self.context;
+        if let Phase::CatchingUp { end } = self.phase {
+            if end.is_some() {
+                cx.history.read(offset, bytes)?;
+                cx.history.forget_before(cx.history.base());
+            }
+            return self.finish_catching_up();
+        }
+        if offset == cx.history.next_offset() {
+            self.relay.pass_on(cx, offset, bytes);
+        }
+        let was_clusters_version = cx.is_clusters_version();
+        let entry = cx.history.read(offset, bytes)?;
+        if was_clusters_version && !cx.is_clusters_version() {
+            tracing::info!("another version has taken over, so this worker can be stopped");
+            self.replicas.clear(cx);
+        }
+        match entry {
+            Entry::View => {
+                // Epochs that were accepted just before the view may be redone, which sends no
+                // replies. So send theirs now.
+                if let Phase::Running(running) = &mut self.phase {
+                    running.confirm(cx)?;
+                }
+                self.change_view();
+            }
+            Entry::Intent(intent) => {
+                if self.shutdown.is_some() && intent.view.index_of(&cx.identity.member).is_none() {
+                    self.shutdown = Some(Shutdown::requested(cx.now.elapsed));
+                }
+                let known = self.replicas.planned_view.take();
+                self.replicas.planned_view = Some(PlannedView::read(cx, known, intent));
+                self.replicas.assign_roles(cx);
+            }
+            Entry::Cut => self.replicas.cut_accepted(cx),
+            Entry::Announcement(checkpoint) => {
+                cx.engine.release(checkpoint);
+                self.replicas.cut_accepted(cx);
+                self.replicas.announced(cx);
+                if matches!(self.phase, Phase::Running(_)) {
+                    self.report_checkpoint(checkpoint);
+                }
+            }
+            Entry::Drain(drain) if drain.version == cx.application() => {
+                self.carryover.draining_until = cx.now.elapsed + TUNING.views.request_ttl;
+            }
+            Entry::Drain(_) | Entry::Other => {}
+        }
+        Ok(())
+    }
+
+    fn report_checkpoint(&mut self, checkpoint: Epoch) {
+        let cx = &mut self.context;
+        let total = |each: fn(&Partition) -> usize| cx.engine.partitions().map(each).sum();
+        let memory = Observation::MemoryUse {
+            live_bytes: total(Partition::live_bytes),
+            value_bytes: total(Partition::value_bytes),
+            cached_bytes: cx.engine.cached_bytes(),
+            fixed_bytes: total(Partition::fixed_bytes),
+            reply_bytes: total(Partition::reply_bytes),
+            old_ids: total(Partition::old_ids),
+            standbys: self.replicas.count(cx),
+        };
+        cx.effects.extend([Observation::Checkpoint(checkpoint), memory].map(Effect::Observe));
+    }
+
+    fn finish_catching_up(&mut self) -> Result<(), Halt> {
+        let history = &self.context.history;
+        if matches!(self.phase, Phase::CatchingUp { end: Some(end) } if history.has_read(end)) {
+            match self.pending_halt.take() {
+                Some((view, halt)) if view == history.view_number() => return Err(halt),
+                _ => self.change_view(),
+            }
+        }
+        Ok(())
+    }
+
+    fn change_view(&mut self) {
+        self.leave(Phase::Spare);
+        let cx = &mut self.context;
+        self.relay.view_changed(cx);
+        let Some(view) = cx.history.view() else { return };
+        self.steps.mailbox.enter(view.number);
+        cx.effects.push_back(Effect::Observe(Observation::View(view.clone())));
+        self.phase = match view.index_of(&cx.identity.member) {
+            Some(_) if view.number > self.entered => Phase::Joining(cx.now.elapsed),
+            Some(_) => Phase::NeedsView,
+            None => Phase::Spare,
+        };
+        self.replicas.view_changed(cx);
+        if !matches!(self.phase, Phase::Joining(_)) {
+            self.relay.serve_nobody();
+            cx.effects.push_back(Effect::Link(Vec::new()));
+        }
+    }
+
+    pub(super) fn halt_unless_view_is_over(&mut self, halt: Halt) {
+        tracing::warn!("checking for a newer view, which would explain this error: {halt}");
+        self.pending_halt = Some((self.context.history.view_number(), halt));
+        self.start_over();
+    }
+
+    fn start_over(&mut self) {
+        self.leave(Phase::CatchingUp { end: None });
+        self.replicas.clear(&mut self.context);
+        self.relay = ControlRelay::default();
+        self.context.effects.push_back(Effect::OpenControl);
+    }
+
+    fn leave(&mut self, next: Phase) {
+        self.replicas.planned_view = None;
+        self.steps.reads.leave_view();
+        if std::mem::replace(&mut self.phase, next).membership().is_some() {
+            self.context.effects.push_back(Effect::LeaveView);
+        }
+    }
+}

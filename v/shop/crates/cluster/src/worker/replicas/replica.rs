@@ -1,0 +1,202 @@
+//! One partition that this worker holds outside its engine, or is about to.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Changes, Engine, Epoch, PartitionId, Standby};
+
+use crate::ViewNumber;
+use crate::worker::checkpoint::history::History;
+
+/// A planned move no longer waits for a feed that has brought nothing for this long. By then its
+/// connection has been replaced twice.
+const FEED_PATIENCE: Duration = Duration::from_secs(8);
+
+/// Why a worker holds a partition, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    /// The newest view makes it the owner, and the recovery has yet to promote it.
+    Owner,
+    /// The planned view would.
+    Heir,
+    /// The planned view would make it the standby.
+    NextStandby,
+    Standby,
+}
+
+impl Role {
+    /// Whether a planned view waits for such a replica.
+    pub(super) fn is_planned(self) -> bool {
+        matches!(self, Self::Heir | Self::NextStandby)
+    }
+}
+
+pub(super) enum Contents {
+    Absent,
+    Loading,
+    Held(Box<Standby>),
+}
+
+pub(super) struct Replica {
+    id: PartitionId,
+    pub(super) role: Role,
+    pub(super) contents: Contents,
+    /// The epoch of its contents. Without any, it collects the writes of later epochs.
+    pub(super) at: Epoch,
+    /// It has all that it needs to get to this accepted epoch.
+    pub(super) reach: Epoch,
+    /// It is worth loading once it reaches this epoch, which shows that the owner's writes arrive.
+    pub(super) wanted_reach: Epoch,
+    /// The writes after `at`. Some are of epochs that were not accepted, or are not yet. They are in
+    /// order, and nearly always arrive so.
+    parts: VecDeque<((Epoch, ViewNumber), Bytes)>,
+    /// Since when its reach has stood still behind the newest checkpoint.
+    pub(super) stuck_since: Option<Duration>,
+    /// When it first lacked some writes, if it has been fed nothing since.
+    pub(super) unfed_since: Option<Duration>,
+}
+
+impl Replica {
+    pub(super) fn new(id: PartitionId, role: Role, at: Epoch, history: &History) -> Self {
+        Self {
+            id,
+            role,
+            contents: Contents::Absent,
+            at,
+            reach: at,
+            wanted_reach: history.last_epoch(),
+            parts: VecDeque::new(),
+            stuck_since: None,
+            unfed_since: None,
+        }
+    }
+
+    pub(super) fn standby(&self) -> Option<&Standby> {
+        if let Contents::Held(standby) = &self.contents { Some(standby) } else { None }
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        self.standby().is_some()
+    }
+
+    pub(super) fn is_absent(&self) -> bool {
+        matches!(self.contents, Contents::Absent)
+    }
+
+    pub(super) fn is_loading(&self) -> bool {
+        matches!(self.contents, Contents::Loading)
+    }
+
+    /// Whether a planned view waits for it, and its feed does not work. It is loaded all the same, and kept however far it
+    /// falls behind, to show that the planned view fits. That view then takes as long as a failover
+    /// without standbys.
+    pub(super) fn is_unfed_heir(&self, now: Duration) -> bool {
+        self.role.is_planned() && self.unfed_since.is_some_and(|since| now - since >= FEED_PATIENCE)
+    }
+
+    pub(super) fn take_standby(&mut self) -> Option<Standby> {
+        match std::mem::replace(&mut self.contents, Contents::Absent) {
+            Contents::Held(standby) => Some(*standby),
+            _ => None,
+        }
+    }
+
+    /// Gives up its contents, and waits to be loaded from the newest checkpoint or a later one.
+    pub(super) fn start_over(&mut self, history: &History) -> Option<Standby> {
+        self.at = self.at.max(history.base());
+        self.parts.retain(|((epoch, _), _)| *epoch > self.at);
+        (self.reach, self.wanted_reach) = (self.reach.max(self.at), history.last_epoch());
+        self.stuck_since = None;
+        self.take_standby()
+    }
+
+    /// Returns to the checkpoint at `base`, if it has passed that.
+    pub(super) fn roll_back(&mut self, base: Epoch) {
+        if let Contents::Held(standby) = &mut self.contents
+            && self.at > base
+        {
+            standby.roll_back(base);
+        }
+        (self.at, self.reach) = (self.at.min(base), self.reach.min(base));
+    }
+
+    /// Takes what the partition's owner in `view` wrote in `epoch`.
+    pub(super) fn add(&mut self, epoch: Epoch, view: ViewNumber, part: Bytes) {
+        if epoch > self.reach {
+            match self.find((epoch, view)) {
+                Ok(at) => self.parts[at].1 = part,
+                Err(at) => self.parts.insert(at, ((epoch, view), part)),
+            }
+        }
+    }
+
+    fn find(&self, name: (Epoch, ViewNumber)) -> Result<usize, usize> {
+        match self.parts.back() {
+            Some((last, _)) if *last >= name => self.parts.binary_search_by_key(&name, |it| it.0),
+            _ => Err(self.parts.len()),
+        }
+    }
+
+    pub(super) fn bytes_through(&self, epoch: Epoch) -> usize {
+        self.parts.iter().take_while(|(name, _)| name.0 <= epoch).map(|(_, part)| part.len()).sum()
+    }
+
+    /// Moves its reach over the cuts whose writes it has. `version` is this worker's.
+    pub(super) fn extend_reach(&mut self, history: &History, version: u64) {
+        for cut in history.cuts(self.reach + 1..=Epoch::MAX) {
+            // The members of a later view may have replayed such an epoch, and with other results.
+            let may_be_replayed = !cut.can_be_redone_by(version)
+                && cut.view < history.view_number()
+                && cut.epoch > history.base();
+            let lacks_writes = self.find((cut.epoch, cut.view)).is_err()
+                && cut
+                    .logged_outputs()
+                    .any(|(_, seal)| history.may_have_written(cut, seal, self.id));
+            if cut.outputs.is_none() || may_be_replayed || lacks_writes {
+                return;
+            }
+            (self.reach, self.stuck_since) = (cut.epoch, None);
+        }
+    }
+
+    pub(super) fn can_apply(&self) -> bool {
+        self.is_held() && self.at < self.reach
+    }
+
+    /// Applies at least one epoch, and stops at a checkpoint or when `room` is used up. Returns the
+    /// changes of that checkpoint.
+    pub(super) fn apply(
+        &mut self,
+        history: &History,
+        engine: &mut Engine,
+        room: &mut usize,
+    ) -> Option<Changes> {
+        let Contents::Held(standby) = &mut self.contents else { panic!("it has no contents") };
+        assert!(self.at < self.reach, "a replica goes beyond its writes");
+        let (first, mut parts) = (self.at + 1, Vec::new());
+        let last = loop {
+            self.at += 1;
+            let cut = history.accepted(self.at).expect("cuts are kept for every replica").cut();
+            while let Some((name, part)) = self.parts.pop_front_if(|(name, _)| name.0 <= cut.epoch)
+            {
+                *room = room.saturating_sub(part.len());
+                parts.extend((name == (cut.epoch, cut.view) && !part.is_empty()).then_some(part));
+            }
+            if cut.takes_checkpoint || *room == 0 || self.at == self.reach {
+                break cut;
+            }
+        };
+        if !parts.is_empty() {
+            engine.redo_standby(standby, &Vec::from_iter(parts.iter().map(|part| &part[..])));
+        }
+        for cut in history.cuts(first..=last.epoch) {
+            let input_at = (!cut.inputs.is_empty()).then_some(cut.stamp.time);
+            standby.close_epoch(cut.epoch, &cut.events.unpublished, input_at);
+            if let Some(announced) = &cut.checkpoint {
+                standby.release(announced.epoch);
+            }
+        }
+        last.takes_checkpoint.then(|| standby.checkpoint(last.epoch, last.stamp.time))
+    }
+}

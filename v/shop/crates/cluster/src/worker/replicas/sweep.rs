@@ -1,0 +1,179 @@
+//! Keeps standbys up to date, in the time that the engine's thread spends waiting for other workers.
+//!
+//! A *sweep* goes through the replicas in small slices, and takes each as far as it can. At its end the
+//! worker drops those that are stuck, subscribes to the owners of the rest, and starts the next load.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use epochwright_engine::{Partition, PartitionId};
+
+use super::Replicas;
+use super::replica::Role;
+use crate::worker::epoch::load_meter::LoadMeter;
+use crate::worker::{Context, Effect, Wake};
+use crate::{FedParts, PartitionSet, Subscription};
+
+/// Writes gather for this long before they are applied, since a batch has fewer cache misses. It is
+/// also about what a promotion has left to apply.
+pub(super) const SWEEP_GAP: Duration = Duration::from_millis(20);
+/// The writes that a worker applies at a time while it waits for a step. They take about 0.2 ms.
+const SLICE_BYTES: usize = 32 << 10;
+/// A worker that has been too busy for its standbys for this long lets its steps wait for them.
+const MAX_DELAY: Duration = SWEEP_GAP.saturating_mul(5);
+/// What it then applies at a time, as a recovery does.
+pub(super) const URGENT_SLICE_BYTES: usize = 8 * SLICE_BYTES;
+/// A standby that is behind the newest checkpoint is loaded again once it has waited this long for
+/// one epoch's writes.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    due: Option<Duration>,
+    next: PartitionId,
+    /// The partitions that it has subscribed to, by the incarnation of their owner.
+    subscribed: BTreeMap<u64, Vec<PartitionId>>,
+    /// What owners have fed in views that this worker has yet to read, and its size.
+    early: Vec<(u64, FedParts)>,
+    early_bytes: usize,
+    /// The fingerprint of a planned view that needs nothing more from the store.
+    prepared: Option<u64>,
+    pub(super) bytes: usize,
+    holds: PartitionSet,
+}
+
+impl Sweep {
+    pub(super) fn wake_by(&mut self, time: Duration) {
+        self.due = Some(self.due.map_or(time, |due| due.min(time)));
+    }
+
+    pub(super) fn keep_early(&mut self, owner: u64, fed: FedParts, max_bytes: usize) {
+        self.early_bytes += fed.parts.iter().map(|it| size_of_val(it) + it.1.len()).sum::<usize>();
+        self.early.extend((self.early_bytes <= max_bytes).then_some((owner, fed)));
+    }
+
+    pub(super) fn take_early(&mut self) -> Vec<(u64, FedParts)> {
+        self.early_bytes = 0;
+        std::mem::take(&mut self.early)
+    }
+
+    pub(super) fn clear(&mut self, effects: &mut VecDeque<Effect>) {
+        effects.extend(std::mem::take(self).subscribed.into_keys().map(Effect::Unsubscribe));
+    }
+}
+
+impl Replicas {
+    /// The fingerprint of the current intent, if the replicas are ready for it.
+    pub(crate) fn prepared(&self, cx: &Context) -> Option<u64> {
+        let planned = self.planned_view.as_ref()?;
+        let is_ready = (planned.gains.is_empty() && !self.has_next_standbys)
+            || self.sweep.prepared == Some(planned.fingerprint)
+            || !cx.history.can_be_followed();
+        is_ready.then_some(planned.fingerprint)
+    }
+
+    pub(crate) fn holds(&self) -> PartitionSet {
+        self.sweep.holds
+    }
+
+    /// When [`follow`](Self::follow) next has something to do.
+    pub(crate) fn wake(&self, now: Duration) -> Wake {
+        self.sweep.due.map(|due| due.max(now))
+    }
+
+    /// Does a slice of the sweep, if that is due. Unless the worker is idle, it must be overdue.
+    pub(crate) fn follow(&mut self, cx: &mut Context, meter: &mut LoadMeter, is_idle: bool) {
+        let Some(delay) = self.sweep.due.and_then(|due| cx.now.elapsed.checked_sub(due)) else {
+            return;
+        };
+        let mut room = match delay >= MAX_DELAY {
+            true => URGENT_SLICE_BYTES,
+            false if is_idle => SLICE_BYTES,
+            false => return,
+        };
+        meter.is_side_work |= is_idle;
+        let rest = self.all.range_mut(self.sweep.next..);
+        for (id, replica) in rest.filter(|(_, replica)| replica.role != Role::Owner) {
+            replica.extend_reach(&cx.history, cx.application());
+            while replica.can_apply() {
+                if room == 0 {
+                    self.sweep.next = *id;
+                    return;
+                }
+                self.checks.add(replica.apply(&cx.history, &mut cx.engine, &mut room));
+            }
+        }
+        // The first replicas have not seen what arrived during the sweep.
+        let was_divided = std::mem::take(&mut self.sweep.next) > 0;
+        self.sweep.due = was_divided.then(|| cx.now.elapsed + SWEEP_GAP);
+        self.finish_sweep(cx);
+    }
+
+    fn finish_sweep(&mut self, cx: &mut Context) {
+        let (now, base) = (cx.now.elapsed, cx.history.base());
+        for replica in self.all.values_mut().filter(|replica| replica.role != Role::Owner) {
+            replica.extend_reach(&cx.history, cx.application());
+            if replica.reach < base {
+                replica.stuck_since.get_or_insert(now);
+            }
+            if replica.reach < cx.history.last_epoch() {
+                replica.unfed_since.get_or_insert(now);
+            }
+        }
+        self.give_up(cx, |it| {
+            it.stuck_since.is_some_and(|at| now - at >= PATIENCE) && !it.is_unfed_heir(now)
+        });
+        self.checks.advance(&mut cx.effects);
+        self.subscribe(cx);
+        self.load_in_background(cx);
+        self.sweep.bytes = self.partitions().map(Partition::fixed_bytes).sum();
+        self.sweep.holds = self.held(cx);
+        let is_ready = |id| {
+            self.all.get(id).is_some_and(|it| {
+                it.is_held() && (it.at >= base.max(it.wanted_reach) || it.is_unfed_heir(now))
+            })
+        };
+        let next = self.all.iter().filter(|(_, it)| it.role == Role::NextStandby).map(|(id, _)| id);
+        let prepared =
+            self.planned_view.as_ref().filter(|it| it.gains.iter().chain(next).all(is_ready));
+        self.sweep.prepared = prepared.map(|planned| planned.fingerprint);
+    }
+
+    /// Of two partitions that the set cannot tell apart, the one that is missing counts.
+    fn held(&self, cx: &Context) -> PartitionSet {
+        let standbys =
+            cx.history.view().into_iter().flat_map(|it| it.standbys_of(&cx.identity.member));
+        let gains = self.planned_view.iter().flat_map(|it| &it.gains);
+        let wanted = standbys.chain(gains.chain(self.all.keys()).copied());
+        let present = cx.engine.partitions().map(Partition::id).chain(self.all.keys().copied());
+        let present = present.fold(PartitionSet::default(), PartitionSet::with);
+        wanted.filter(|id| !self.is_ready(*id)).fold(present, PartitionSet::without)
+    }
+
+    /// Each replica needs its present owner, and the one that wrote the next epoch that it lacks.
+    fn subscribe(&mut self, cx: &mut Context) {
+        let (history, me) = (&cx.history, cx.identity.member.incarnation);
+        let mut wanted = BTreeMap::new();
+        for (id, replica) in self.all.iter().filter(|(_, replica)| replica.role != Role::Owner) {
+            let lacked = history.accepted(replica.reach + 1);
+            let views =
+                [history.view(), lacked.and_then(|it| history.view_numbered(it.cut().view))];
+            let owners = views.into_iter().filter_map(|view| view?.owner_of(*id));
+            for owner in owners.filter(|owner| owner.incarnation != me) {
+                let new = Subscription { partitions: Vec::new(), after: replica.reach, next: 0 };
+                let (_, Subscription { partitions, after, .. }) =
+                    wanted.entry(owner.incarnation).or_insert((owner, new));
+                *after = replica.reach.min(*after);
+                partitions.extend((partitions.last() != Some(id)).then_some(id));
+            }
+        }
+        let ended = self.sweep.subscribed.extract_if(.., |owner, _| !wanted.contains_key(owner));
+        cx.effects.extend(ended.map(|(owner, _)| Effect::Unsubscribe(owner)));
+        for (incarnation, (owner, subscription)) in wanted {
+            if self.sweep.subscribed.get(&incarnation) != Some(&subscription.partitions) {
+                self.sweep.subscribed.insert(incarnation, subscription.partitions.clone());
+                cx.effects.push_back(Effect::Subscribe(owner.clone(), subscription));
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! A store in which a fixed share of the objects' names hang, for whoever asks.
+
+use epochwright_cluster::{Activity, Wait};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::rig::Rig;
+use crate::stalls::hold_up_checkpoint;
+
+const WORKERS: usize = 24;
+
+#[derive(Clone, Copy, Debug)]
+struct Store {
+    percent: u64,
+    seed: u64,
+}
+
+impl Store {
+    fn hangs(self, name: &str) -> bool {
+        xxh3_64_with_seed(name.as_bytes(), self.seed) % 100 < self.percent
+    }
+
+    /// Runs for two minutes, in which `hold_up` says what waits in each view. Returns the number of evictions.
+    fn run(self, hold_up: impl Fn(&mut Rig, usize)) -> usize {
+        let mut rig = Rig::running_on_machines(WORKERS, 4);
+        for (index, worker) in rig.workers.iter_mut().enumerate() {
+            worker.small_tests_hang = self.hangs(&format!("write-test-{index}"));
+            worker.fails_large_tests = self.hangs("write-test");
+        }
+        let evicted = (0..240).map(|_| {
+            for worker in &mut rig.workers {
+                (worker.has_saved, worker.stuck, worker.wait) = (None, None, Wait::default());
+            }
+            rig.members().into_iter().for_each(|member| hold_up(&mut rig, member));
+            let before = rig.members().len();
+            rig.run(500);
+            before.saturating_sub(rig.members().len())
+        });
+        evicted.sum()
+    }
+}
+
+fn stores() -> impl Iterator<Item = Store> {
+    [(5, 1), (10, 2), (30, 3), (60, 4)].into_iter().map(|(percent, seed)| Store { percent, seed })
+}
+
+#[test]
+fn objects_that_hang_in_a_checkpoint_evict_nobody() {
+    let evicted = stores().map(|store| {
+        store.run(|rig, member| {
+            let view = rig.view().number;
+            let hangs = (0..3).any(|object| store.hangs(&format!("{view}/{member}/{object}")));
+            rig.workers[member].has_saved = Some(!hangs);
+        })
+    });
+    assert_eq!(Vec::from_iter(evicted), [0; 4]);
+}
+
+#[test]
+fn objects_that_hang_in_a_recovery_cost_at_most_one_guess() {
+    let evicted = stores().map(|store| {
+        store.run(|rig, member| {
+            let view = rig.view();
+            let me = view.members.iter().position(|it| it.name == member.to_string()).unwrap();
+            let mut segments = view.placement.owned_by(me as u16).filter(|id| id % 16 == 0);
+            let hangs = segments.any(|id| store.hangs(&format!("segment-{id}")));
+            drop(segments);
+            if hangs {
+                let worker = &mut rig.workers[member];
+                (worker.stuck, worker.wait) = (Some(Activity::Loading), Wait::Store);
+            }
+        })
+    });
+    // In the second store, only one worker needs an object that hangs.
+    assert_eq!(Vec::from_iter(evicted), [0, 1, 0, 0]);
+}
+
+#[test]
+fn an_eviction_that_did_not_help_is_not_repeated_before_a_checkpoint() {
+    let mut rig = Rig::running(6);
+    hold_up_checkpoint(&mut rig, 5);
+    assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2, 3, 4]));
+    hold_up_checkpoint(&mut rig, 4);
+    for _ in 0..120 {
+        rig.run(1000);
+        assert!(rig.members().contains(&4));
+    }
+    rig.announce_checkpoint();
+    assert!((0..16).any(|_| rig.run(1000) > 0 && !rig.members().contains(&4)));
+}
+
+#[test]
+fn the_heirs_of_an_object_that_hangs_are_not_evicted_in_turn() {
+    let evicted = Store { percent: 0, seed: 0 }.run(|rig, member| {
+        if rig.view().owner_of(0).unwrap().name == member.to_string() {
+            let worker = &mut rig.workers[member];
+            (worker.stuck, worker.wait) = (Some(Activity::Loading), Wait::Store);
+        }
+    });
+    assert_eq!(evicted, 1);
+}
+
+#[test]
+fn workers_of_several_machines_go_together_if_they_fail_at_the_object_that_others_write() {
+    for (is_loading, small_tests_hang) in [(false, false), (false, true), (true, true)] {
+        let mut rig = Rig::running_on_machines(6, 2);
+        for (index, worker) in rig.workers.iter_mut().enumerate() {
+            worker.has_saved = (!is_loading).then_some(index < 3);
+        }
+        for worker in &mut rig.workers[3..] {
+            (worker.fails_large_tests, worker.small_tests_hang) = (true, small_tests_hang);
+            if is_loading {
+                (worker.stuck, worker.wait) = (Some(Activity::Loading), Wait::Store);
+            }
+        }
+        assert_eq!((rig.run(16_000), rig.members()), (1, vec![0, 1, 2]));
+    }
+}

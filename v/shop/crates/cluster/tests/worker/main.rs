@@ -1,0 +1,195 @@
+//! Scenarios of the workers' protocol, as transcripts. `UPDATE_GOLDENFILES=1` rewrites their output.
+//!
+//! The cluster has two shards and four partitions, and every call adds to the same counter.
+//! Workers whose names differ only in their last digits share a machine.
+//!
+//! | command | meaning |
+//! |---|---|
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [standbys=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
+//! | `view W..` | append the next view, as a coordinator would |
+//! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
+//! | `intend W.. [ready=]` | append an intent for that view |
+//! | `drain VERSION` | ask the workers of that version to drain |
+//! | `stop W..` | tell workers to stop |
+//! | `call ID.. [shard=]` | append one record of calls |
+//! | `preview ID..`, `preview-again` | preview a record of shard 0, without appending it |
+//! | `preview-large ID` | the same, with 300 kB of arguments |
+//! | `land N` | append the Nth record that was previewed |
+//! | `read-time W` | send a worker a read of the cluster's time, which is in ms here |
+//! | `call-time ID [shard=]` | append a call that returns the cluster's time |
+//! | `call-later ID` | append a call that sets a timer, which adds as soon as it can |
+//! | `busy` | from now on, workers count all the time that passes as work |
+//! | `call-large ID` | append a call that also writes 10 kB |
+//! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
+//! | `run-intending MS W..` | let that time pass in silence, with a call and an intent for that view every 100 ms |
+//! | `kill W..`, `freeze W..`, `thaw W..` | |
+//! | `hold WHAT..`, `release WHAT..` | delay `appends`, outputs to `shard-N`, `messages`, `saves`, `loads`, `listings`, `feeds`, or `W`'s control reads |
+//! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
+//! | `lose-held` | drop the effects that were held |
+//! | `break W W`, `heal W W` | a link |
+//! | `damage input`, `damage output`, `damage attachments`, `damage store` | |
+//! | `garble OLD NEW` | replace these bytes in the next frame between workers that has them |
+//! | `prepared W` | whether it would tell a coordinator that it is ready for the intent |
+//! | `status` | what each worker would tell a coordinator |
+
+mod counter;
+mod world;
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright_cluster::worker::Settings;
+use goldenscript::{Command, Runner};
+
+use crate::counter::Counter;
+use crate::world::World;
+
+impl Runner for World {
+    fn run(&mut self, command: &Command) -> Result<String, Box<dyn Error>> {
+        let mut arguments = command.consume_args();
+        let words = Vec::from_iter(arguments.rest_pos().iter().map(|word| word.value.as_str()));
+        match (command.name.as_str(), &words[..]) {
+            ("start", names) => {
+                let version = arguments.lookup_parse("version")?.unwrap_or("1".to_owned());
+                let stride = arguments.lookup_parse("stride")?.unwrap_or(1);
+                let record_bytes = arguments.lookup_parse("record")?.unwrap_or(usize::MAX);
+                let settings = Settings {
+                    idle_epoch_gap: Duration::from_secs(10),
+                    unconfirmed_epochs: 3,
+                    awaits_first_checkpoint: false,
+                    // Scenarios take milliseconds, so every view in them is a short one.
+                    screening: Duration::from_millis(
+                        arguments.lookup_parse("screening-ms")?.unwrap_or(0),
+                    ),
+                    keeps_standbys: arguments.lookup_parse("standbys")?.unwrap_or(false),
+                    record_bytes,
+                    shard_record_bytes: record_bytes,
+                    inline_output_bytes: arguments.lookup_parse("inline")?.unwrap_or(4000),
+                    attached_output_bytes: arguments.lookup_parse("attached")?.unwrap_or(0),
+                    first_recorded_epoch: arguments.lookup_parse("record-from")?.unwrap_or(0),
+                    accept_replay_through: arguments.lookup_parse("accept-through")?,
+                    unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
+                    unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
+                    unsaved_time: arguments
+                        .lookup_parse("unsaved-ms")?
+                        .map_or(Duration::MAX, Duration::from_millis),
+                    ..Settings::default()
+                };
+                let application = Arc::new(Counter::new(version, stride));
+                names.iter().for_each(|name| self.start(name, application.clone(), &settings));
+            }
+            ("view", names) => self.propose(names),
+            ("go-back", []) => self.go_back(),
+            ("intend", names) => {
+                self.intend(names, arguments.lookup_parse("ready")?.unwrap_or(false))
+            }
+            ("drain", [version]) => self.drain(version),
+            ("stop", names) => names.iter().for_each(|name| self.stop(name)),
+            ("call", ids) => {
+                self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids);
+            }
+            ("preview", ids) => self.preview(ids),
+            ("preview-again", []) => self.send_preview_again(),
+            ("preview-large", [id]) => self.preview_large(id),
+            ("land", [number]) => self.land(number.parse()?),
+            ("read-time", [name]) => self.read_time(name),
+            ("call-time", [id]) => {
+                self.call_other("time", arguments.lookup_parse("shard")?.unwrap_or(0), id)
+            }
+            ("call-later", [id]) => self.call_other("add_later", 0, id),
+            ("busy", []) => self.is_busy = true,
+            ("call-large", [id]) => self.call_other("add_and_fill", 0, id),
+            ("run", []) => self.pass(10),
+            ("run", [millis]) => self.pass(millis.parse()?),
+            ("run-intending", [millis, names @ ..]) => {
+                for _ in 0..millis.parse::<u64>()? / 100 {
+                    self.intend(names, false);
+                    self.call_anew();
+                    self.pass(100);
+                }
+                self.transcript.clear();
+            }
+            ("kill", names) => names.iter().for_each(|name| self.kill(name)),
+            ("freeze", names) => names.iter().for_each(|name| self.freeze(name, true)),
+            ("thaw", names) => names.iter().for_each(|name| self.freeze(name, false)),
+            ("hold", things) => self.held.extend(things.iter().map(|thing| thing.to_string())),
+            ("release", things) => self.held.retain(|thing| !things.contains(&thing.as_str())),
+            ("fail-appends", landing) => self.fail_appends(landing),
+            ("lose-held", []) => self.lose_held(),
+            ("break", [one, other]) => self.set_link(one, other, false),
+            ("heal", [one, other]) => self.set_link(one, other, true),
+            ("damage", ["input"]) => self.damage_input(),
+            ("damage", ["output"]) => self.replace_output(),
+            ("damage", ["attachments"]) => self.attachments.clear(),
+            ("damage", ["store"]) => self.store.clear(),
+            ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
+            ("store", [whose]) => self.is_store_taken = *whose == "taken",
+            ("compaction", [name, state]) => self.report_compaction(name, *state == "behind"),
+            ("prepared", [name]) => self.report_preparation(name),
+            ("status", []) => self.status(),
+            _ => return Err(format!("unknown command {command:?}").into()),
+        }
+        arguments.reject_rest()?;
+        Ok(std::mem::take(&mut self.transcript))
+    }
+}
+
+macro_rules! scenarios {
+    ($($name:ident)*) => {$(
+        #[test]
+        fn $name() {
+            let script = concat!("tests/worker/scenarios/", stringify!($name));
+            goldenscript::run(&mut World::default(), script).unwrap();
+        }
+    )*};
+}
+
+scenarios! {
+    commit_and_checkpoint
+    new_log
+    failed_appends
+    oversized_cut
+    screening
+    screening_functions
+    screening_order
+    screening_timers
+    unconfirmed_replies
+    broken_link
+    relayed_records
+    trimmed_slow_reader
+    previews
+    large_previews
+    time_of_a_read
+    time_of_a_late_call
+    dead_worker
+    evicted_first_worker
+    failure_during_recovery
+    outputs_in_shards
+    attached_outputs
+    lost_attachment
+    all_workers_lost
+    standbys
+    planned_move
+    move_without_feeds
+    newcomer_lists_the_store
+    stalled_store
+    compaction_is_behind
+    the_store_returns
+    workers_are_lost_as_the_store_returns
+    long_epochs
+    cuts_of_an_earlier_release
+    stalled_shard
+    lost_output
+    calls_behind_a_long_recovery
+    trimming
+    trimming_during_a_move
+    divergence
+    accepted_divergence
+    versions
+    drain
+    upgrade
+    damaged_input
+    damaged_store
+    damaged_writes
+}

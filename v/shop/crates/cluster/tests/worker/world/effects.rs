@@ -1,0 +1,311 @@
+//! Performs a worker's effects, and records them in the transcript.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
+use epochwright_cluster::{Checkpoint, ControlRecord, InputRecord, Intent, ScreenedBatch};
+use epochwright_engine::{Answer, Partition, PartitionId, Reply, WorkerIndex};
+
+use super::World;
+
+impl World {
+    pub(super) fn carry_out(&mut self, name: &str, effect: Effect) {
+        let kind = match effect {
+            Effect::Append { .. } => "appends",
+            Effect::AppendPiece { append, .. } => ["shard-0", "shard-1"][usize::from(append.shard)],
+            Effect::SendMessage(_) => "messages",
+            Effect::Save(_) => "saves",
+            Effect::Load { .. } => "loads",
+            Effect::ClaimStore(_) => "claims",
+            Effect::InspectStore(_) => "listings",
+            _ => "",
+        };
+        if self.held.contains(kind) {
+            return self.delayed.push((name.into(), effect));
+        }
+        match effect {
+            Effect::OpenControl => {
+                let bounds = self.control.first..self.control.records.len() as u64;
+                self.node(name).control = Some(bounds.start);
+                self.tell(name, Event::ControlOpened { bounds });
+            }
+            Effect::ReadControl { from, slowly } => {
+                self.node(name).control = Some(from);
+                self.say(name, if slowly { "reads slowly" } else { "reads quickly" });
+            }
+            Effect::Append { record, attachment, .. } => self.append_with(record, &attachment),
+            Effect::ReadAttachments { view, offsets } => {
+                assert!(offsets.start >= self.control.first, "it was trimmed");
+                self.say(name, format!("reads the attachments of {offsets:?}"));
+                for offset in offsets {
+                    let bytes = self.attachments.get(&offset).cloned().unwrap_or_default();
+                    self.tell(name, Event::AttachmentRead { view, offset, bytes });
+                }
+            }
+            Effect::ReadShard { view, shard, from } => {
+                self.node(name).readers.insert(shard, (view, from));
+            }
+            Effect::Publish { .. } => unreachable!("the counter emits nothing"),
+            Effect::AppendPiece { append, record } => {
+                self.say(name, format!("appends output to shard {}", append.shard));
+                let records = &mut self.shards[usize::from(append.shard)].records;
+                let offset = Some(records.len() as u64);
+                records.push(record);
+                self.tell(name, Event::PieceAppended { append, offset });
+            }
+            Effect::ReadPieces { view, shard, offsets } => {
+                assert!(offsets.start >= self.shards[usize::from(shard)].first, "it was trimmed");
+                for offset in offsets {
+                    let bytes = self.shards[usize::from(shard)].records[offset as usize].clone();
+                    self.tell(name, Event::PieceRead { view, shard, offset, bytes });
+                }
+            }
+            Effect::LeaveView => self.node(name).readers.clear(),
+            Effect::Link(peers) => self.node(name).peers = peers.into_iter().collect(),
+            Effect::Send(mut frame) => {
+                frame
+                    .message_batches
+                    .iter_mut()
+                    .for_each(|message_batch| self.garble(&mut message_batch.bytes));
+                self.send(name, frame.to, Event::Frame(frame));
+            }
+            Effect::SendMessage(message) => {
+                self.send(name, message.to, Event::PeerMessage(message))
+            }
+            Effect::Reply(replies) => replies.into_iter().for_each(|(_, r)| self.reply(name, &r)),
+            Effect::OpenSnapshots { view, from, .. } => {
+                let from = from.map_or((0, 0), |from| (from.view.number, from.epoch));
+                self.node(name).saving = (view.number, from);
+            }
+            Effect::ClaimStore(_) if self.is_store_taken => {
+                self.tell(name, Event::Claimed(Err("it is another cluster's".into())));
+            }
+            Effect::ClaimStore(secret) => self.tell(name, Event::Claimed(Ok(secret))),
+            Effect::InspectStore(_) => {
+                let newest = self.store.keys().map(|&(_, epoch, _)| epoch).max();
+                self.tell(name, Event::Inspected(Ok(newest.unwrap_or(0))));
+            }
+            Effect::Audit { view, checkpoint } => {
+                self.tell(name, Event::Audited { view, checkpoint: checkpoint.epoch, loss: None });
+            }
+            Effect::Save(snapshot) => self.save(name, snapshot),
+            Effect::Load { ticket, checkpoint, partitions, schema, rate } => {
+                let what = if rate.is_some() { "standbys of " } else { "" };
+                let check = if schema.is_some() { ", with a check" } else { "" };
+                let epoch = checkpoint.epoch;
+                self.say(
+                    name,
+                    format!("loads {what}{partitions:?} from checkpoint {epoch}{check}"),
+                );
+                let event = match self.restore(&checkpoint, &partitions) {
+                    Some(partitions) => Event::Loaded { ticket, partitions },
+                    None => Event::LoadFailed { ticket, detail: "an object is missing".into() },
+                };
+                self.tell(name, event);
+            }
+            Effect::Check { .. } => {
+                self.say(name, "checks what a checkpoint has changed");
+                self.tell(name, Event::Checked);
+            }
+            Effect::Feed(output) => {
+                let now = Duration::from_millis(self.millis);
+                self.node(name).feed.push(output, now);
+            }
+            Effect::Subscribe(owner, subscription) => {
+                self.node(name).subscriptions.insert(owner, subscription);
+            }
+            Effect::Unsubscribe(owner) => {
+                self.node(name).subscriptions.retain(|it, _| it.incarnation != owner);
+            }
+            Effect::Exit => {
+                self.say(name, "exits");
+                self.kill(name);
+            }
+            Effect::Trim(trim_point) => {
+                let (epoch, control, shards) =
+                    (trim_point.checkpoint.epoch, trim_point.control, trim_point.shards);
+                self.say(
+                    name,
+                    format!(
+                        "trims all before checkpoint {epoch}, control {control}, shards {shards:?}"
+                    ),
+                );
+                self.store.retain(|&(_, stored, _), _| stored >= epoch);
+                self.control.first = self.control.first.max(control);
+                for (shard, first) in self.shards.iter_mut().zip(shards) {
+                    shard.first = shard.first.max(first);
+                }
+            }
+            Effect::Observe(Observation::Recovered(times)) => {
+                let (view, epochs) = (times.view, times.replayed_epochs);
+                let redone = match times.redone_epochs {
+                    0 => String::new(),
+                    epochs => format!("redone {epochs} and "),
+                };
+                if times.redo_refused {
+                    self.say(name, "has refused damaged writes".to_owned());
+                }
+                let promoted = match times.promoted_partitions {
+                    0 => String::new(),
+                    partitions => format!("promoted {partitions} and "),
+                };
+                self.say(
+                    name,
+                    format!("runs in view {view}, having {promoted}{redone}replayed {epochs}"),
+                );
+            }
+            Effect::LookUpReplies(mut answers) => {
+                let (view, (saved_in, epoch)) = self.node(name).saving;
+                for lookup in &mut answers {
+                    let key = [&[epochwright_engine::kind::REPLY], &lookup.id[..]].concat();
+                    lookup.reply =
+                        self.store[&(saved_in, epoch, lookup.partition)].get(&key).cloned();
+                }
+                self.tell(name, Event::RepliesLookedUp { view, answers });
+            }
+            Effect::PauseShard { .. }
+            | Effect::ExpectShards(_)
+            | Effect::CancelLoads
+            | Effect::Fetch { .. }
+            | Effect::Discard(_)
+            | Effect::Observe(_) => {}
+        }
+    }
+
+    fn send(&mut self, name: &str, to: WorkerIndex, event: Event) {
+        let to = self.node(name).peers[&to].name.clone();
+        if !self.broken.contains(&(name.into(), to.clone())) {
+            self.tell(&to, event);
+        }
+    }
+
+    pub(super) fn append_with(&mut self, record: Bytes, attachment: &[Bytes]) {
+        self.attachments.insert(self.control.records.len() as u64, attachment.concat().into());
+        self.append(record);
+    }
+
+    pub(super) fn append(&mut self, bytes: Bytes) {
+        let (offset, record) = (self.control.records.len(), ControlRecord::decode(&bytes).unwrap());
+        self.control.records.push(bytes);
+        let counts = self.decided.accept(offset as u64, &record);
+        let line = match record {
+            ControlRecord::Lease(_) => "lease".into(),
+            ControlRecord::Upgrade(_)
+            | ControlRecord::TopicChange(_)
+            | ControlRecord::UpgradeRefusal(_) => {
+                unreachable!("no worker appends it")
+            }
+            ControlRecord::SlowCall(_) => "slow call".into(),
+            ControlRecord::Cancellation(_) => "cancellation".into(),
+            ControlRecord::TimeConfirmation(_) => "confirmation of the time".into(),
+            ControlRecord::Drain(_) => "drain".into(),
+            ControlRecord::View(view) => {
+                let owners = view.placement.owners.iter();
+                let owners = Vec::from_iter(owners.map(|&i| &*view.members[usize::from(i)].name));
+                format!("view {}, owners {}", view.number, owners.join(" "))
+            }
+            ControlRecord::CrashReport(crash_report) => format!("{crash_report:?}"),
+            ControlRecord::ScreenedBatch(ScreenedBatch { worker, requests, .. }) => {
+                format!("worker {worker} screens {} requests", requests.len())
+            }
+            ControlRecord::Intent(Intent { view, ready }) => {
+                format!("intent for view {}{}", view.number, if ready { ", ready" } else { "" })
+            }
+            ControlRecord::Cut(cut) => {
+                let ends = |shard: u16| cut.ends[usize::from(shard)];
+                let is_plain = cut.inputs.iter().all(|(shard, records)| {
+                    let last = (0..ends(*shard)).rev().take(records.len()).map(Some);
+                    records.iter().rev().map(InputRecord::offset).eq(last)
+                });
+                let name =
+                    |it: &InputRecord| it.offset().map_or("inline".into(), |at| at.to_string());
+                let inputs = cut.inputs.iter().map(|(shard, records)| {
+                    format!("({shard}, [{}])", Vec::from_iter(records.iter().map(name)).join(", "))
+                });
+                let inputs =
+                    (!is_plain).then(|| format!(", takes [{}]", Vec::from_iter(inputs).join(", ")));
+                let news = cut.checkpoint.map(|c| format!(", announces checkpoint {}", c.epoch));
+                let news = inputs.into_iter().chain(news).reduce(|one, other| one + &other);
+                format!(
+                    "cut {} of view {}, ends {:?}{}{}",
+                    cut.epoch,
+                    cut.view,
+                    cut.ends,
+                    news.unwrap_or_default(),
+                    if cut.quiesced {
+                        ", quiesced"
+                    } else if cut.draining {
+                        ", draining"
+                    } else {
+                        ""
+                    }
+                )
+            }
+        };
+        self.say(&format!("log {offset}"), line + if counts { "" } else { " (does not count)" });
+    }
+
+    fn garble(&mut self, message_batch: &mut bytes::Bytes) {
+        let Some((old, new)) = &self.garbling else { return };
+        if let Some(at) = message_batch.windows(old.len()).position(|bytes| bytes == old.as_bytes())
+        {
+            *message_batch =
+                [&message_batch[..at], new.as_bytes(), &message_batch[at + old.len()..]]
+                    .concat()
+                    .into();
+            self.garbling = None;
+        }
+    }
+
+    fn reply(&mut self, name: &str, replies: &[u8]) {
+        for reply in Reply::read_all(replies) {
+            let Reply { ticket, answer } = reply.unwrap();
+            let id = &self.ids[ticket as usize];
+            let text = match answer {
+                Answer::Committed { position, result } => {
+                    let result = String::from_utf8_lossy(result);
+                    format!("answers {id} = {result}, from epoch {}", position.epoch)
+                }
+                Answer::SendAgain | Answer::Quarantined | Answer::Shed => {
+                    format!("refuses {id}: {answer:?}")
+                }
+                _ => panic!("{answer:?}"),
+            };
+            self.say(name, text);
+        }
+    }
+
+    fn save(&mut self, name: &str, snapshot: Snapshot) {
+        let ((view, base), epoch) = (self.node(name).saving, snapshot.epoch());
+        for (id, changes) in snapshot.into_changes() {
+            let mut image = self.store.get(&(base.0, base.1, id)).cloned().unwrap_or_default();
+            for (key, value) in changes.to_vec() {
+                match value {
+                    Some(value) => image.insert(key, value),
+                    None => image.remove(&*key),
+                };
+            }
+            self.store.insert((view, epoch, id), image);
+        }
+        self.node(name).saving = (view, (view, epoch));
+        self.say(name, format!("saves {epoch}"));
+        self.tell(name, Event::Saved { view, epoch });
+    }
+
+    pub(crate) fn report_compaction(&mut self, name: &str, is_behind: bool) {
+        let (view, _) = self.node(name).saving;
+        self.tell(name, Event::CompactionBehind { view, is_behind });
+    }
+
+    fn restore(&self, from: &Checkpoint, ids: &[PartitionId]) -> Option<Vec<Partition>> {
+        let partitions = ids.iter().map(|&id| {
+            let mut partition = Partition::empty(id, from.view.secret);
+            for (key, value) in self.store.get(&(from.view.number, from.epoch, id))? {
+                partition.restore(key, value).unwrap();
+            }
+            Some(partition)
+        });
+        partitions.collect()
+    }
+}

@@ -1,0 +1,410 @@
+//! One transaction in one epoch, at the worker that runs it.
+//!
+//! A run that lacks an entity cannot finish, but it shows what the transaction will need next time.
+//! Its writes go to a scratch area, on which later transactions make *dry runs*. The second buyer
+//! in a queue then asks for the second seat, and not for the first one too. A transaction that
+//! discovers its keys as it runs makes a second dry run while the visits are being checked, so it
+//! discovers two keys in each epoch.
+
+use std::collections::BTreeSet;
+
+use super::budget::{Budget, BudgetKey};
+use super::policy::{self, DeferReason};
+use crate::commit::{Context, Emitter};
+use crate::model::event::Emissions;
+use crate::model::extent::CopyExtent;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::row::Row;
+use crate::model::transaction::{Lane, Order, PackedTransaction, Transaction};
+use crate::run::{CopyRequest, Footprint, Origin, Outcome, Run, RunMode};
+use crate::state::{State, Work};
+use crate::step::directives::Directive;
+use crate::tuning::TUNING;
+use crate::{Answer, FunctionId, RequestHash};
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Status {
+    Ready,
+    /// In the optimistic lanes this outcome holds only as long as the transaction's visits are
+    /// valid.
+    Finished(Outcome),
+    Deferred(Lane),
+    Shed,
+    SetAside,
+    /// This is a replay, and the transaction ran out of stack in its first run.
+    OutOfStack,
+    /// This worker does not report its outcome: it was not admitted, or was handed to another
+    /// worker.
+    Elsewhere,
+}
+
+pub(crate) struct Attempt {
+    pub(crate) transaction: Transaction,
+    pub(crate) status: Status,
+    /// Those of its latest run. They count if it has finished and committed.
+    pub(crate) events: Emissions,
+    /// If it was shed, that is because of a topic.
+    pub(crate) is_blocked: bool,
+    /// If it was shed for another cause than a topic or overload, the answer that says so.
+    pub(crate) refusal: Option<Answer<'static>>,
+    /// The entities that it touched, if the next epoch or the plan may need them.
+    pub(crate) footprint: Footprint,
+    /// It finished in the epoch that this one replays.
+    pub(super) must_finish: bool,
+    /// It may have hung or killed a worker, so it must not run on guessed state.
+    pub(super) is_suspect: bool,
+    /// One of its runs was an [overdraft](super::budget), so it makes no run that it can do without.
+    pub(super) is_slow: bool,
+    /// What its runs had used of their limit before this epoch.
+    time_used_before: u16,
+    /// One of its runs lacked an entity, so it is eligible for a second dry run.
+    lacks: bool,
+    second_dry_run: Option<SecondDryRun>,
+}
+
+/// The extra input that a second dry run gets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SecondDryRun {
+    /// The root, as the serial lane has left it.
+    AtRoot,
+    /// The root, and copies of the entities that the first run lacked.
+    WithCopies,
+}
+
+/// Where a lane finds its entities.
+pub(super) trait View: FnMut(&EntityKey, &State) -> Option<Row> {}
+
+impl<F: FnMut(&EntityKey, &State) -> Option<Row>> View for F {}
+
+/// What the transactions that could not finish would have written.
+#[derive(Default)]
+pub(super) struct Scratch {
+    rows: KeyMap<Row>,
+    /// The roots, by hash, at which the latest call of a function lacked an entity.
+    lacking: BTreeSet<(u64, FunctionId)>,
+}
+
+/// What kept a run from finishing.
+#[derive(Default)]
+pub(super) struct MissingInput {
+    pub(super) reach: u32,
+    is_too_large: bool,
+    is_blocked: bool,
+    /// It had to guess a result.
+    has_guessed: bool,
+    /// The entities whose large values it lacks.
+    pub(super) values: Vec<(EntityKey, CopyExtent)>,
+    /// An entity of whose sorted maps it lacks a part.
+    pub(super) entries: Option<Box<EntityKey>>,
+}
+
+impl MissingInput {
+    /// Why the transaction is deferred. `is_awaited` tells whether an entity's owner has already
+    /// turned to the store for these values. Otherwise they are a new need, like any other copy.
+    pub(super) fn reason(
+        &self,
+        is_awaited: impl Fn(&EntityKey, CopyExtent) -> bool,
+    ) -> DeferReason {
+        match self {
+            Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
+            Self { is_too_large: true, .. } => DeferReason::TooLarge,
+            Self { values, .. } if values.first().is_some_and(|(key, it)| is_awaited(key, *it)) => {
+                DeferReason::AwaitsStore
+            }
+            Self { reach, .. } => DeferReason::Lacks { reach: *reach },
+        }
+    }
+}
+
+impl Attempt {
+    pub(super) fn new(packed: &PackedTransaction, cx: &mut Context) -> Self {
+        let mut transaction = packed.unpack();
+        transaction.history.must_free |= cx.policy.is_short_of_memory
+            && !cx.directives.is_replay()
+            && packed.order.lane() == Lane::New;
+        let status = match cx.directives.for_call(&transaction) {
+            Directive::Run => Status::Ready,
+            Directive::Defer(lane) => policy::defer(transaction.order, lane),
+            Directive::Screen(lane) => {
+                cx.stats.timers.unscreened.push(transaction.request);
+                policy::defer(transaction.order, lane)
+            }
+            Directive::Shed => Status::Shed,
+            Directive::SetAside => Status::SetAside,
+            Directive::OutOfStack => Status::OutOfStack,
+            Directive::Drop => Status::Elsewhere,
+        };
+        let must_finish = cx.directives.is_replay() && status == Status::Ready;
+        let is_suspect = cx.directives.suspects(transaction.request);
+        Self {
+            time_used_before: transaction.history.time_used,
+            transaction,
+            status,
+            events: Emissions::default(),
+            is_blocked: false,
+            refusal: None,
+            footprint: Footprint::default(),
+            must_finish,
+            is_suspect,
+            is_slow: false,
+            lacks: false,
+            second_dry_run: None,
+        }
+    }
+
+    pub(super) fn name(&self) -> (Order, RequestHash) {
+        (self.transaction.order, self.transaction.request)
+    }
+
+    pub(super) fn budget_key(&self) -> BudgetKey {
+        let Transaction { root, function, order, .. } = &self.transaction;
+        BudgetKey { entity: root.hash(), function: *function, order: *order }
+    }
+
+    /// The entities to copy for its next run.
+    pub(crate) fn copy_requests(&self) -> impl Iterator<Item = CopyRequest<'_>> {
+        let root = CopyRequest::to_write(self.transaction.root.as_ref(), CopyExtent::Row);
+        let root = (self.footprint.bytes() == 0).then_some(root);
+        self.footprint.iter().chain(root)
+    }
+
+    /// Decides whether the transaction gets a second dry run in this epoch.
+    pub(super) fn plan_second_dry_run(&mut self, cx: &Context) -> Option<SecondDryRun> {
+        let Status::Deferred(lane) = self.status else { return None };
+        self.second_dry_run = match self.lacks && !self.is_suspect && !self.is_slow {
+            true if cx.policy.peeks(&self.transaction, lane) => Some(SecondDryRun::WithCopies),
+            true if cx.lent.has_root_of(&self.transaction) => Some(SecondDryRun::AtRoot),
+            _ => None,
+        };
+        self.second_dry_run
+    }
+
+    /// The lane in which the next epoch needs copies of its entities. If it has aborted, the
+    /// transactions that were behind it will need them instead.
+    pub(crate) fn wanted_in(&self) -> Option<Lane> {
+        match self.status {
+            Status::Deferred(lane) => Some(lane),
+            Status::Finished(Err(_)) if self.footprint.bytes() > 0 => Some(Lane::Retry),
+            _ => None,
+        }
+    }
+
+    /// The entities that the plan should name.
+    pub(crate) fn hints(&self) -> Option<&Footprint> {
+        let has_run = matches!(self.status, Status::Finished(_)) && !self.must_finish;
+        (has_run && policy::needs_hints(&self.transaction)).then_some(&self.footprint)
+    }
+
+    pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
+        if reason.is_wait() {
+            self.transaction.refund_time(self.time_used_before);
+        }
+        self.status = match self.must_finish {
+            true => Status::Ready,
+            false if self.transaction.is_out_of_time() => Status::SetAside,
+            false => match cx.policy.decide(&mut self.transaction, reason, cx.lent) {
+                Status::Deferred(_)
+                    if cx.policy.slow_functions.contains(&self.transaction.function) =>
+                {
+                    Status::Deferred(Lane::Serial)
+                }
+                status => status,
+            },
+        };
+    }
+
+    /// Whether it is slow, and did not only seem so on a worker that was frozen or starved.
+    pub(super) fn is_slow_itself(&self) -> bool {
+        self.is_slow && self.transaction.history.time_used > 0
+    }
+
+    /// Sheds it with this answer.
+    pub(crate) fn refuse(&mut self, answer: Answer<'static>) {
+        (self.status, self.refusal) = (Status::Shed, Some(answer));
+    }
+
+    /// Runs it once.
+    pub(super) fn run(
+        &mut self,
+        mode: RunMode,
+        view: &mut impl View,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) -> Run {
+        let Context { state, runner, policy, diagnostics, stats, .. } = cx;
+        let mode = if self.is_suspect { RunMode::NoGuessing } else { mode };
+        let is_isolated_retry = self.is_suspect && !self.must_finish;
+        let run = runner.run(&self.transaction, mode, is_isolated_retry, |key| view(key, state));
+        let (now, cost) = (runner.monitor.elapsed(), stats.cost(self.transaction.function));
+        let took = now - budget.since;
+        (cost.time, cost.runs) = (cost.time + took, cost.runs + 1);
+        let bytes = run.output.max(self.transaction.bytes());
+        cost.bytes += bytes.saturating_sub(TUNING.budget.free_bytes) as u64;
+        if took > runner.slow_time {
+            diagnostics.note_slow(
+                self.name(),
+                self.transaction.function,
+                &self.transaction.root,
+                took,
+            );
+        }
+        if budget.charge(self.budget_key(), now, run.output) {
+            policy.note_slow(self.transaction.request);
+            self.transaction.use_time(took, &*runner.monitor);
+            self.is_slow |= policy.note_time(self.budget_key(), took);
+            if self.is_slow_itself() {
+                policy.slow_functions.insert(self.transaction.function);
+            }
+        }
+        state.charge(self.transaction.root.hash(), Work::Run);
+        stats.runs += 1;
+        stats.call_time += took * u32::from(!self.transaction.order.is_timer());
+        run
+    }
+
+    /// Keeps the events of a run that has ended, unless one of their topics takes none now.
+    pub(super) fn take_events(&mut self, run: &mut Run, cx: &mut Context) -> bool {
+        self.events = std::mem::take(&mut run.events);
+        let Transaction { order, function, .. } = self.transaction;
+        let emitter = if order.is_timer() { Emitter::Timers(function) } else { Emitter::Calls };
+        self.is_blocked = !(self.events.is_empty()
+            || self.must_finish
+            || run.aborted()
+            || cx.policy.topics.admits(&self.events, emitter, cx.runner.stamp.time));
+        !self.is_blocked
+    }
+
+    /// Runs it to its end, or else finds out what it will need.
+    pub(super) fn try_run(
+        &mut self,
+        mode: RunMode,
+        view: &mut impl View,
+        scratch: &mut Scratch,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) -> Result<Run, MissingInput> {
+        self.footprint = Footprint::default();
+        let may_dry_run = !self.is_suspect && scratch.rows.len() > 0;
+        let kind = (self.transaction.root.hash(), self.transaction.function);
+        // After a similar transaction that lacked an entity, a real run would most likely lack the
+        // same one.
+        let dry_runs_first = may_dry_run
+            && !self.must_finish
+            && scratch.lacking.contains(&kind)
+            && scratch.rows.get(&self.transaction.root).is_some();
+        let mut missing = MissingInput::default();
+        if dry_runs_first && !self.dry_run(mode, view, scratch, &mut missing, budget, cx) {
+            return Err(missing);
+        }
+        let mut run = self.run(mode, view, budget, cx);
+        if run.outcome.is_some() {
+            if !self.take_events(&mut run, cx) {
+                // The real rows may not emit to that topic.
+                self.is_blocked = run.touches.iter().all(|(_, it)| it.origin == Origin::Source);
+                self.learn(run, None, &mut missing, cx);
+                return Err(MissingInput { is_blocked: self.is_blocked, ..missing });
+            }
+            self.footprint = Footprint::default();
+            if policy::needs_hints(&self.transaction) {
+                self.footprint.add(&run);
+            }
+            scratch.lacking.remove(&kind);
+            return Ok(run);
+        }
+        scratch.lacking.insert(kind);
+        let is_behind =
+            may_dry_run && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
+        self.learn(run, (!is_behind).then_some(&mut *scratch), &mut missing, cx);
+        if is_behind && !dry_runs_first && !self.is_slow {
+            self.dry_run(mode, view, scratch, &mut missing, budget, cx);
+        }
+        Err(missing)
+    }
+
+    /// Runs the transaction on the scratch area, only to learn its footprint. Returns whether it
+    /// lacked nothing.
+    pub(super) fn dry_run(
+        &mut self,
+        mode: RunMode,
+        view: &mut impl View,
+        scratch: &mut Scratch,
+        missing: &mut MissingInput,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) -> bool {
+        assert!(!self.is_suspect, "a suspect ran on guessed state");
+        let view = &mut |key: &EntityKey, state: &State| {
+            scratch.rows.get(key).cloned().or_else(|| view(key, state))
+        };
+        let run = self.run(mode, view, budget, cx);
+        let is_complete = run.outcome.is_some();
+        self.learn(run, Some(scratch), missing, cx);
+        is_complete
+    }
+
+    /// In a replay, makes a dry run of a transaction that the plan defers, so that the next epoch
+    /// has its copies.
+    pub(super) fn dry_run_deferred(
+        &mut self,
+        mode: RunMode,
+        view: &mut impl View,
+        scratch: &mut Scratch,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) {
+        let is_deferred =
+            cx.directives.dry_runs_deferred && matches!(self.status, Status::Deferred(_));
+        if is_deferred && !self.is_suspect && budget.has_room(self.budget_key()) {
+            self.dry_run(mode, view, scratch, &mut MissingInput::default(), budget, cx);
+        }
+    }
+
+    /// Records what a discarded run has shown about the transaction's needs.
+    pub(super) fn learn(
+        &mut self,
+        run: Run,
+        scratch: Option<&mut Scratch>,
+        missing: &mut MissingInput,
+        cx: &mut Context,
+    ) {
+        self.footprint.add(&run);
+        self.lacks |= run.outcome.is_none();
+        if let Some(scratch) = scratch {
+            run.writes().for_each(|(key, row)| scratch.rows.set(key, row.clone()));
+        }
+        let touches = || run.touches.iter().map(|(_, touch)| touch);
+        let reach = touches().map(|it| u32::from(it.copy.is_some()) + it.map_reads.answered);
+        missing.reach = missing.reach.max(reach.sum());
+        missing.has_guessed |=
+            touches().any(|it| it.is_read && it.copy.is_none() || it.map_reads.has_gap);
+        missing.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
+        let lacking = run.touches.iter().filter(|(_, touch)| touch.lacks_value);
+        missing.values.splice(..0, lacking.map(|(key, touch)| (key.clone(), touch.extent)));
+        if let Some((key, _)) = run.touches.iter().find(|(_, touch)| touch.map_reads.has_gap) {
+            missing.entries.get_or_insert_with(|| key.clone().into());
+        }
+        cx.runner.discard(run);
+    }
+}
+
+/// Makes the second dry run of each of these attempts that has asked for one.
+pub(super) fn dry_run_again<'a>(
+    attempts: impl Iterator<Item = &'a mut Attempt>,
+    view: &mut impl View,
+    cx: &mut Context,
+) {
+    let budget = Budget::new(cx.runner.monitor.elapsed(), true, cx.policy.epoch_wait);
+    let budget = &mut budget.after(&cx.policy.overdrafts);
+    let scratch = &mut Scratch::default();
+    for attempt in attempts {
+        if attempt.second_dry_run.is_some() && budget.has_room(attempt.budget_key()) {
+            let missing = &mut MissingInput::default();
+            attempt.dry_run(RunMode::Exact, view, scratch, missing, budget, cx);
+            if attempt.second_dry_run == Some(SecondDryRun::WithCopies) {
+                cx.policy.note_peek(attempt.transaction.function, missing.has_guessed);
+            }
+            let history = &mut attempt.transaction.history;
+            history.reach = history.reach.max(missing.reach);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Time budgets, which bound the time and the memory that one step takes on one worker.
+//!
+//! Every run and every check is charged to two accounts: that of its entity, and that of its
+//! function in its lane. Work for an exhausted account waits for a later epoch, or is shed if too
+//! much is waiting. So a slow entity delays no other entity, a slow function delays no other
+//! function, and a function's backlog does not even delay its own new calls. However many keys
+//! there are, the functions' budgets bound a step.
+//!
+//! The oldest transaction always finds its accounts unused. If its own visits then exhaust one,
+//! waiting cannot help, so it moves to the serial lane, where it needs only one run.
+//!
+//! A function is never interrupted, so one call can overdraw an account by far. Budgets are renewed
+//! at each step, but not after such an *overdraft*: for the rest of the epoch, that worker starts no
+//! younger call of that function in that lane. The slow call itself moves to the serial lane.
+//! Once it has finished there, its function rests for a few epochs, in which others get their replies.
+//!
+//! A call may need many runs. Once those have taken [`RUNS_OF_TIME`] times the limit on one run, it is
+//! set aside, so every call ends within a bounded time. Long runs count [several times](LONG_RUN_WEIGHT).
+//! Runs that end in a wait are not counted, since the
+//! wait is not the call's fault, and has a limit of its own after which the call is only shed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::model::transaction::{Lane, Order, Transaction};
+use crate::step::failure::Cause;
+use crate::tuning::TUNING;
+use crate::{FunctionId, Monitor};
+
+/// All the runs of one call together may take this many times the limit on one run.
+const RUNS_OF_TIME: u16 = 8;
+/// A run that takes over an eighth of its limit is a stop that every client notices.
+const LONG_RUN: u16 = 125;
+/// So long runs get twice the limit in all. With any less, a legal call could not be sure of three runs.
+const LONG_RUN_WEIGHT: u16 = 4;
+
+impl Transaction {
+    /// Counts a slow run against the limit on all of its runs.
+    pub(crate) fn use_time(&mut self, took: Duration, monitor: &dyn Monitor) {
+        let before = self.history.time_used;
+        let used = monitor.take_time_used(self.request, took);
+        let weight = if used > LONG_RUN { LONG_RUN_WEIGHT } else { 1 };
+        self.history.time_used = before.saturating_add(used.saturating_mul(weight));
+        if (before.saturating_add(1)..=self.history.time_used)
+            .contains(&TUNING.budget.slow_time_used)
+        {
+            monitor.found_slow(self.request, self.function, self.root.name());
+        }
+    }
+
+    /// Takes back the time since `before`. The request stays known as slow.
+    pub(crate) fn refund_time(&mut self, before: u16) {
+        let used = &mut self.history.time_used;
+        *used = before.max(TUNING.budget.slow_time_used).min(*used);
+    }
+
+    pub(crate) fn is_out_of_time(&self) -> bool {
+        self.history.time_used > RUNS_OF_TIME * 1000
+    }
+}
+
+/// Identifies the accounts that a run or a check is charged to.
+#[derive(Clone, Copy)]
+pub(crate) struct BudgetKey {
+    /// The hash of the entity's key.
+    pub(crate) entity: u64,
+    pub(crate) function: FunctionId,
+    pub(crate) order: Order,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Entity(u64),
+    Function(FunctionId, Lane),
+}
+
+#[derive(Clone, Copy)]
+struct Limits {
+    per_entity: Duration,
+    /// What timers may spend in any account, if that is more than usual.
+    for_timers: Duration,
+}
+
+impl BudgetKey {
+    fn accounts(self, limits: Limits) -> [(Name, Duration); 2] {
+        let function = Name::Function(self.function, self.order.lane());
+        let least = if self.order.is_timer() { limits.for_timers } else { Duration::ZERO };
+        [(Name::Entity(self.entity), limits.per_entity), (function, TUNING.budget.per_function + Duration::from_millis(knob(0) as u64))]
+            .map(|(name, budget)| (name, budget.max(least)))
+    }
+}
+
+/// An account starts with its first charge.
+#[derive(Default)]
+struct Account {
+    /// The first transaction that was charged. Charges come in order, so while it runs, no other
+    /// has been charged.
+    first: Option<Order>,
+    spent: Duration,
+    /// Unlike time, these are never due to a thread that was preempted.
+    bytes: usize,
+    /// The largest single charge.
+    longest: Duration,
+    charged: u32,
+    free: u32,
+    waiting: u32,
+}
+
+impl Account {
+    /// Any one call may be slow because its thread was preempted.
+    fn is_expensive(&self) -> bool {
+        self.charged >= 3 && self.charged * 4 > self.free
+    }
+
+    fn is_spent(&self, budget: Duration) -> bool {
+        self.spent
+            > if self.is_expensive() { budget } else { budget.max(TUNING.budget.max_backlog) }
+            || self.bytes > TUNING.budget.max_bytes
+    }
+}
+
+pub(crate) struct Budget {
+    /// Few accounts are ever charged, so a map is cheap.
+    accounts: BTreeMap<Name, Account>,
+    /// Those of the epoch's earlier steps.
+    overdrafts: Vec<BudgetKey>,
+    /// When the last run or check ended. Timing from there halves the reads of the clock.
+    pub(crate) since: Duration,
+    /// False in a replay, which has no choice of what to run.
+    is_enforced: bool,
+    limits: Limits,
+}
+
+impl Budget {
+    /// `epoch_wait` is the time of each epoch in which nothing runs. A longer wait allows an entity
+    /// more time, or a slow entity would run for only a small part of each second.
+    pub(crate) fn new(now: Duration, is_enforced: bool, epoch_wait: Duration) -> Self {
+        let per_entity =
+            (epoch_wait / 2).clamp(TUNING.budget.per_entity, TUNING.budget.per_function);
+        let limits = Limits { per_entity, for_timers: Duration::ZERO };
+        Self { accounts: BTreeMap::new(), overdrafts: Vec::new(), since: now, is_enforced, limits }
+    }
+
+    /// Carries over the overdrafts of the epoch's earlier steps.
+    pub(crate) fn after(self, overdrafts: &[BudgetKey]) -> Self {
+        Self { overdrafts: overdrafts.to_vec(), ..self }
+    }
+
+    /// The oldest transaction whose overdraft holds this one up, which may be itself.
+    fn overdrawn_by(&self, BudgetKey { function, order, .. }: BudgetKey) -> Option<Order> {
+        let same = self.overdrafts.iter().filter(|it| it.function == function);
+        same.map(|it| it.order).filter(|it| it.lane() == order.lane() && *it <= order).min()
+    }
+
+    /// Lets timers use the time that they were given because they are late.
+    pub(crate) fn with_time_for_timers(self, for_timers: Duration) -> Self {
+        Self { limits: Limits { for_timers, ..self.limits }, ..self }
+    }
+
+    /// Leaves out the time since the last charge.
+    pub(crate) fn resume(&mut self, now: Duration) {
+        self.since = now;
+    }
+
+    /// Charges the time since the last call, and the bytes produced in that time. Returns whether
+    /// that alone exceeded a function's whole budget.
+    pub(crate) fn charge(&mut self, budget_key: BudgetKey, now: Duration, bytes: usize) -> bool {
+        let time = now - std::mem::replace(&mut self.since, now);
+        if time <= TUNING.budget.free_time
+            && bytes <= TUNING.budget.free_bytes
+            && self.accounts.is_empty()
+        {
+            return false;
+        }
+        let bytes =
+            u32::try_from(bytes.saturating_sub(TUNING.budget.free_bytes)).unwrap_or(u32::MAX);
+        let cost =
+            time.saturating_sub(TUNING.budget.free_time) + TUNING.budget.time_per_byte * bytes;
+        for (name, _) in budget_key.accounts(self.limits) {
+            if !cost.is_zero() {
+                let account = self.accounts.entry(name).or_default();
+                account.first.get_or_insert(budget_key.order);
+                account.spent += cost;
+                account.bytes += bytes as usize;
+                account.longest = account.longest.max(cost);
+                account.charged += 1;
+            } else if let Some(account) = self.accounts.get_mut(&name) {
+                account.free += 1;
+            }
+        }
+        cost > TUNING.budget.per_function
+    }
+
+    /// Whether the budget allows optional work.
+    pub(crate) fn has_room(&self, budget_key: BudgetKey) -> bool {
+        self.overdrawn_by(budget_key).is_none() && self.is_unspent(budget_key)
+    }
+
+    fn is_unspent(&self, budget_key: BudgetKey) -> bool {
+        let is_spent =
+            |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
+        self.accounts.is_empty() || !budget_key.accounts(self.limits).into_iter().any(is_spent)
+    }
+
+    /// Refuses a transaction if one of its accounts is exhausted.
+    pub(crate) fn admit(&mut self, budget_key: BudgetKey) -> Result<(), Cause> {
+        if !self.is_enforced {
+            return Ok(());
+        }
+        match self.overdrawn_by(budget_key) {
+            Some(first) if first != budget_key.order => return Err(Cause::Busy),
+            Some(itself) if itself.lane() != Lane::Serial => return Err(Cause::TooLong),
+            // The serial lane gives further rounds only to a transaction that gets nowhere without them.
+            _ if self.is_unspent(budget_key) => return Ok(()),
+            _ => {}
+        }
+        let mut cause = Cause::Busy;
+        for (name, budget) in budget_key.accounts(self.limits) {
+            if let Some(account) = self.accounts.get_mut(&name).filter(|it| it.is_spent(budget)) {
+                if account.first == Some(budget_key.order) {
+                    return Err(Cause::TooLong);
+                }
+                account.waiting += 1;
+                // The longest call may have been preempted, and must not get all others shed.
+                let usual = (account.spent - account.longest) / (account.charged - 1).max(1);
+                let backlog = usual * account.waiting;
+                if account.is_expensive() && backlog > TUNING.budget.max_backlog {
+                    cause = Cause::Overloaded;
+                }
+            }
+        }
+        Err(cause)
+    }
+}
+
+#[allow(dead_code)]
+pub(crate) fn knob(n: usize) -> f64 {
+    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| (0..10).map(|n| std::env::var(format!("K{n}")).map_or(0.0, |v| v.parse().unwrap())).collect());
+    K[n]
+}

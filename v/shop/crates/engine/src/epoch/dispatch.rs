@@ -1,0 +1,124 @@
+//! An epoch's first step.
+//!
+//! A shard's reader sends each call to the owner of its ID and to the owner of its root at once. So
+//! a call usually runs before it is known to be new, and is cancelled if it was not: see
+//! [`dedup`](crate::epoch::dedup). Deferred calls come from the owners of their IDs, and the copies
+//! that they need from the owners of those entities.
+
+use serde::{Deserialize, Serialize};
+
+use crate::commit::Context;
+use crate::commit::{Copy, Loans};
+use crate::model::request::CheckedCall;
+use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
+use crate::run::erasure::{ERASER, Erasure};
+use crate::step::outbox::{likely_messages, messages};
+use crate::{Action, Batch, PeerBatch, Refusal, Refusals, Request, RequestHash};
+
+/// A request on its way to the owner of its ID, or an [`Erasure`] to the owner of its entity.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Arrival<'a> {
+    pub(crate) slot: Slot,
+    #[serde(with = "serde_bytes")]
+    pub(crate) gateway: [u8; 8],
+    pub(crate) hash: RequestHash,
+    pub(crate) refusal: Option<Refusal>,
+    #[serde(with = "serde_bytes")]
+    pub(crate) request: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message<'a> {
+    Arrival(#[serde(borrow)] Arrival<'a>),
+    Transaction(PackedTransaction<'a>),
+    Copy(Copy<'a>),
+}
+
+/// What the step has brought to one worker.
+pub(crate) struct Dispatched<'a> {
+    /// This list and `transactions` are both sorted.
+    pub(crate) arrivals: Vec<Arrival<'a>>,
+    pub(crate) transactions: Vec<PackedTransaction<'a>>,
+    pub(crate) copies: Vec<Copy<'a>>,
+    pub(crate) erasures: Vec<Erasure>,
+}
+
+/// Sends the requests of one shard.
+pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx: &mut Context) {
+    let first = u8::try_from(shard).expect("at most 256 shards");
+    let mut slots = (Slot::from(first)..Order::FIRST_TIMER).step_by(256);
+    for batch in batches {
+        let gateway = batch.gateway().0.to_le_bytes();
+        for (Request { ticket, id, action }, request) in batch.encoded() {
+            let slot = slots.next().expect("at most 32 MiB of a shard in an epoch");
+            let hash = RequestHash::of(&cx.state.secret, id);
+            let refusal = refusals.get(&(shard, slot as usize / 256)).copied();
+            if batch.gateway() == ERASER {
+                // It is never refused, so a replay needs no record of that.
+                let entity = Erasure::parse(request).map(|it| it.entity(&cx.state.secret));
+                if let Some(entity) = entity {
+                    let arrival = Arrival { slot, gateway, hash, refusal: None, request };
+                    cx.outbox.send(cx.state.owner(entity.hash()), &Message::Arrival(arrival));
+                }
+                continue;
+            }
+            if let (Action::Run(call), None) = (action, refusal) {
+                let is_traced = ticket & Request::TRACED != 0;
+                let history = DeferralHistory { is_traced, ..DeferralHistory::default() };
+                send_call(Order::new(slot), hash, history, call.into(), cx);
+                cx.outbox.summary.has_new_calls = true;
+            }
+            // A check goes last, so that it finds a first attempt that is in the same epoch.
+            let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };
+            let arrival = Arrival { slot, gateway, hash, refusal, request };
+            cx.outbox.send(cx.state.owner(hash.short()), &Message::Arrival(arrival));
+        }
+    }
+}
+
+/// Sends a call to the worker that is to run it.
+pub(crate) fn send_call(
+    order: Order,
+    request: RequestHash,
+    history: DeferralHistory,
+    CheckedCall { entity, key, function, arguments }: CheckedCall,
+    cx: &mut Context,
+) {
+    let function = cx.runner.catalog.find(entity, function);
+    let key = cx.runner.catalog.entity(function, key);
+    let root = key.as_ref();
+    send_transaction(PackedTransaction { order, request, history, root, function, arguments }, cx);
+}
+
+#[inline]
+pub(crate) fn send_transaction(packed: PackedTransaction, cx: &mut Context) {
+    let runner = match packed.order.lane() {
+        Lane::Serial => cx.directives.serial_worker_for(packed.order),
+        Lane::Retry | Lane::New => cx.state.owner(packed.root.hash()),
+    };
+    cx.outbox.send(runner, &Message::Transaction(packed));
+}
+
+/// Sends the copies that the last epoch asked for.
+pub(crate) fn send_copies(loans: Loans, cx: &mut Context) {
+    loans.lend(cx, |cx, to, copy| cx.outbox.send(to, &Message::Copy(copy)));
+}
+
+pub(crate) fn receive(message_batches: &[PeerBatch]) -> Dispatched<'_> {
+    let calls = likely_messages(message_batches) / 2;
+    let (mut arrivals, mut transactions) = (Vec::with_capacity(calls), Vec::with_capacity(calls));
+    let mut copies = Vec::new();
+    for (_, message) in messages(message_batches) {
+        match message {
+            Message::Arrival(arrival) => arrivals.push(arrival),
+            Message::Transaction(packed) => transactions.push(packed),
+            Message::Copy(copy) => copies.push(copy),
+        }
+    }
+    // This sorts the keys alone, and then moves each message once.
+    arrivals.sort_by_cached_key(|arrival: &Arrival| arrival.slot);
+    transactions.sort_by_cached_key(|packed: &PackedTransaction| packed.order);
+    let erasures = arrivals.extract_if(.., |it| it.gateway == ERASER.0.to_le_bytes());
+    let erasures = erasures.filter_map(|it| Erasure::parse(it.request)).collect();
+    Dispatched { arrivals, transactions, copies, erasures }
+}

@@ -1,0 +1,114 @@
+//! Cold reply lookups: requests whose ID may be an old one, which only the store can tell.
+//!
+//! Such a request is dropped from its epoch, and waits here while the store is searched. If there
+//! is a reply, the request gets it. If not, the ID is *cleared* and the gateway is told to send the
+//! call again, which then runs. So a stalled store delays only these requests, and they cost
+//! nothing while they wait.
+//!
+//! None of this is part of the state, and a new view forgets it. Invariants:
+//!
+//! - No call is admitted while its ID is being looked up, so the store's answer cannot go stale.
+//! - An ID stops being cleared when a call uses it.
+//! - Answers leave with an epoch's replies, so an evicted worker's "not found" reaches nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::model::expiry;
+use crate::model::waiter::{Answers, Waiter};
+use crate::tuning::TUNING;
+use crate::{Answer, PartitionId, Reservation, Retention};
+
+/// A lookup in the store, which fills in `reply` if it finds one.
+#[derive(Clone, Debug, Default)]
+pub struct ReplyLookup {
+    pub partition: PartitionId,
+    pub id: Vec<u8>,
+    pub reply: Option<Vec<u8>>,
+    /// There was no memory for the lookup, so a missing reply means nothing.
+    pub is_deferred: bool,
+    /// The search met a damaged or missing object, so a missing reply means nothing either.
+    pub is_damaged: bool,
+    pub room: Reservation,
+}
+
+impl ReplyLookup {
+    /// Reserves memory for the search or its result, or else defers the lookup.
+    pub fn reserve(&mut self, bytes: usize) -> bool {
+        self.is_deferred |= !self.room.resize(bytes);
+        !self.is_deferred
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReplyLookups {
+    waiting: BTreeMap<Vec<u8>, BTreeSet<Waiter>>,
+    pub(crate) waiters: usize,
+    pub(crate) unasked: Vec<ReplyLookup>,
+    pub(crate) answered: Vec<ReplyLookup>,
+    cleared: BTreeSet<Vec<u8>>,
+    room: Reservation,
+}
+
+impl ReplyLookups {
+    pub(crate) fn new(retention: &Retention) -> Self {
+        Self { room: Reservation::with_limit(retention.repeat_bytes), ..Self::default() }
+    }
+
+    pub(crate) fn is_running(&self, id: &[u8]) -> bool {
+        self.waiting.contains_key(id)
+    }
+
+    pub(crate) fn is_cleared(&self, id: &[u8]) -> bool {
+        self.cleared.contains(id)
+    }
+
+    pub(crate) fn end_clearance(&mut self, id: &[u8]) {
+        self.cleared.remove(id);
+    }
+
+    pub(crate) fn ask(
+        &mut self,
+        partition: PartitionId,
+        id: &[u8],
+        waiter: Waiter,
+        answers: &mut Answers,
+    ) {
+        if self.waiters < TUNING.replies.max_lookups {
+            let waiters = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
+                let (id, room) = (id.clone(), self.room.clone());
+                self.unasked.push(ReplyLookup { partition, id, room, ..ReplyLookup::default() });
+                BTreeSet::new()
+            });
+            self.waiters += usize::from(waiters.insert(waiter));
+        } else if waiter.fingerprint.is_some() {
+            answers.send(waiter, &Answer::Shed);
+        } else {
+            answers.send(waiter, &Answer::Unfinished);
+        }
+    }
+
+    /// Sends the results of the lookups that finished since the last epoch. `time` is this epoch's.
+    pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
+        for ReplyLookup { id, reply, is_deferred, is_damaged, .. } in self.answered.drain(..) {
+            for waiter in self.waiting.remove(&id).expect("each lookup is answered once") {
+                self.waiters -= 1;
+                match (&reply, waiter.fingerprint) {
+                    // The store may have dropped the reply while it was being asked.
+                    _ if expiry::has_expired(&id, time) => answers.send(waiter, &Answer::IdExpired),
+                    (Some(reply), _) => answers.repeat(waiter, &id, reply),
+                    (None, _) if is_damaged => answers.send(waiter, &Answer::Unfinished),
+                    (None, None) if !is_deferred => answers.send(waiter, &Answer::NotFound),
+                    (None, _) => answers.send(waiter, &Answer::SendAgain),
+                }
+            }
+            if reply.is_none() && !is_deferred && !is_damaged {
+                // Only client lookups, and calls that were never sent again, leave cleared IDs
+                // behind.
+                if self.cleared.len() >= TUNING.replies.max_lookups {
+                    self.cleared.clear();
+                }
+                self.cleared.insert(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! A large field's value, which may be in memory or only in the store.
+//!
+//! Each value has a *cell*, which knows its length and hash and may hold its bytes. All copies of a
+//! row share the cell, those kept for rollback included, and a write replaces it with a new one. So
+//! a cell always stands for the same bytes, and emptying or filling it changes no state:
+//!
+//! - Values are compared, and go into the digest, by their hashes. Neither depends on what is in memory.
+//! - A partition is loaded with empty cells, and the [cache] empties cold ones.
+//! - A value from the store fills a cell only if its hash matches, so a late or stale one does no harm.
+
+mod cache;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock, Weak};
+
+pub(crate) use cache::ValueCache;
+use parking_lot::Mutex;
+
+use crate::{Malformed, PartitionId};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Large {
+    /// With its length, so that sizes are known without reading the cell.
+    Held(u32, Arc<Cell>),
+    /// In a copy of a row that was sent without it. Only its length is known.
+    Elsewhere(u32),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Cell {
+    /// Computed when it is first needed, and always before the value is dropped.
+    hash: OnceLock<[u8; 32]>,
+    /// It has been read since the cache last looked at it.
+    is_used: AtomicBool,
+    content: Mutex<Option<Content>>,
+}
+
+#[derive(Debug)]
+struct Content {
+    value: Arc<[u8]>,
+    /// `None` for a value that is not part of a partition.
+    meter: Option<Meter>,
+}
+
+/// Counts the values that are charged to it, until they are dropped or overwritten for good.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Meter(Arc<AtomicUsize>);
+
+impl Meter {
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    fn values(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+impl Content {
+    fn charge_to(&mut self, meter: Option<&Meter>) {
+        meter.inspect(|new| _ = new.0.fetch_add(self.value.len(), Relaxed));
+        if let Some(old) = std::mem::replace(&mut self.meter, meter.cloned()) {
+            old.0.fetch_sub(self.value.len(), Relaxed);
+        }
+    }
+}
+
+impl Drop for Content {
+    fn drop(&mut self) {
+        self.charge_to(None);
+    }
+}
+
+impl Cell {
+    fn charge_to(&self, meter: &Meter) {
+        self.content.lock().iter_mut().for_each(|content| content.charge_to(Some(meter)));
+    }
+}
+
+/// Identifies a value. Clients choose values, so the hash is BLAKE3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct ValueId {
+    bytes: u32,
+    #[serde(with = "serde_bytes")]
+    hash: [u8; 32],
+}
+
+impl ValueId {
+    pub(crate) fn encode(self) -> Vec<u8> {
+        [&self.bytes.to_le_bytes()[..], &self.hash].concat()
+    }
+
+    pub(crate) fn decode(encoded: &[u8]) -> Result<Self, Malformed> {
+        let decode = || {
+            let (bytes, hash) = encoded.split_first_chunk()?;
+            Some(Self { bytes: u32::from_le_bytes(*bytes), hash: hash.try_into().ok()? })
+        };
+        decode().ok_or(Malformed("ID of a large value"))
+    }
+}
+
+impl Large {
+    pub(crate) fn new(value: Arc<[u8]>) -> Self {
+        let bytes = value.len() as u32;
+        let content = Mutex::new(Some(Content { value, meter: None }));
+        Self::Held(bytes, Arc::new(Cell { content, ..Cell::default() }))
+    }
+
+    pub(crate) fn in_store(ValueId { bytes, hash }: ValueId) -> Self {
+        Self::Held(bytes, Arc::new(Cell { hash: hash.into(), ..Cell::default() }))
+    }
+
+    pub(crate) fn value(&self) -> Option<Arc<[u8]>> {
+        self.cell()?.content.lock().as_ref().map(|content| content.value.clone())
+    }
+
+    /// As [`value`](Self::value), for a transaction. The cache then keeps it for longer.
+    pub(crate) fn read(&self) -> Option<Arc<[u8]>> {
+        self.cell()?.is_used.store(true, Relaxed);
+        self.value()
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        let (Self::Held(bytes, _) | Self::Elsewhere(bytes)) = self;
+        *bytes as usize
+    }
+
+    /// The value's ID, whether or not it is in memory. It must not be `Elsewhere`.
+    pub(crate) fn value_id(&self) -> ValueId {
+        let Self::Held(bytes, cell) = self else {
+            unreachable!("an owner's rows leave nothing out")
+        };
+        let hash = || blake3::hash(&self.value().expect("it is hashed before it is dropped"));
+        ValueId { bytes: *bytes, hash: *cell.hash.get_or_init(|| hash().into()) }
+    }
+
+    pub(crate) fn shares_cell(&self, other: &Self) -> bool {
+        self.cell().zip(other.cell()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+    }
+
+    /// Counts a value that has just been written. The cache can take it once it is in the store.
+    pub(crate) fn note_written(&self, unsaved: &Meter) -> Weak<Cell> {
+        self.value_id();
+        let cell = self.cell().expect("it has a value ID");
+        cell.charge_to(unsaved);
+        Arc::downgrade(cell)
+    }
+
+    /// `key` is asked for only if the value is not in memory.
+    pub(crate) fn absent(
+        &self,
+        partition: PartitionId,
+        key: impl FnOnce() -> Vec<u8>,
+    ) -> Option<Absent> {
+        let cell = Arc::downgrade(self.cell().filter(|cell| cell.content.lock().is_none())?);
+        Some(Absent { partition, key: key().into(), value_id: self.value_id(), cell })
+    }
+
+    fn cell(&self) -> Option<&Arc<Cell>> {
+        match self {
+            Self::Held(_, cell) => Some(cell),
+            Self::Elsewhere(_) => None,
+        }
+    }
+}
+
+impl PartialEq for Large {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Elsewhere(a), Self::Elsewhere(b)) => a == b,
+            _ if self.shares_cell(other) => true,
+            (Self::Held(a, _), Self::Held(b, _)) if a == b => match self.value().zip(other.value())
+            {
+                Some((a, b)) => a == b,
+                None => self.value_id() == other.value_id(),
+            },
+            _ => false,
+        }
+    }
+}
+
+/// A large value that is only in the store.
+///
+/// While the current state [has it](crate::Engine::still_lacks), it has not changed since the newest
+/// announced checkpoint. So that checkpoint and every later one has it under its key.
+#[derive(Clone, Debug)]
+pub struct Absent {
+    pub partition: PartitionId,
+    /// Its key in a snapshot.
+    pub key: Arc<[u8]>,
+    value_id: ValueId,
+    cell: Weak<Cell>,
+}
+
+impl Absent {
+    pub fn bytes(&self) -> usize {
+        self.value_id.bytes as usize
+    }
+
+    pub fn matches(&self, found: &Found) -> bool {
+        self.key == found.key && self.value_id == found.value_id
+    }
+
+    /// Whether it is still as it was in `large`, and has not been written again meanwhile.
+    pub(crate) fn is_still(&self, large: &Large) -> bool {
+        large.cell().is_some_and(|cell| Arc::as_ptr(cell) == self.cell.as_ptr())
+            && large.value().is_none()
+    }
+}
+
+/// A large value that was read from the store. It may have been overwritten since.
+#[derive(Debug)]
+pub struct Found {
+    /// Its key in a snapshot.
+    pub key: Arc<[u8]>,
+    value_id: ValueId,
+    pub(crate) value: Arc<[u8]>,
+}
+
+impl Found {
+    /// Copies and hashes the value, so call it off the engine's thread.
+    pub fn new(key: &[u8], value: &[u8]) -> Self {
+        let value_id = ValueId { bytes: value.len() as u32, hash: blake3::hash(value).into() };
+        Self { key: key.into(), value_id, value: value.into() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.value.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn a_value_that_was_made_to_collide_under_a_quick_hash_is_not_accepted() {
+        let twin = concat!(
+            "Zz6hvtrObpM9cWdU1eI6-580pk5CmfKWOBuBO8xqkVURAcOvCVTHv_in3fwJI6Mo",
+            "LuzF143D8Rr_AztXz0ydAJ6ixkLKe8vt1yWkgttqZOaoAPsNT_I_L6jwtjxsG6cO"
+        );
+        let (value, twin) = ([b'x'; 128], twin.as_bytes());
+        assert_eq!((xxh3_64(&value), value.len()), (xxh3_64(twin), twin.len()));
+        let large = Large::in_store(Large::new(value.into()).value_id());
+        let mut cache = ValueCache::default();
+        cache.fill(&large, &Found::new(b"f", twin));
+        assert_eq!(large.value(), None);
+        cache.fill(&large, &Found::new(b"f", &value));
+        assert_eq!(large.value(), Some(value.into()));
+    }
+}

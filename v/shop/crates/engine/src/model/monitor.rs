@@ -1,0 +1,77 @@
+//! The hooks through which a worker times application code and survives its crashes, which the
+//! engine cannot do itself.
+
+use std::time::Duration;
+
+use crate::{Function, FunctionId, RequestHash, TimerRun};
+
+/// The request whose code is running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Running {
+    pub request: RequestHash,
+    /// The one that its client called. An owner that checks a visit knows only the visited one.
+    pub function: Option<FunctionId>,
+    /// The request is in quarantine, so it runs alone, on validated state.
+    pub suspect: bool,
+    /// It is a suspect outside a replay, so it can still be set aside.
+    pub is_isolated_retry: bool,
+}
+
+/// Watches application code from outside. `enter` and `leave` are on the hot path.
+pub trait Monitor: Send {
+    /// A monotonic clock. It steers only decisions that go into the epoch's [`Plan`](crate::Plan).
+    fn elapsed(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// The wall clock, for the spans of traced calls.
+    fn unix_micros(&self) -> u64 {
+        0
+    }
+
+    /// A run or a check that takes longer than this is reported. It is asked once.
+    fn slow_time(&self) -> Duration {
+        Duration::MAX
+    }
+
+    /// How much of the limit on one run's time `request` has used since this was last asked, in thousandths,
+    /// but no more than `took` can account for. Unlike [`elapsed`](Self::elapsed), it leaves out the time
+    /// in which the worker was starved or frozen. It is asked only after a slow run.
+    fn take_time_used(&self, _request: RequestHash, _took: Duration) -> u16 {
+        0
+    }
+
+    /// A request at the entity `key` has taken so long that an operator should be able to see it.
+    fn found_slow(&self, _request: RequestHash, _function: FunctionId, _key: &str) {}
+
+    fn enter(&self, _running: Running) {}
+
+    fn leave(&self) {}
+
+    /// The running transaction has made this many calls and reads of maps. It is told only of many.
+    fn reached(&self, _reach: u32) {}
+
+    /// The running transaction has been given a predicted row. See [`CoolDown::unpredicted`](crate::CoolDown).
+    fn predicted(&self) {}
+
+    /// Called on the owner of a call's ID when the call has its final answer. Both are encoded. The
+    /// simulator uses it to learn of calls whose IDs expire before any client hears the answer.
+    fn finished(&self, _id: &[u8], _call: &[u8], _answer: &[u8]) {}
+
+    /// A timer has run, on the owner of its entity. The simulator learns so, since no client does.
+    fn timer_ran(&self, _describe: &dyn Fn() -> TimerRun) {}
+
+    /// One run in this many is made twice, to catch non-deterministic code. Zero for none.
+    fn repeat_one_in(&self) -> u32 {
+        0
+    }
+
+    /// Two runs of a call to `function` on the same state differed.
+    fn diverged(&self, _function: &Function) {}
+}
+
+/// Watches nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct Unmonitored;
+
+impl Monitor for Unmonitored {}

@@ -1,0 +1,95 @@
+//! A partition outside any engine, which follows the epochs that its owner runs.
+
+use super::Partition;
+use crate::model::id_checks::IdChecks;
+use crate::model::large::ValueCache;
+use crate::{Changes, Epoch, PartitionId, Unpublished};
+
+/// A replica of a partition, as of some accepted epoch.
+///
+/// It takes the same checkpoints as the owner, and stores none. So once it is
+/// [promoted](crate::Engine::promote), it knows what the store lacks. It keeps no reply and no large value
+/// that the store has.
+pub struct Standby {
+    partition: Partition,
+    /// For how many more epochs with new calls it may not know a repeat when it sees one.
+    pub(crate) id_checks: IdChecks,
+}
+
+impl Standby {
+    /// Takes a partition as of `checkpoint`, which is 0 for an empty one. `partitions` is the cluster's
+    /// number of them.
+    pub fn new(mut partition: Partition, checkpoint: Epoch, partitions: usize) -> Self {
+        partition.begin(partitions, checkpoint);
+        Self {
+            partition,
+            id_checks: if checkpoint > 0 { IdChecks::AFTER_LOAD } else { IdChecks::default() },
+        }
+    }
+
+    /// Takes an owner's partition back to `epoch`.
+    pub(crate) fn from_owned(mut partition: Partition, epoch: Epoch) -> Self {
+        partition.rewind(epoch);
+        Self { partition, id_checks: IdChecks::default() }
+    }
+
+    pub(crate) fn into_owned(mut self, checkpoint: Epoch, epoch: Epoch) -> Partition {
+        // Before a replay, it has not passed the cut that announces the checkpoint.
+        if self.partition.undo[0].epoch < checkpoint {
+            self.release(checkpoint);
+        }
+        let Self { mut partition, .. } = self;
+        assert_eq!(partition.undo[0].epoch, checkpoint, "a standby has missed a checkpoint");
+        if partition.undo.len() > 1 {
+            partition.take_back_checkpoints();
+            partition.list_changed_values();
+        }
+        partition.forget_recent_changes();
+        partition.set_savepoint(epoch, epoch);
+        partition
+    }
+
+    pub fn id(&self) -> PartitionId {
+        self.partition.id
+    }
+
+    pub fn partition(&self) -> &Partition {
+        &self.partition
+    }
+
+    pub(crate) fn redo(&mut self, parts: &[&[u8]], seen: impl FnMut(&[u8])) {
+        self.partition.redo(parts, seen);
+    }
+
+    /// Does what the cut of `epoch` says. Call it after the writes of that epoch, and before any
+    /// checkpoint that follows them. `input_at` is its time, if it had new calls.
+    pub fn close_epoch(&mut self, epoch: Epoch, unpublished: &Unpublished, input_at: Option<u64>) {
+        self.partition.remove_published(epoch, unpublished);
+        input_at.into_iter().for_each(|time| self.id_checks.count(time));
+    }
+
+    /// As [`Engine::checkpoint`](crate::Engine::checkpoint). `time` is that of the epoch.
+    pub fn checkpoint(&mut self, epoch: Epoch, time: u64) -> Changes {
+        self.partition.checkpoint(epoch, time)
+    }
+
+    /// As [`Engine::release`](crate::Engine::release).
+    pub fn release(&mut self, checkpoint: Epoch) {
+        let mut stored = ValueCache::default();
+        self.partition.release(checkpoint, &mut stored);
+        stored.drop_all();
+        self.partition.evict_replies(usize::MAX);
+    }
+
+    /// Returns to the announced checkpoint, which it must have reached.
+    pub fn roll_back(&mut self, checkpoint: Epoch) {
+        self.release(checkpoint);
+        self.partition.roll_back(checkpoint);
+    }
+}
+
+impl From<Standby> for Partition {
+    fn from(standby: Standby) -> Self {
+        standby.partition
+    }
+}

@@ -1,0 +1,34 @@
+//! Why a transaction did not finish in the optimistic lanes, as all workers are told.
+
+use serde::{Deserialize, Serialize};
+
+use crate::model::transaction::Order;
+
+/// Identifies a chain by part of a hash. A collision only defers more transactions than necessary.
+pub(crate) type Chain = [u8; 4];
+
+/// If a transaction fails for several causes, the last in this order applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    /// A visit aborts. That is the transaction's outcome, as long as its other visits are valid.
+    Aborts,
+    /// An earlier transaction of its chain has aborted.
+    Behind,
+    /// An entity would have answered differently.
+    Conflict,
+    /// A time budget is exhausted.
+    Busy,
+    /// The transaction's own visits have exhausted a time budget.
+    TooLong,
+    /// A strict function ran after a write that may still fail.
+    Exposed,
+    /// A time budget is exhausted, and too much work is waiting for it.
+    Overloaded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub(crate) order: Order,
+    pub(crate) chain: Chain,
+    pub(crate) cause: Cause,
+}

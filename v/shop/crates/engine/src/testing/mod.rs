@@ -1,0 +1,8 @@
+//! Random applications, and a serial oracle to check the engine against.
+
+mod oracle;
+mod random_application;
+mod random_maps;
+
+pub use oracle::{ExpectedEvent, Oracle};
+pub use random_application::{OwnedCall, RandomApplication, SeededRng};

@@ -1,0 +1,143 @@
+//! A function's arguments, on their way out and on their way in.
+//!
+//! They are a JSON object, unless they are [packed]. JSON cannot express every value, and serde does not
+//! promise that a type reads what it writes. So what its type does not [prove](Proof::passes) is read back
+//! and compared, as a field is when it is [stored](crate::stored).
+
+use std::borrow::Borrow;
+
+use epochwright_engine::Stop;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::error::unwind;
+use crate::frame::Frame;
+use crate::packed;
+use crate::scratch::Scratch;
+use crate::stored::proof::Proof;
+use crate::stored::{is_finite, unordered_digest};
+
+pub(crate) const NOT_FINITE: &str = "JSON has no infinity and no NaN";
+
+/// Whether `json` has a `null` in the place of one of the value's numbers.
+#[inline]
+pub(crate) fn loses_number(value: &(impl Serialize + ?Sized), json: &[u8]) -> bool {
+    json.windows(4).any(|word| word == b"null") && !is_finite(value)
+}
+
+/// Fails unless a `Read` reads `json` as `value`. `is_same` is the type's own comparison, if it has one.
+#[inline]
+pub(crate) fn check_read_back<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
+    value: &T,
+    proof: Proof,
+    is_same: fn(&T, &T) -> bool,
+    json: &[u8],
+) -> Result<(), String> {
+    let json = epochwright_engine::text(json).map_err(|error| error.to_string())?;
+    let again: Read = serde_json::from_str(json).map_err(|error| error.to_string())?;
+    let again = again.borrow();
+    // A declaration's comparison sees every part. A `PartialEq` may overlook some.
+    if is_same(value, again)
+        && (proof.is_fully_declared || unordered_digest(&value) == unordered_digest(&again))
+    {
+        return Ok(());
+    }
+    Err("it would be read as another value".into())
+}
+
+/// Writes the arguments of a typed reference's call.
+pub struct Arguments {
+    bytes: Scratch,
+    proof: Proof,
+    /// Why the callee would get another value than the caller gave.
+    change: Option<String>,
+}
+
+impl Arguments {
+    #[inline]
+    pub fn new(proof: Proof) -> Self {
+        Self { bytes: Scratch::default(), proof, change: None }
+    }
+
+    /// Takes all the arguments in order. If it returns false, each must be pushed instead.
+    #[inline]
+    pub fn pack(&mut self, all: &impl Serialize) -> bool {
+        packed::write(all, self.proof, &mut self.bytes)
+    }
+
+    /// `label` is the parameter's name, already quoted and followed by a colon. A running function aborts
+    /// if the callee would not get this value.
+    #[inline]
+    pub fn push<T: Serialize + ?Sized, Read: DeserializeOwned + Borrow<T>>(
+        &mut self,
+        label: &str,
+        value: &T,
+        is_same: fn(&T, &T) -> bool,
+    ) {
+        let proof = self.proof;
+        let json = self.write(label, &value);
+        if !proof.always_passes()
+            && let Err(problem) = check_read_back::<T, Read>(value, proof, is_same, json)
+        {
+            let problem = if is_finite(value) { &problem } else { NOT_FINITE };
+            let message = format!("JSON cannot carry the argument {label} {problem}");
+            if Frame::if_running(|_| ()).is_some() {
+                unwind(Stop::abort("unreadable_arguments", message));
+            }
+            // A gateway rejects what cannot be read at all.
+            if serde_json::from_slice::<Read>(json).is_ok() {
+                self.change = Some(message);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn push_text(&mut self, label: &str, text: &str) {
+        self.write(label, &text);
+    }
+
+    /// Returns the value's JSON.
+    #[inline]
+    fn write(&mut self, label: &str, value: &impl Serialize) -> &[u8] {
+        let separator = if self.bytes.is_empty() { b'{' } else { b',' };
+        self.bytes.push(separator);
+        self.bytes.extend_from_slice(label.as_bytes());
+        let start = self.bytes.len();
+        if let Err(error) = serde_json::to_writer(&mut *self.bytes, value) {
+            panic!("the argument {label} cannot be written as JSON: {error}");
+        }
+        &self.bytes[start..]
+    }
+
+    #[inline]
+    pub fn finish(&mut self) -> Result<&[u8], String> {
+        if self.bytes.is_empty() {
+            return Ok(b"{}");
+        }
+        if !packed::is_packed(&self.bytes) {
+            self.bytes.push(b'}');
+        }
+        self.change.take().map_or(Ok(&self.bytes), Err)
+    }
+}
+
+/// Reads the object, or says which argument is wrong and how.
+#[inline]
+pub fn parse<'json, A: Deserialize<'json>>(json: &'json [u8]) -> Result<A, String> {
+    // Checking the whole text once is quicker than checking each string in it.
+    let json = epochwright_engine::text(json).map_err(|error| error.to_string())?;
+    serde_json::from_str(json).map_err(|error| explain::<A>(json, &error))
+}
+
+/// Keeping track of the path costs allocations, so only a failed parse is made again with it.
+#[cold]
+fn explain<'json, A: Deserialize<'json>>(json: &'json str, error: &serde_json::Error) -> String {
+    // A line and a column would refer to the canonical text, which the client never saw.
+    let place = format!(" at line {} column {}", error.line(), error.column());
+    let text = error.to_string();
+    let problem = text.strip_suffix(&place).unwrap_or(&text);
+    match serde_path_to_error::deserialize::<_, A>(&mut serde_json::Deserializer::from_str(json)) {
+        Err(traced) if traced.path().iter().len() > 0 => format!("`{}`: {problem}", traced.path()),
+        _ => problem.replacen("missing field", "missing argument", 1),
+    }
+}

@@ -1,0 +1,47 @@
+//! A function's result, on its way out and on its way in.
+
+use epochwright_engine::{Json, ONLY_FOR_CLIENTS};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::arguments::{NOT_FINITE, check_read_back, loses_number};
+use crate::scratch::Scratch;
+use crate::stored::proof::Proof;
+use crate::{Error, Result, packed};
+
+/// It is JSON unless the caller is known to be a function.
+#[inline]
+pub(crate) fn write<T: Serialize + DeserializeOwned>(
+    result: &T,
+    proof: Proof,
+    is_same: fn(&T, &T) -> bool,
+    is_for_function: bool,
+) -> Result<Json> {
+    let mut out = Scratch::default();
+    if is_for_function && packed::write(result, proof, &mut out) {
+        return Ok(out.into_json());
+    }
+    if let Err(error) = serde_json::to_writer(&mut *out, result) {
+        panic!("the result cannot be written as JSON: {error}");
+    }
+    if !proof.always_passes() && loses_number(result, &out) {
+        let message = format!("the result cannot be written: {NOT_FINITE}");
+        return Err(Error::new("unreadable_result", message));
+    }
+    if !proof.passes && check_read_back::<T, T>(result, proof, is_same, &out).is_err() {
+        out.push(ONLY_FOR_CLIENTS);
+    }
+    Ok(out.into_json())
+}
+
+#[inline]
+pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    if packed::is_packed(bytes) {
+        return packed::read(bytes);
+    }
+    let result = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
+    match bytes.last() {
+        Some(&ONLY_FOR_CLIENTS) => Err("it would be read as another value".into()),
+        _ => Ok(result),
+    }
+}

@@ -1,0 +1,304 @@
+//! A value as serde sees it, which says more than its stored form: `Some(None)` differs from `None`, a
+//! variant from a string, and a struct from a map.
+
+use std::fmt::Display;
+use std::hash::{Hash, Hasher};
+
+use serde::ser::{self, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+type Name = &'static str;
+
+#[derive(Hash)]
+pub(super) enum Token<'a> {
+    None,
+    Unit,
+    Bool(bool),
+    /// Each number comes with its type's width in bits.
+    Signed(i128, u8),
+    Unsigned(u128, u8),
+    /// The bits of an `f64`.
+    Float(u64, u8),
+    Text(&'a str),
+    Bytes(&'a [u8]),
+    /// `Some` or a newtype struct, around the next value.
+    Wrapper(Name),
+    /// Its contents follow, and then [`End`](Self::End).
+    Begin(Compound),
+    /// The name of the next value, in a struct.
+    Member(Name),
+    /// A member that `skip_serializing_if` leaves out.
+    Skipped(Name),
+    End,
+}
+
+#[derive(Clone, Copy, Hash)]
+pub(super) enum Compound {
+    List,
+    Tuple,
+    Map,
+    Struct(Name),
+    /// It contains one value or none.
+    Variant(Name),
+}
+
+pub(super) fn walk(value: &impl Serialize, take: impl FnMut(Token)) -> Result<(), String> {
+    value.serialize(&mut Tokens(take, Mode::Stored)).map_err(|Failed(error)| error)
+}
+
+/// As [`walk`], for the form that the value takes in JSON.
+pub(super) fn walk_as_json(
+    value: &(impl Serialize + ?Sized),
+    take: impl FnMut(Token),
+) -> Result<(), String> {
+    value.serialize(&mut Tokens(take, Mode::Json)).map_err(|Failed(error)| error)
+}
+
+/// False if its JSON would have a `null` in the place of an infinity or a NaN.
+pub(crate) fn is_finite(value: &(impl Serialize + ?Sized)) -> bool {
+    let mut is_finite = true;
+    let take = |token: Token| {
+        is_finite &= !matches!(token, Token::Float(bits, _) if !f64::from_bits(bits).is_finite());
+    };
+    walk_as_json(value, take).ok();
+    is_finite
+}
+
+/// False if it has an infinity, a NaN, or the number that stands for a huge [`Integer`](crate::Integer).
+#[inline]
+pub(crate) fn has_only_ordinary_numbers(value: &impl Serialize) -> bool {
+    let mut are_ordinary = true;
+    let walked = walk(value, |token| match token {
+        Token::Float(bits, _) => are_ordinary &= f64::from_bits(bits).is_finite(),
+        Token::Unsigned(number, _) => are_ordinary &= number != crate::Integer::HUGE.into(),
+        _ => {}
+    });
+    walked.is_ok() && are_ordinary
+}
+
+/// A hash of all the tokens of a value.
+#[inline]
+pub(super) fn digest(value: &impl Serialize) -> Result<u64, String> {
+    let mut digest = Digest(0);
+    walk(value, |token| token.hash(&mut digest))?;
+    Ok(digest.finish())
+}
+
+/// The same, whatever their order. A hash collection is read back in another, and `==` judges that.
+#[inline]
+pub(crate) fn unordered_digest(value: &impl Serialize) -> Result<u64, String> {
+    let mut sum = 0u64;
+    walk(value, |token| {
+        let mut digest = Digest(0);
+        token.hash(&mut digest);
+        sum = sum.wrapping_add(digest.finish());
+    })?;
+    Ok(sum)
+}
+
+/// The library's own hasher takes longer to start than most fields take to hash.
+struct Digest(u64);
+
+impl Hasher for Digest {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = xxh3_64_with_seed(bytes, self.0);
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}
+
+/// What takes the tokens, and which ones.
+struct Tokens<F>(F, Mode);
+
+#[derive(PartialEq)]
+enum Mode {
+    Stored,
+    Json,
+}
+
+/// The contents of a compound, after which so many compounds end.
+struct Inside<'a, F>(&'a mut Tokens<F>, u8);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Failed(String);
+
+impl ser::Error for Failed {
+    fn custom<T: Display>(error: T) -> Self {
+        Self(error.to_string())
+    }
+}
+
+type Walked<T = ()> = Result<T, Failed>;
+
+impl<F: FnMut(Token)> Tokens<F> {
+    #[inline]
+    fn begin<const N: usize>(&mut self, compounds: [Compound; N]) -> Inside<'_, F> {
+        compounds.into_iter().for_each(|compound| (self.0)(Token::Begin(compound)));
+        Inside(self, N as u8)
+    }
+}
+
+impl<F: FnMut(Token)> Inside<'_, F> {
+    #[inline]
+    fn part<T: Serialize + ?Sized>(&mut self, value: &T) -> Walked {
+        value.serialize(&mut *self.0)
+    }
+
+    #[inline]
+    fn close(self) -> Walked {
+        (0..self.1).for_each(|_| (self.0.0)(Token::End));
+        Ok(())
+    }
+}
+
+macro_rules! scalars {
+    ($($method:ident($($value:ident: $type:ty)?) => $token:expr,)+) => {$(
+        #[inline]
+        fn $method(self, $($value: $type)?) -> Walked {
+            (self.0)($token);
+            Ok(())
+        }
+    )+};
+}
+
+macro_rules! beginnings {
+    ($($method:ident($($argument:tt: $type:ty),+) => $compounds:expr,)+) => {$(
+        #[inline]
+        fn $method(self, $($argument: $type),+) -> Walked<Inside<'a, F>> {
+            Ok(self.begin($compounds))
+        }
+    )+};
+}
+
+impl<'a, F: FnMut(Token)> Serializer for &'a mut Tokens<F> {
+    type Ok = ();
+    type Error = Failed;
+    type SerializeSeq = Inside<'a, F>;
+    type SerializeTuple = Inside<'a, F>;
+    type SerializeTupleStruct = Inside<'a, F>;
+    type SerializeTupleVariant = Inside<'a, F>;
+    type SerializeMap = Inside<'a, F>;
+    type SerializeStruct = Inside<'a, F>;
+    type SerializeStructVariant = Inside<'a, F>;
+
+    fn is_human_readable(&self) -> bool {
+        self.1 == Mode::Json
+    }
+
+    scalars! {
+        serialize_none() => Token::None,
+        serialize_unit() => Token::Unit,
+        serialize_bool(value: bool) => Token::Bool(value),
+        serialize_i8(value: i8) => Token::Signed(value.into(), 8),
+        serialize_i16(value: i16) => Token::Signed(value.into(), 16),
+        serialize_i32(value: i32) => Token::Signed(value.into(), 32),
+        serialize_i64(value: i64) => Token::Signed(value.into(), 64),
+        serialize_i128(value: i128) => Token::Signed(value, 128),
+        serialize_u8(value: u8) => Token::Unsigned(value.into(), 8),
+        serialize_u16(value: u16) => Token::Unsigned(value.into(), 16),
+        serialize_u32(value: u32) => Token::Unsigned(value.into(), 32),
+        serialize_u64(value: u64) => Token::Unsigned(value.into(), 64),
+        serialize_u128(value: u128) => Token::Unsigned(value, 128),
+        serialize_f32(value: f32) => Token::Float(f64::from(value).to_bits(), 32),
+        serialize_f64(value: f64) => Token::Float(value.to_bits(), 64),
+        serialize_char(value: char) => Token::Text(value.encode_utf8(&mut [0; 4])),
+        serialize_str(value: &str) => Token::Text(value),
+        serialize_bytes(value: &[u8]) => Token::Bytes(value),
+    }
+
+    beginnings! {
+        serialize_seq(_: Option<usize>) => [Compound::List],
+        serialize_tuple(_: usize) => [Compound::Tuple],
+        serialize_tuple_struct(_: Name, _: usize) => [Compound::Tuple],
+        serialize_map(_: Option<usize>) => [Compound::Map],
+        serialize_struct(name: Name, _: usize) => [Compound::Struct(name)],
+        serialize_tuple_variant(_: Name, _: u32, variant: Name, _: usize) =>
+            [Compound::Variant(variant), Compound::Tuple],
+        serialize_struct_variant(name: Name, _: u32, variant: Name, _: usize) =>
+            [Compound::Variant(variant), Compound::Struct(name)],
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Walked {
+        self.serialize_newtype_struct("", value)
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Walked {
+        (self.0)(Token::Wrapper(name));
+        value.serialize(self)
+    }
+
+    fn serialize_unit_struct(self, _: Name) -> Walked {
+        if self.is_human_readable() {
+            self.serialize_unit()
+        } else {
+            self.begin([Compound::List]).close()
+        }
+    }
+
+    fn serialize_unit_variant(self, _: Name, _: u32, variant: Name) -> Walked {
+        self.begin([Compound::Variant(variant)]).close()
+    }
+
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        _: Name,
+        _: u32,
+        variant: Name,
+        value: &T,
+    ) -> Walked {
+        let inside = self.begin([Compound::Variant(variant)]);
+        value.serialize(&mut *inside.0)?;
+        inside.close()
+    }
+}
+
+macro_rules! contents {
+    ($($compound:ident { $($method:ident)* } $({ $($more:tt)+ })?)+) => {$(
+        impl<F: FnMut(Token)> ser::$compound for Inside<'_, F> {
+            type Ok = ();
+            type Error = Failed;
+
+            $(#[inline]
+            fn $method<T: Serialize + ?Sized>(&mut self, value: &T) -> Walked {
+                self.part(value)
+            })*
+
+            $($($more)+)?
+
+            #[inline]
+            fn end(self) -> Walked {
+                self.close()
+            }
+        }
+    )+};
+}
+
+macro_rules! members {
+    () => {
+        #[inline]
+        fn serialize_field<T: Serialize + ?Sized>(&mut self, name: Name, value: &T) -> Walked {
+            (self.0.0)(Token::Member(name));
+            self.part(value)
+        }
+
+        #[inline]
+        fn skip_field(&mut self, name: Name) -> Walked {
+            (self.0.0)(Token::Skipped(name));
+            Ok(())
+        }
+    };
+}
+
+contents! {
+    SerializeSeq { serialize_element }
+    SerializeTuple { serialize_element }
+    SerializeTupleStruct { serialize_field }
+    SerializeTupleVariant { serialize_field }
+    SerializeMap { serialize_key serialize_value }
+    SerializeStruct {} { members!(); }
+    SerializeStructVariant {} { members!(); }
+}

@@ -1,0 +1,123 @@
+//! An argument, a result or an event arrives as it was sent, or its transaction aborts.
+
+#![allow(unreachable_pub)]
+
+use std::time::Duration;
+
+use epochwright::client::{Call, Client, Entities, Error};
+use epochwright::testing::{Kit, json};
+use epochwright::{Result, application, entity, functions, value};
+
+#[value]
+pub enum Sample {
+    Number(Option<f64>),
+    Patch(Option<Option<String>>),
+    Either(Either),
+    Hidden {
+        #[serde(skip)]
+        secret: u8,
+    },
+    Sparse {
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        tags: Vec<u8>,
+    },
+}
+
+#[value]
+#[serde(untagged)]
+pub enum Either {
+    Small(u32),
+    Large(u64),
+}
+
+/// JSON carries the first of each pair, and not the second.
+fn sample(pair: usize, is_lossy: bool) -> Sample {
+    let pairs = [
+        [Some(-0.1), Some(f64::NAN)].map(Sample::Number),
+        [None, Some(f64::NEG_INFINITY)].map(Sample::Number),
+        [None, Some(None)].map(Sample::Patch),
+        [Either::Small(5), Either::Large(5)].map(Sample::Either),
+        [0, 7].map(|secret| Sample::Hidden { secret }),
+        [vec![1], vec![]].map(|tags| Sample::Sparse { tags }),
+    ];
+    pairs[pair][usize::from(is_lossy)].clone()
+}
+
+#[entity]
+pub struct Relay;
+
+#[functions]
+impl Relay {
+    pub fn take(&self, _all: &[Sample]) {}
+
+    pub fn give(&self, pair: usize, is_lossy: bool) -> Sample {
+        sample(pair, is_lossy)
+    }
+
+    pub fn pass(&self, way: &str, pair: usize, is_lossy: bool) -> Result<()> {
+        let (value, other) = (sample(pair, is_lossy), self.entity::<Relay>("other"));
+        match way {
+            "argument" => other.take(&[value])?,
+            "timer" => self.after(Duration::from_secs(1)).take(&[value]),
+            "result" => assert_eq!(other.give(pair, is_lossy)?, value),
+            _ => self.emit("samples", value),
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn what_json_would_change_does_not_reach_another_function() {
+    let kit = Kit::new(application!(Relay));
+    let ways = [("argument", "arguments"), ("timer", "arguments"), ("result", "result")];
+    for (pair, (way, what)) in (0..6).flat_map(|pair| ways.map(|way| (pair, way))) {
+        let pass = |is_lossy| kit.entity::<Relay>("a").pass(way, pair, is_lossy);
+        assert_eq!(pass(false), Ok(()), "{way} {pair}");
+        let code = pass(true).map_err(|refusal| refusal.code);
+        assert_eq!(code, Err(format!("unreadable_{what}")), "{way} {pair}");
+    }
+}
+
+#[test]
+fn clients_and_topics_get_the_json_of_a_value_unless_that_loses_a_number() {
+    let kit = Kit::new(application!(Relay));
+    for pair in 0..6 {
+        let result = kit.call("relay", "a", "give", json!({"pair": pair, "is_lossy": true}));
+        assert_eq!(result.ok(), (pair >= 2).then(|| json!(sample(pair, true))));
+        assert_eq!(kit.entity::<Relay>("a").pass("event", pair, true).is_ok(), pair >= 2);
+    }
+}
+
+#[tokio::test]
+async fn a_client_does_not_send_what_json_would_change() {
+    let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+    for pair in 0..5 {
+        let sent = client.entity::<Relay>("a").take(&[sample(pair, true)]).await;
+        assert!(matches!(sent, Err(Error::Usage(_))), "{pair}: {sent:?}");
+    }
+    for (pair, is_lossy) in [(0, false), (0, true), (1, false), (1, true)] {
+        let by_name = Call::new("relay", "a", "take", &sample(pair, is_lossy));
+        assert_eq!(by_name.is_err(), is_lossy, "{pair}");
+    }
+}
+
+#[test]
+fn a_client_sends_an_infinity_that_its_type_writes_as_text() {
+    struct Limit;
+    impl serde::Serialize for Limit {
+        fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+            match out.is_human_readable() {
+                true => out.serialize_str("inf"),
+                false => out.serialize_f64(f64::INFINITY),
+            }
+        }
+    }
+    let arguments = std::collections::BTreeMap::from([("max", Some(Limit)), ("min", None)]);
+    assert!(Call::new("relay", "a", "take", &arguments).is_ok());
+}
+
+#[test]
+#[should_panic = "JSON cannot carry the argument"]
+fn neither_does_a_test() {
+    Kit::new(application!(Relay)).entity::<Relay>("a").take(&[sample(2, true)]).ok();
+}

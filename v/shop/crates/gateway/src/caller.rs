@@ -1,0 +1,77 @@
+//! The limits of the token that a request came with.
+
+use std::sync::Arc;
+
+use epochwright_engine::actions::is_reserved;
+use epochwright_engine::{expiry, indexes};
+use epochwright_link::Grant;
+use hyper::StatusCode;
+
+use crate::outcome::Refusal;
+use crate::validate::make_id;
+
+/// The default has no limits.
+#[derive(Clone, Default)]
+pub(crate) struct Caller {
+    /// That of a named token.
+    pub(crate) grant: Option<Arc<Grant>>,
+    /// It is no administrator, so the runtime's own entity types are closed to it.
+    pub(crate) only_calls: bool,
+}
+
+impl Caller {
+    pub(crate) fn check_function(&self, entity: &str, function: &str) -> Result<(), Refusal> {
+        // Reading an index takes the same right as calling a function of its type with that name.
+        let index = (entity == indexes::TYPE).then(|| function.rsplit_once('.')).flatten();
+        let (entity, function) = index.unwrap_or((entity, function));
+        if self.only_calls && is_reserved(entity) {
+            return Err(Refusal::NOT_AN_ADMINISTRATOR);
+        }
+        self.require(
+            |grant| grant.may_call(entity, function),
+            || format!("call {entity}.{function}"),
+        )
+    }
+
+    pub(crate) fn check_topic(&self, topic: &str) -> Result<(), Refusal> {
+        self.require(|grant| grant.may_read(topic), || format!("read the topic {topic}"))
+    }
+
+    pub(crate) fn check_id(&self, id: &str) -> Result<(), Refusal> {
+        let prefix = self.id_prefix();
+        let is_own = |_: &Grant| expiry::after_expiry(id.as_bytes()).starts_with(prefix.as_bytes());
+        self.require(is_own, || format!("use request IDs that do not start with {prefix}"))
+    }
+
+    pub(crate) fn check_lookups(&self) -> Result<(), Refusal> {
+        self.require(Grant::may_look_up, || "look up requests; send the call again instead".into())
+    }
+
+    /// An entity's fields show more than any one function may.
+    pub(crate) fn check_browsing(&self) -> Result<(), Refusal> {
+        self.require(Grant::may_call_all, || "browse entities".into())
+    }
+
+    /// An ID for a call that came without one.
+    pub(crate) fn make_id(&self) -> String {
+        let mut id = make_id();
+        id.insert_str(0, self.id_prefix());
+        id
+    }
+
+    fn id_prefix(&self) -> &str {
+        self.grant.as_ref().and_then(|grant| grant.id_prefix.as_deref()).unwrap_or_default()
+    }
+
+    fn require(
+        &self,
+        allows: impl FnOnce(&Grant) -> bool,
+        action: impl FnOnce() -> String,
+    ) -> Result<(), Refusal> {
+        if self.grant.as_deref().is_none_or(allows) {
+            return Ok(());
+        }
+        let message = format!("this token may not {}", action());
+        Err(Refusal::new(StatusCode::FORBIDDEN, "forbidden", message))
+    }
+}

@@ -1,0 +1,105 @@
+//! The `gateway` subcommand.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use anyhow::Context;
+use epochwright_engine::Application;
+use epochwright_link::{SecurityArgs, TokenArgs};
+use epochwright_log::LogAddress;
+use epochwright_snapshot::StoreAddress;
+use futures::FutureExt;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::unistd::close;
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::sync::oneshot;
+
+use crate::tuning::TUNING;
+use crate::{Access, http, serve_on, threads};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Where to serve HTTP
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// The log: embedded://HOST:PORT,... or kafka://HOST:PORT,...
+    #[arg(long)]
+    log: LogAddress,
+    /// The workers' store, from which the console shows entities. The gateway only reads it
+    #[arg(long)]
+    store: Option<StoreAddress>,
+    /// How many threads serve clients [default: one a core, up to 6]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// The sites whose pages may call this gateway from a browser, such as https://staff.example.com
+    #[arg(
+        long,
+        env = "EPOCHWRIGHT_ALLOW_ORIGINS",
+        value_name = "ORIGIN,...",
+        value_delimiter = ','
+    )]
+    #[arg(value_parser = http::cors::parse_origin)]
+    allow_origins: Vec<hyper::header::HeaderValue>,
+    /// The port is published only on loopback, as from a container. Without tokens, refuse the host
+    /// names that a gateway on loopback refuses
+    #[arg(long)]
+    behind_loopback: bool,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    tokens: TokenArgs,
+}
+
+impl Args {
+    /// Serves until the process is killed. A gateway has no state to save first.
+    pub fn run(self, application: Arc<dyn Application>) -> anyhow::Result<()> {
+        let tokens = self.tokens.read(self.security.credentials().as_ref())?;
+        let links = self.security.links()?;
+        // Grow the file table now. It grows by doubling, and each doubling briefly blocks every
+        // `accept`.
+        let last_file = FcntlArg::F_DUPFD(http::max_connections() as i32);
+        let _ = fcntl(std::io::stderr(), last_file).and_then(close);
+        crate::traces::start();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or(cores.min(TUNING.http.max_default_threads), usize::from);
+        let threads = threads::start("connections", threads)?;
+        let reads = threads::start("reads", 1)?.remove(0);
+
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let bound = epochwright_link::when_port_is_free(&self.listen, || listen(&self.listen));
+            let listener = bound.await.with_context(|| {
+                format!("cannot listen on {}; choose another --listen", self.listen)
+            })?;
+            let access = Access::new(listener.local_addr()?, &self.security, &tokens)?
+                .with_origins(self.allow_origins.clone());
+            let access = if self.behind_loopback { access.behind_loopback() } else { access };
+            tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
+            let (connected, log) = oneshot::channel();
+            let log = log.map(|log| log.expect("serving stops if connecting fails"));
+            let serving = serve_on(
+                (threads, reads),
+                listener,
+                application,
+                log,
+                self.store,
+                access,
+                links.clone(),
+            );
+            let connecting = async {
+                let _ = connected.send(epochwright_log::connect_over(&links, &self.log).await?);
+                Ok(())
+            };
+            tokio::try_join!(serving.map(anyhow::Ok), connecting).map(drop)
+        })
+    }
+}
+
+async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next();
+    let address = address.ok_or_else(|| io::Error::other("the host has no address"))?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(TUNING.http.listen_backlog)
+}

@@ -1,0 +1,127 @@
+//! The task that connects the [`InFlight`] table to clients, the log, the workers and the clock.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
+
+use epochwright_cluster::{ControlLog, Preview};
+use epochwright_engine::Reply;
+use epochwright_log::{Log, Stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::{mpsc, watch};
+
+use crate::in_flight::{InFlight, TimedReply};
+use crate::links::LinkEvent;
+use crate::metrics::Metrics;
+use crate::outcome::Refusal;
+use crate::previews::Previews;
+use crate::submission::Submission;
+use crate::tuning::TUNING;
+
+pub(crate) struct Dispatcher {
+    pub(crate) in_flight: InFlight,
+    pub(crate) log: Arc<dyn Log>,
+    pub(crate) previews: Previews,
+    pub(crate) submissions: mpsc::Receiver<Submission>,
+    pub(crate) links: mpsc::Receiver<LinkEvent>,
+    pub(crate) control: watch::Receiver<ControlLog>,
+    pub(crate) metrics: Arc<Metrics>,
+}
+
+impl Dispatcher {
+    pub(crate) async fn run(self) {
+        let Self { mut in_flight, log, previews, mut submissions, mut links, control, metrics } =
+            self;
+        let mut appends = FuturesUnordered::new();
+        let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
+        let (mut arrivals, mut events) = (Vec::new(), Vec::new());
+        let mut failing = vec![false; log.shards().into()];
+        loop {
+            let (now, in_flight_before) = (Instant::now(), appends.len());
+            while let Some((shard, record)) = in_flight.next_record(now) {
+                let record = bytes::Bytes::from(record);
+                // Tasks run in the order in which they are woken, and an append first compresses.
+                if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
+                    previews.send(Preview { shard, earliest, record: record.clone() });
+                }
+                let append = log.append(Stream::Shard(shard), record);
+                appends.push(append.map(move |outcome| (shard, now, outcome)));
+            }
+            if appends.len() > in_flight_before {
+                // Those tasks share this thread, and would otherwise wait while it handles replies.
+                tokio::task::yield_now().await;
+            }
+            let wake_at = in_flight.wake_at(now).into();
+            if wake_at != timer.deadline() {
+                timer.as_mut().reset(wake_at);
+            }
+
+            tokio::select! {
+                // Handle append outcomes before the timer, or a finished append could be taken for
+                // a stalled one.
+                biased;
+                Some((shard, began, outcome)) = appends.next() => {
+                    let failed = outcome.is_err();
+                    let was_failing = std::mem::replace(&mut failing[usize::from(shard)], failed);
+                    if let Err(error) = &outcome && !was_failing {
+                        tracing::warn!(shard, %error, "an append failed; trying other shards");
+                    }
+                    metrics.failed_appends.inc_by(failed.into());
+                    metrics.append_seconds.observe(began.elapsed().as_secs_f64());
+                    in_flight.appended(shard, outcome.ok(), Instant::now());
+                }
+                () = &mut timer => in_flight.advance(control.borrow().last_cut(), Instant::now()),
+                // Handle replies before new calls, and all waiting replies together, so that they
+                // share one write.
+                1.. = links.recv_many(&mut events, TUNING.backlog.queued_frames) => {
+                    let now = Instant::now();
+                    for event in &events {
+                        match event {
+                            LinkEvent::Changed => in_flight.links_changed(now),
+                            LinkEvent::Timing(timing) => in_flight.record_timing(timing, now),
+                            LinkEvent::Replies(..) => {}
+                        }
+                    }
+                    in_flight.replied(events.iter().flat_map(replies), now);
+                    in_flight.timer.finish(&metrics.stages, Instant::now());
+                    events.clear();
+                }
+                1.. = submissions.recv_many(&mut arrivals, TUNING.backlog.queued_submissions) => {
+                    let now = Instant::now();
+                    arrivals.drain(..).for_each(|submission| in_flight.submit(submission, now));
+                }
+            }
+        }
+    }
+}
+
+fn replies(event: &LinkEvent) -> impl Iterator<Item = TimedReply<'_>> {
+    let (frame, times): (&[u8], _) = match event {
+        LinkEvent::Replies(frame, times) => (frame, times.as_ref()),
+        _ => (&[], None),
+    };
+    Reply::read_all(frame).filter_map(move |reply| {
+        let reply =
+            reply.inspect_err(|error| tracing::error!(%error, "cannot decode a reply; the worker may run another version"));
+        Some(TimedReply { reply: reply.ok()?, times })
+    })
+}
+
+/// Answers every call with `retry` until the log is connected.
+pub(crate) async fn refuse_until(
+    log: impl Future<Output = Arc<dyn Log>>,
+    submissions: &mut mpsc::Receiver<Submission>,
+    metrics: &Metrics,
+) -> Arc<dyn Log> {
+    let mut log = pin!(log);
+    loop {
+        tokio::select! {
+            biased;
+            log = &mut log => return log,
+            Some(mut submission) = submissions.recv() => {
+                submission.refuse(&Refusal::UNAVAILABLE, metrics);
+            }
+        }
+    }
+}

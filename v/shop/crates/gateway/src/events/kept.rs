@@ -1,0 +1,169 @@
+//! What a topic holds: what the log shows, without what the cluster's record says was dropped.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochwright_cluster::ControlLog;
+use epochwright_log::{LogError, Offset, Topics, is_filler, records_at};
+use hyper::StatusCode;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+
+use super::UNAVAILABLE;
+use super::cursor::{Cursor, Mark};
+use crate::outcome::Refusal;
+use crate::tuning::TUNING;
+
+/// What the log says of a topic.
+pub(super) struct Shown {
+    pub(super) incarnation: Option<u64>,
+    pub(super) bounds: Vec<Range<Offset>>,
+}
+
+pub(super) struct Kept {
+    pub(super) incarnation: Option<u64>,
+    pub(super) bounds: Vec<Range<Offset>>,
+    /// For each partition, the mark of the record before its start, if that is known.
+    last_dropped: Vec<Option<Mark>>,
+}
+
+impl Shown {
+    /// The incarnation is no newer than the `bounds`. If the topic is made again in between, the
+    /// reader's next check then fails.
+    pub(super) async fn ask(
+        topics: &dyn Topics,
+        topic: &str,
+        bounds: impl Future<Output = Result<Vec<Range<Offset>>, LogError>>,
+    ) -> Result<Self, LogError> {
+        let (mut incarnation, bounds) = (topics.incarnation(topic).await?, bounds.await?);
+        if incarnation.is_none() && !bounds.is_empty() {
+            let unknown = || LogError::Unavailable("the topic is being created or deleted".into());
+            incarnation = Some(topics.incarnation(topic).await?.ok_or_else(unknown)?);
+        }
+        Ok(Self { incarnation, bounds })
+    }
+
+    pub(super) async fn without_dropped(
+        self,
+        topics: &dyn Topics,
+        control: &watch::Receiver<ControlLog>,
+        topic: &str,
+    ) -> Result<Kept, LogError> {
+        let Self { incarnation, mut bounds } = self;
+        let mut last_dropped = vec![None; bounds.len()];
+        let record = control.borrow().topics().get(topic).cloned();
+        let starts = match record.filter(|it| Some(it.incarnation) == incarnation) {
+            Some(record) => record.starts,
+            None => topics.first_starts(topic, &bounds).await?,
+        };
+        for ((kept, mark), (start, digest)) in bounds.iter_mut().zip(&mut last_dropped).zip(starts)
+        {
+            if start >= kept.start {
+                (*kept, *mark) = (start..kept.end.max(start), digest.map(Mark::from_digest));
+            }
+        }
+        Ok(Kept { incarnation, bounds, last_dropped })
+    }
+}
+
+impl Kept {
+    pub(super) fn ends(&self) -> Vec<Offset> {
+        self.bounds.iter().map(|kept| kept.end).collect()
+    }
+
+    /// Puts the cursor before the oldest kept event.
+    pub(super) fn rewind(&self, cursor: &mut Cursor) {
+        let place = |(kept, mark): (&Range<Offset>, &Option<Mark>)| {
+            (kept.start, mark.or((kept.start > 0).then_some(Mark::UNSEEN)))
+        };
+        (cursor.next, cursor.marks) = self.bounds.iter().zip(&self.last_dropped).map(place).unzip();
+    }
+
+    /// Fails unless the records that the cursor's reader had last are those of this topic.
+    pub(super) async fn check_marks(
+        &self,
+        topics: &dyn Topics,
+        topic: &str,
+        cursor: &Cursor,
+    ) -> Result<(), Refusal> {
+        self.check_dropped_marks(cursor)?;
+        let marked = cursor.marked(&self.bounds);
+        let found = self.read(topics, topic, marked.clone()).await?;
+        for (partition, record) in found.iter().enumerate() {
+            cursor.check_mark(partition, record.as_deref().map(Mark::of))?;
+        }
+        let is_unread = marked.iter().zip(found).any(|(at, found)| at.is_some() && found.is_none());
+        if is_unread { Err(UNCHECKED) } else { Ok(()) }
+    }
+
+    /// The same for those of them that have been dropped.
+    pub(super) fn check_dropped_marks(&self, cursor: &Cursor) -> Result<(), Refusal> {
+        let mut at_start =
+            (0..self.bounds.len()).filter(|at| cursor.at(*at) == self.bounds[*at].start);
+        at_start.clone().try_for_each(|at| cursor.check_mark(at, self.last_dropped[at]))?;
+        let is_unknown = |at: usize| {
+            self.last_dropped[at].is_none() && cursor.mark(at).is_some_and(|it| it != Mark::UNSEEN)
+        };
+        if at_start.any(is_unknown) { Err(UNCHECKED) } else { Ok(()) }
+    }
+
+    /// Moves the cursor to the end, and returns how many events it has passed.
+    pub(super) async fn skip_all(
+        &self,
+        topics: &dyn Topics,
+        topic: &str,
+        cursor: &mut Cursor,
+    ) -> Result<u64, Refusal> {
+        let partitions = 0..self.bounds.len();
+        cursor.next.resize(partitions.end, 0);
+        cursor.marks.resize(partitions.end, None);
+        // Fillers follow the last dropped event.
+        let mut may_be_filler = Vec::from_iter(self.bounds.iter().map(|kept| kept.start > 0));
+        let unread = |cursor: &Cursor, at: usize| cursor.next[at]..self.bounds[at].end;
+        while may_be_filler.contains(&true) {
+            let next = |at| unread(cursor, at).next().filter(|_| may_be_filler[at]);
+            let nexts = self.read(topics, topic, partitions.clone().map(next).collect()).await?;
+            for (at, next) in nexts.into_iter().enumerate() {
+                may_be_filler[at] = next.as_deref().is_some_and(is_filler);
+                if may_be_filler[at] {
+                    cursor.next[at] += 1;
+                    cursor.marks[at] = next.as_deref().map(Mark::of);
+                }
+            }
+        }
+        let lasts = partitions.map(|at| unread(cursor, at).next_back()).collect();
+        for (at, last) in self.read(topics, topic, lasts).await?.into_iter().enumerate() {
+            if !unread(cursor, at).is_empty() {
+                cursor.marks[at] = last.as_deref().map(Mark::of);
+            }
+        }
+        let events = cursor.distance_to(&self.ends());
+        cursor.next = self.ends();
+        Ok(events)
+    }
+
+    /// For each partition, the record at its `wanted` offset, unless damage hides it.
+    async fn read(
+        &self,
+        topics: &dyn Topics,
+        topic: &str,
+        wanted: Vec<Option<Offset>>,
+    ) -> Result<Vec<Option<Bytes>>, Refusal> {
+        static PLACES: Semaphore = Semaphore::const_new(TUNING.events.max_mark_readers);
+        if wanted.iter().all(Option::is_none) {
+            return Ok(vec![None; wanted.len()]);
+        }
+        let read = async {
+            let _place = PLACES.acquire().await;
+            records_at(topics, topic, &self.bounds, wanted).await.ok()
+        };
+        timeout(TUNING.replies.deadline, read).await.ok().flatten().ok_or(UNAVAILABLE)
+    }
+}
+
+const UNCHECKED: Refusal = Refusal::fixed(
+    StatusCode::SERVICE_UNAVAILABLE,
+    "unavailable",
+    "this cursor cannot be checked, because the log has lost or damaged its event; if this lasts, \
+     repair the log, or remove each `.` and its eight digits from the cursor to go on unchecked",
+);

@@ -1,0 +1,229 @@
+//! HTTP/1.1 and HTTP/2 on one port, with or without TLS.
+
+mod access;
+mod actions;
+mod batch;
+mod batcher;
+mod body;
+pub(crate) mod cors;
+mod cross_site;
+mod delivery;
+mod metrics_port;
+mod open_requests;
+mod request_id;
+mod response;
+mod routes;
+mod strangers;
+mod streams;
+mod suspects;
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_cluster::ControlLog;
+use futures::stream::FuturesUnordered;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper::{Method, Request};
+use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto::Builder;
+use nix::sys::resource::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+pub use access::Access;
+pub(crate) use batcher::Batcher;
+pub use metrics_port::serve_metrics;
+
+use self::delivery::Deliveries;
+use self::open_requests::{OpenRequest, OpenRequests};
+use self::response::Response;
+use self::strangers::{Strangers, Visitor};
+use self::streams::NewStreams;
+use crate::backpressure::{Backpressure, Budget, Shares, Token};
+use crate::console::Console;
+use crate::events::Events;
+use crate::metrics::Metrics;
+use crate::submission::Submission;
+use crate::tuning::TUNING;
+use crate::validate::Catalog;
+
+/// The state that the connections of one thread share.
+pub(crate) struct Frontend {
+    pub(crate) catalog: Catalog,
+    pub(crate) openapi: Bytes,
+    pub(crate) access: Arc<Access>,
+    pub(crate) backpressure: Arc<Backpressure>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) control: watch::Receiver<ControlLog>,
+    /// The workers have run this gateway's version of the application, if only in the past.
+    pub(crate) has_seen_version: Arc<AtomicBool>,
+    pub(crate) console: Arc<Console>,
+    pub(crate) browser: Arc<crate::console::browser::Browser>,
+    pub(crate) events: Arc<Events>,
+    pub(crate) batcher: Arc<Batcher>,
+    pub(crate) submit: mpsc::Sender<Submission>,
+    /// The batcher and the queue for reads.
+    pub(crate) read_batcher: Arc<Batcher>,
+    pub(crate) submit_reads: mpsc::Sender<Submission>,
+}
+
+/// Handles the requests of one port.
+pub(crate) trait Handler: Send + Sync + 'static {
+    fn access(&self) -> &Access;
+    fn respond(
+        &self,
+        request: Request<Incoming>,
+        open: &OpenRequest,
+    ) -> impl Future<Output = Response> + Send;
+
+    /// Whether this token's unread responses are about to get other clients refused.
+    fn is_short_of_memory(&self, _: Token) -> bool {
+        false
+    }
+}
+
+/// As many connections as the limit on open files allows, leaving some files for the log and the
+/// workers.
+pub(crate) fn max_connections() -> usize {
+    let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(now, _)| now as usize);
+    TUNING.http.max_connections.min(files - TUNING.http.reserved_files.min(files / 2))
+}
+
+/// What the connections of one port share.
+#[derive(Default)]
+struct Port {
+    unread_responses: Budget,
+    /// The connections whose clients get more than the usual time to read.
+    extensions: Budget,
+    /// The bytes that are held for connections which have shown no token.
+    stranger_bytes: Budget,
+    /// The memory of the open requests on all other connections.
+    request_bytes: Shares,
+    strangers: Strangers,
+}
+
+/// Accepts connections and assigns them to the threads in turn.
+pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Handler>)]) {
+    accept_at_most(max_connections(), listener, threads).await;
+}
+
+/// On a full port, each further connection takes the place of the oldest stranger, or waits for one.
+async fn accept_at_most(
+    most: usize,
+    listener: TcpListener,
+    threads: &[(Handle, Arc<impl Handler>)],
+) {
+    let (mut connections, mut turn, port) = (JoinSet::new(), 0, Arc::new(Port::default()));
+    loop {
+        let accepted = tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => continue,
+            accepted = listener.accept() => accepted.and_then(|(socket, _)| socket.into_std()),
+        };
+        let socket = match accepted {
+            Ok(socket) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; see `ulimit -n`");
+                sleep(TUNING.links.redial_pause).await;
+                continue;
+            }
+        };
+        while connections.len() >= most {
+            let wait = port.strangers.dismiss_oldest(most);
+            let _ = timeout(wait, connections.join_next()).await;
+        }
+        turn = (turn + 1) % threads.len();
+        let (thread, frontend) = &threads[turn];
+        let (visitor, dismissed) = Visitor::new(port.clone());
+        let serving = serve_connection(socket, frontend.clone(), port.clone(), visitor);
+        let until_dismissed = async move {
+            tokio::select! {
+                biased;
+                () = serving => {}
+                Ok(()) = dismissed => {}
+            }
+        };
+        connections.spawn_on(until_dismissed, thread);
+    }
+}
+
+/// Serves one connection. It is closed once a response is overdue, or once no request has begun and no
+/// stream has moved for a long time, which covers headers that never finish.
+async fn serve_connection(
+    socket: std::net::TcpStream,
+    frontend: Arc<impl Handler>,
+    port: Arc<Port>,
+    visitor: Visitor,
+) {
+    delivery::report_small_steps(&socket);
+    let Ok(socket) = TcpStream::from_std(socket) else { return };
+    let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
+    let (deliveries, streams) = (Deliveries::new(&port.unread_responses), NewStreams::new());
+    let requests = OpenRequests::of_stranger(&port);
+    let is_short_of_room = || {
+        port.unread_responses.used() >= TUNING.http.max_unread_responses
+            || frontend.is_short_of_memory(requests.token())
+    };
+    let service = service_fn(|request: Request<Incoming>| {
+        if visitor.begin_request(|| frontend.access().is_stranger(request.headers())) {
+            requests.assign_to(access::token(request.headers()), &port);
+        }
+        deliveries.begin_request();
+        let open = requests.open(&request);
+        if open.is_none() {
+            streams.close();
+        }
+        let (frontend, deliveries) = (frontend.clone(), deliveries.clone());
+        async move {
+            let Some(open) = open else { return Err("too many requests are open") };
+            let origin = frontend.access().allowed_origin(request.headers()).cloned();
+            let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
+                true => cors::preflight(request.headers()),
+                false => frontend.respond(request, &open).await,
+            };
+            if let Some(origin) = origin {
+                cors::share(&mut response, origin);
+            }
+            Ok(deliveries.follow(response, open))
+        }
+    });
+    let mut builder = Builder::new(streams.executor());
+    // A client may shut down its sending side as soon as it has sent its request.
+    builder.http1().half_close(true);
+    builder.http2().max_concurrent_streams(TUNING.http.streams_per_connection);
+    let socket = TokioIo::new(visitor.meter(socket, requests.clone()));
+    let mut connection = pin!(builder.serve_connection(socket, service));
+    let mut running = FuturesUnordered::new();
+    let mut serve = |connection: Pin<&mut _>, context: &mut Context<'_>| {
+        let goes_on = Future::poll(connection, context).is_pending()
+            && requests.settle()
+            && streams.run(&mut running, context);
+        if goes_on { Poll::Pending } else { Poll::Ready(()) }
+    };
+    let mut idle = Duration::ZERO;
+    while idle < TUNING.http.idle_timeout {
+        let serving = poll_fn(|context| serve(connection.as_mut(), context));
+        if timeout(TUNING.http.delivery_check_interval, serving).await.is_ok() {
+            return;
+        }
+        if deliveries.check(&port.extensions, is_short_of_room) {
+            return;
+        }
+        idle += TUNING.http.delivery_check_interval;
+        if deliveries.take_activity() {
+            idle = Duration::ZERO;
+        }
+    }
+    connection.as_mut().graceful_shutdown();
+    let serving = poll_fn(|context| serve(connection.as_mut(), context));
+    let _ = timeout(TUNING.replies.deadline, serving).await;
+}

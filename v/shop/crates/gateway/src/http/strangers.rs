@@ -1,0 +1,276 @@
+//! Limits connections that have not yet made a request with a token, or any request if none is needed.
+//!
+//! hyper keeps up to 400 KB of unfinished headers for each connection. Strangers share a small budget
+//! for that, and are not read while it is used up. On a full port they also give up their places,
+//! oldest first, so a flood of them cannot keep a client waiting in the listen backlog.
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::Port;
+use super::open_requests::OpenRequests;
+use crate::backpressure::Charge;
+use crate::tuning::TUNING;
+
+/// hyper holds no more than this, however long a body that is being discarded.
+const BUFFER_BYTES: usize = 512 << 10;
+
+/// The strangers of one port.
+#[derive(Default)]
+pub(super) struct Strangers {
+    next_number: AtomicU64,
+    /// When each was accepted, and how to close it.
+    by_number: Mutex<BTreeMap<u64, (Instant, oneshot::Sender<()>)>>,
+}
+
+impl Strangers {
+    /// Closes the oldest, unless it has had no time to show a token. Returns when to try again.
+    pub(super) fn dismiss_oldest(&self, connections: usize) -> Duration {
+        let mut all = self.by_number.lock();
+        // A few among many clients are no flood. If they were hurried, distant ones would only
+        // displace each other in their handshakes.
+        let grace = match all.len() * 10 < connections {
+            true => TUNING.http.timeout_when_short,
+            false => TUNING.http.stranger_grace,
+        };
+        let Some(oldest) = all.first_entry() else { return grace };
+        let left = grace.saturating_sub(oldest.get().0.elapsed());
+        if !left.is_zero() {
+            return left;
+        }
+        let _ = oldest.remove().1.send(());
+        grace
+    }
+}
+
+/// The other end of one connection.
+#[derive(Clone)]
+pub(super) struct Visitor {
+    /// `None` once it has shown a token.
+    stranger: Arc<Mutex<Option<Stranger>>>,
+}
+
+struct Stranger {
+    /// The bytes read since its last request began.
+    read: usize,
+    /// The most that this has been, since a buffer does not shrink.
+    peak: usize,
+    charge: Charge,
+    port: Arc<Port>,
+    number: u64,
+}
+
+impl Drop for Stranger {
+    fn drop(&mut self) {
+        self.port.strangers.by_number.lock().remove(&self.number);
+    }
+}
+
+impl Visitor {
+    /// The receiver gets a message if the connection must give up its place.
+    pub(super) fn new(port: Arc<Port>) -> (Self, oneshot::Receiver<()>) {
+        let (dismiss, dismissed) = oneshot::channel();
+        let number = port.strangers.next_number.fetch_add(1, Ordering::Relaxed);
+        port.strangers.by_number.lock().insert(number, (Instant::now(), dismiss));
+        let charge = port.stranger_bytes.charge(0);
+        let stranger = Stranger { read: 0, peak: 0, charge, port, number };
+        (Self { stranger: Arc::new(Mutex::new(Some(stranger))) }, dismissed)
+    }
+
+    /// Returns whether this is its first request with a token.
+    pub(super) fn begin_request(&self, has_no_token: impl Fn() -> bool) -> bool {
+        let mut stranger = self.stranger.lock();
+        match &mut *stranger {
+            Some(stranger) if has_no_token() => {
+                stranger.read = 0;
+                false
+            }
+            _ => stranger.take().is_some(),
+        }
+    }
+
+    pub(super) fn meter<S>(&self, socket: S, requests: OpenRequests) -> Metered<S> {
+        Metered { socket, visitor: self.clone(), requests }
+    }
+}
+
+pub(super) struct Metered<S> {
+    socket: S,
+    visitor: Visitor,
+    requests: OpenRequests,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { socket, visitor, requests } = self.get_mut();
+        let mut read = || {
+            let before = buffer.filled().len();
+            let outcome = Pin::new(&mut *socket).poll_read(context, buffer);
+            requests.see(&buffer.filled()[before..]);
+            (outcome, buffer.filled().len() - before)
+        };
+        let mut stranger = visitor.stranger.lock();
+        let Some(stranger) = &mut *stranger else { return read().0 };
+        let uncounted = TUNING.http.uncounted_stranger_bytes;
+        if stranger.read >= uncounted
+            && stranger.port.stranger_bytes.used() >= TUNING.http.stranger_bytes
+        {
+            // The connection is polled again at its next check.
+            return Poll::Pending;
+        }
+        let (outcome, bytes) = read();
+        stranger.read += bytes;
+        stranger.peak = stranger.peak.max(stranger.read.min(BUFFER_BYTES));
+        stranger.charge.set(stranger.peak.saturating_sub(uncounted));
+        outcome
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::Request;
+    use hyper::body::Incoming;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::runtime::Handle;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::http::response::{Response, healthy};
+    use crate::http::{Access, Handler, OpenRequest, accept_at_most, serve_connection};
+
+    impl Handler for Access {
+        fn access(&self) -> &Access {
+            self
+        }
+
+        async fn respond(&self, _: Request<Incoming>, _: &OpenRequest) -> Response {
+            healthy()
+        }
+    }
+
+    async fn connect(port: &Arc<Port>) -> TcpStream {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = listener.accept().await.unwrap().0.into_std().unwrap();
+        let (visitor, _) = Visitor::new(port.clone());
+        tokio::spawn(serve_connection(socket, Arc::new(Access::default()), port.clone(), visitor));
+        client
+    }
+
+    async fn ask(socket: &mut TcpStream, header_bytes: usize) {
+        let request = format!("GET / HTTP/1.1\r\na: {}\r\n\r\n", "a".repeat(header_bytes));
+        socket.write_all(request.as_bytes()).await.unwrap();
+    }
+
+    async fn is_answered(socket: &mut TcpStream) -> bool {
+        socket.read(&mut [0; 1000]).await.is_ok_and(|bytes| bytes > 0)
+    }
+
+    async fn port_for(most: usize) -> std::net::SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let threads = [(Handle::current(), Arc::new(Access::default()))];
+        tokio::spawn(async move { accept_at_most(most, listener, &threads).await });
+        address
+    }
+
+    #[tokio::test]
+    async fn a_full_port_closes_only_the_connections_of_strangers() {
+        let address = port_for(2).await;
+        let connect = async || TcpStream::connect(address).await.unwrap();
+        let mut known = connect().await;
+        ask(&mut known, 1).await;
+        assert!(is_answered(&mut known).await);
+        let mut stranger = connect().await;
+        stranger.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+        let _waiting = connect().await;
+        let answered = timeout(TUNING.http.idle_timeout / 2, is_answered(&mut stranger)).await;
+        assert_eq!(answered, Ok(false));
+        ask(&mut known, 1).await;
+        assert!(is_answered(&mut known).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_newcomer_among_many_clients_gets_time_for_its_handshake() {
+        let port = Arc::new(Port::default());
+        let (_newcomer, mut dismissed) = Visitor::new(port.clone());
+        for (milliseconds, is_dismissed) in [(1500, false), (1000, true)] {
+            tokio::time::advance(Duration::from_millis(milliseconds)).await;
+            port.strangers.dismiss_oldest(256);
+            assert_eq!(dismissed.try_recv().is_ok(), is_dismissed);
+        }
+    }
+
+    /// The flood is six times what the port takes.
+    #[tokio::test]
+    async fn a_flood_of_silent_connections_does_not_keep_a_client_waiting() {
+        let (address, mut flood) = (port_for(16).await, Vec::new());
+        for _ in 0..96 {
+            flood.push(TcpStream::connect(address).await.unwrap());
+        }
+        let mut client = TcpStream::connect(address).await.unwrap();
+        ask(&mut client, 1).await;
+        assert_eq!(timeout(Duration::from_secs(6), is_answered(&mut client)).await, Ok(true));
+    }
+
+    #[tokio::test]
+    async fn long_headers_of_strangers_wait_for_room() {
+        let port = Arc::new(Port::default());
+        let others = port.stranger_bytes.charge(TUNING.http.stranger_bytes);
+        let (mut known, mut stranger) = (connect(&port).await, connect(&port).await);
+        ask(&mut stranger, 40_000).await;
+        for header_bytes in [1000, 40_000] {
+            ask(&mut known, header_bytes).await;
+            assert!(is_answered(&mut known).await);
+        }
+        assert!(timeout(Duration::from_millis(300), is_answered(&mut stranger)).await.is_err());
+        drop(others);
+        assert!(is_answered(&mut stranger).await);
+        assert_eq!(port.stranger_bytes.used(), 0);
+    }
+}

@@ -1,0 +1,468 @@
+//! The table of unanswered submissions, which decides what to do next with each. It has no IO and
+//! no clock.
+//!
+//! ```text
+//! Queued ─▶ Appending ─▶ Logged ─▶ Executed        a reply to its last call ends it at any stage
+//!    ▲          │           │          │
+//!    └──────────┴───────────┴──────────┘           failed or stalled; passed over; replies overdue
+//! ```
+//!
+//! At the deadline the client gets `retry`. A submission that is still waiting in the log stays in
+//! the table until it is executed, because newer calls have to wait behind it.
+
+mod overload;
+
+use std::cmp::max_by_key;
+use std::collections::BTreeMap;
+use std::ptr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use epochwright_cluster::overload::{Flow, Tuning};
+use epochwright_cluster::{Cut, EpochTimes, Timing};
+use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply, Request};
+use epochwright_log::Offset;
+
+use crate::backpressure::Backpressure;
+use crate::latency::{CallTimer, SubmissionTimes};
+use crate::metrics::Metrics;
+use crate::outcome::{Refusal, write_answer};
+use crate::reply_writer::SharedLine;
+use crate::shards::{RecordLocation, RecordStatus, Shards};
+use crate::submission::Submission;
+use crate::throttle::Rates;
+use crate::tuning::TUNING;
+
+/// A call's ticket is its submission's number times this, plus the call's index in the submission.
+pub(crate) const TICKETS_EACH: u64 = TUNING.append.submission_calls as u64;
+
+/// The submission's number, and the call's index.
+pub(crate) fn split_ticket(ticket: u64) -> (u64, usize) {
+    let ticket = ticket & !Request::TRACED;
+    (ticket / TICKETS_EACH, (ticket % TICKETS_EACH) as usize)
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Queued,
+    Appending,
+    Logged(RecordLocation),
+    Executed(Instant),
+}
+
+/// Whether workers have asked for a submission's calls to be resent. They ask once for each call of
+/// each copy. So after the first request, a new copy is sent only when the previous one has been
+/// executed.
+#[derive(Clone, Copy, PartialEq)]
+enum Resend {
+    Unasked,
+    Done,
+    Due,
+}
+
+struct Pending {
+    submission: Submission,
+    flow: Flow,
+    stage: Stage,
+    resend: Resend,
+    unanswered: usize,
+    arrived: Instant,
+    /// When the submission arrived, or was last known to have been executed. Calls that are resent
+    /// after execution were waiting for the store or for a link, which does not indicate overload.
+    entered: Instant,
+    /// When the submission was last put in a record.
+    sent: Instant,
+    /// Whether the client has stopped waiting for the replies.
+    abandoned: bool,
+    times: SubmissionTimes,
+    age: Age,
+}
+
+/// A submission's age when it last had replies. All that arrive together share it.
+struct Age {
+    at: Instant,
+    took: Duration,
+    is_prompt: bool,
+}
+
+pub(crate) struct TimedReply<'a> {
+    pub(crate) reply: Reply<'a>,
+    /// The times of the epoch that produced the reply, if the worker sent them.
+    pub(crate) times: Option<&'a EpochTimes<Instant>>,
+}
+
+impl<'a> From<Reply<'a>> for TimedReply<'a> {
+    fn from(reply: Reply<'a>) -> Self {
+        Self { reply, times: None }
+    }
+}
+
+pub(crate) struct InFlight {
+    gateway: GatewayId,
+    application: Arc<dyn Application>,
+    backpressure: Arc<Backpressure>,
+    metrics: Arc<Metrics>,
+    rates: Rates,
+    detector: overload::Detector,
+    /// The age of the oldest submission that has not been executed, as of the last sweep.
+    longest_wait: Duration,
+    out_of_memory_until: Instant,
+    pub(crate) timer: CallTimer,
+    pub(crate) shards: Shards,
+    pending: BTreeMap<u64, Pending>,
+    next_number: u64,
+    queue: overload::Queue,
+    /// Submissions that have been given some of their reply lines since the last flush.
+    unflushed: Vec<u64>,
+    sweep_at: Instant,
+    /// Replies to anything sent before this may have been lost.
+    last_break: Instant,
+}
+
+impl InFlight {
+    pub(crate) fn new(
+        gateway: GatewayId,
+        application: Arc<dyn Application>,
+        shards: Shards,
+        backpressure: Arc<Backpressure>,
+        metrics: Arc<Metrics>,
+        now: Instant,
+    ) -> Self {
+        Self {
+            gateway,
+            rates: Rates::new(application.functions(), now),
+            application,
+            backpressure,
+            metrics,
+            detector: overload::Detector::new(now),
+            longest_wait: Duration::ZERO,
+            out_of_memory_until: now,
+            timer: CallTimer::default(),
+            shards,
+            pending: BTreeMap::new(),
+            next_number: 0,
+            queue: overload::Queue::new(),
+            unflushed: Vec::new(),
+            sweep_at: now,
+            last_break: now,
+        }
+    }
+
+    pub(crate) fn submit(&mut self, submission: Submission, now: Instant) {
+        if submission.calls.len() == 0 {
+            return;
+        }
+        let functions = (0..submission.calls.len()).filter_map(|at| submission.calls.function(at));
+        functions.for_each(|function| self.rates.mix.accepted(function));
+        let mut pending = Pending {
+            unanswered: submission.calls.len(),
+            flow: submission.calls.main_flow(),
+            times: SubmissionTimes::new(submission.received, now),
+            age: Age { at: now, took: now - submission.received, is_prompt: true },
+            submission,
+            stage: Stage::Queued,
+            resend: Resend::Unasked,
+            arrived: now,
+            entered: now,
+            sent: now,
+            abandoned: false,
+        };
+        self.queue.push(self.next_number, &mut pending);
+        if self.queue.held() == Some(pending.flow) {
+            self.backpressure.throttle.refused(pending.unanswered);
+        }
+        self.pending.insert(self.next_number, pending);
+        self.next_number += 1;
+    }
+
+    /// Returns a record to append now, and its shard. Pass the outcome to
+    /// [`appended`](Self::appended).
+    pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
+        let ready = self.queue.ready_bytes();
+        if ready == 0
+            || (ready < TUNING.append.record_bytes && self.shards.spaced_until(now).is_some())
+        {
+            return None;
+        }
+        let (shard, trend) = (self.shards.choose(now)?, self.detector.trend(now));
+        let (mut record, mut numbers) = (BatchWriter::new(self.gateway), Vec::new());
+        // Credit comes an epoch at a time, and all shards should get a part of it.
+        let max_calls =
+            (self.queue.credit as usize / self.shards.count()).max(TUNING.append.submission_calls);
+        // Take up to twice the size of a full record, so that a full queue leaves no small
+        // remainder.
+        while record.bytes() < 2 * TUNING.append.record_bytes
+            && record.requests() < max_calls
+            && let Some(number) = self.queue.pop(trend)
+        {
+            let pending =
+                self.pending.get_mut(&number).expect("every queued submission is pending");
+            let (calls, functions) = (&pending.submission.calls, self.application.functions());
+            for call in calls.unanswered(number * TICKETS_EACH, functions) {
+                let before = record.bytes();
+                record.push(&call);
+                self.queue.credit -= overload::weight(record.bytes() - before);
+            }
+            (pending.stage, pending.sent) = (Stage::Appending, now);
+            numbers.push(number);
+            pending.times.sent(numbers[0], now);
+        }
+        let throttled = self.backpressure.throttle.take_refusals();
+        record.set_backlog(Backlog { age: self.longest_wait, trend, throttled });
+        self.shards.begin(shard, numbers, now);
+        self.metrics.appended_calls.inc_by(record.requests() as u64);
+        self.metrics.appended_bytes.inc_by(record.bytes() as u64);
+        Some((shard, record.finish()))
+    }
+
+    /// Records the outcome of an append: its offset, or `None` if the outcome is unknown.
+    pub(crate) fn appended(&mut self, shard: u16, offset: Option<Offset>, now: Instant) {
+        let (numbers, place) = self.shards.finish(shard, offset, now);
+        let Some(place) = place else { return self.send_again(numbers, "append_failed") };
+        for number in numbers {
+            if let Some(pending) = self.pending.get_mut(&number)
+                && matches!(pending.stage, Stage::Queued | Stage::Appending)
+            {
+                pending.stage = Stage::Logged(place);
+                pending.times.appended(now);
+                self.queue.remove(number, pending.flow);
+            }
+        }
+    }
+
+    fn send_again(&mut self, numbers: Vec<u64>, reason: &'static str) {
+        for number in numbers {
+            if let Some(pending) = self.pending.get_mut(&number)
+                && matches!(pending.stage, Stage::Appending)
+            {
+                self.metrics.resent(reason, pending.unanswered);
+                self.queue.push(number, pending);
+            }
+        }
+    }
+
+    /// Records that earlier replies may have been lost, and that a resend is now likely to succeed.
+    pub(crate) fn links_changed(&mut self, now: Instant) {
+        self.last_break = now;
+    }
+
+    pub(crate) fn record_timing(&mut self, timing: &Timing<Instant>, now: Instant) {
+        self.timer.record_timing(timing, now);
+        if let Timing::Functions { ticket, spans } = timing
+            && let (number, index) = split_ticket(*ticket)
+            && let Some(pending) = self.pending.get_mut(&number)
+            && let Some(trace) = pending.submission.calls.trace(index)
+        {
+            trace.set_functions(spans);
+        }
+    }
+
+    /// Forwards workers' replies to the clients, grouped by submission. Repeated replies are
+    /// ignored.
+    pub(crate) fn replied<'a>(
+        &mut self,
+        replies: impl Iterator<Item: Into<TimedReply<'a>>>,
+        now: Instant,
+    ) {
+        if self.pass_on(replies, now) > 0 {
+            self.detector.has_replies = true;
+            *self.backpressure.last_reply.lock() = Some(now);
+        }
+    }
+
+    /// Returns how many calls the replies answered.
+    fn pass_on<'a>(
+        &mut self,
+        replies: impl Iterator<Item: Into<TimedReply<'a>>>,
+        now: Instant,
+    ) -> usize {
+        let mut last = None;
+        let answered =
+            replies.map(Into::into).filter(|reply| self.answer(reply, &mut last, now)).count();
+        for number in self.unflushed.drain(..) {
+            if let Some(pending) = self.pending.get_mut(&number) {
+                pending.submission.client.flush(&self.metrics);
+                pending.submission.backlog.set(pending.unanswered);
+            }
+        }
+        answered
+    }
+
+    /// `last` is the most recent large answer and its line. Repeats that follow it share that line.
+    fn answer<'a>(
+        &mut self,
+        TimedReply { reply, times }: &TimedReply<'a>,
+        last: &mut Option<(&'a [u8], SharedLine)>,
+        now: Instant,
+    ) -> bool {
+        if *reply == Reply::OUT_OF_MEMORY {
+            self.out_of_memory_until = now + TUNING.backlog.out_of_memory_for;
+        }
+        let (number, index) = split_ticket(reply.ticket);
+        let Some(pending) = self.pending.get_mut(&number) else { return false };
+        if reply.answer == Answer::SendAgain {
+            if pending.abandoned {
+                return false;
+            }
+            self.metrics.resent("asked", 1);
+            pending.entered = now;
+            if pending.resend == Resend::Unasked {
+                pending.resend = Resend::Done;
+                self.queue.push(number, pending);
+            } else if !matches!(pending.stage, Stage::Queued) {
+                pending.resend = Resend::Due;
+            }
+            return false;
+        }
+        let Submission { calls, client, received, .. } = &mut pending.submission;
+        if pending.age.at != now {
+            // A slower reply shows that the log already has more than enough work.
+            let is_prompt = now - pending.sent < Tuning::DEFAULT.hold;
+            pending.age = Age { at: now, took: now - *received, is_prompt };
+        }
+        if let Some(trace) = calls.take_trace(index) {
+            let stages = times.map(|times| self.timer.spans(&pending.times, times, now));
+            trace.finish(&reply.answer, &stages.unwrap_or_default());
+        }
+        let function = calls.function(index);
+        let is_unknown = reply.answer == Answer::NotFound;
+        let rejection = is_unknown.then(|| calls.rejection(index).cloned()).flatten();
+        let Some((id, flows, bytes, tag)) = calls.answer(index) else { return false };
+        if let Some(function) = function {
+            self.metrics.functions.record(function, id, &reply.answer, pending.age.took);
+        }
+        self.rates.count(flows, bytes, &reply.answer, now);
+        if matches!(reply.answer, Answer::Overloaded(_)) {
+            self.detector.since_shed = Duration::ZERO;
+        } else if pending.age.is_prompt {
+            self.queue.credit += Tuning::DEFAULT.surplus.1 * overload::weight(bytes);
+        }
+        if !pending.abandoned {
+            if let Some(times) = times {
+                self.timer.answered(number, &mut pending.times, times);
+            }
+            let answer = reply.answer;
+            let large = large_part(answer);
+            let is_repeat = matches!((large, &*last), (Some(a), Some((b, _))) if ptr::eq(a, *b));
+            if let Some(large) = large.filter(|_| !is_repeat) {
+                let line = || SharedLine::new(client, |out| write_answer(id, answer, out));
+                *last = client.takes_large_reply().then(|| (large, line()));
+            }
+            if let Some((_, line)) = large.and(last.as_ref()) {
+                client.share(tag, &self.metrics, line);
+            } else {
+                if !client.has_lines() {
+                    client.expect(pending.unanswered);
+                    if pending.unanswered > 1 {
+                        self.unflushed.push(number);
+                    }
+                }
+                client.write(tag, &self.metrics, |out| match (rejection, large) {
+                    (Some(rejection), _) => rejection.write(Some(id), out),
+                    (None, Some(_)) => Refusal::OVERLOADED.write(Some(id), out),
+                    (None, None) => write_answer(id, answer, out),
+                });
+            }
+        }
+        pending.unanswered -= 1;
+        if pending.unanswered == 0 {
+            client.flush(&self.metrics);
+            self.metrics.submission_seconds.observe((now - pending.arrived).as_secs_f64());
+            self.queue.remove(number, pending.flow);
+            self.pending.remove(&number);
+        }
+        true
+    }
+
+    /// When [`advance`](Self::advance) or [`next_record`](Self::next_record) next has work.
+    pub(crate) fn wake_at(&self, now: Instant) -> Instant {
+        let append_at = self.shards.spaced_until(now).filter(|_| self.queue.ready_bytes() > 0);
+        append_at.into_iter().fold(self.sweep_at, Instant::min)
+    }
+
+    /// Runs the periodic checks if they are due. `cut` is the newest cut.
+    pub(crate) fn advance(&mut self, cut: Option<&Cut>, now: Instant) {
+        if self.sweep_at <= now {
+            // Ignore time in which this process was stopped, because it says nothing about the
+            // cluster.
+            let stopped = (now - self.sweep_at).saturating_sub(TUNING.replies.late_sweep);
+            if !stopped.is_zero() {
+                self.pending.values_mut().for_each(|it| it.entered = now.min(it.entered + stopped));
+            }
+            self.sweep_at = now + TUNING.replies.sweep_interval;
+            if let Some(cut) = cut {
+                self.shards.observe(cut, now);
+            }
+            let stalled = self.shards.newly_stalled(now);
+            self.send_again(stalled, "append_stalled");
+            self.longest_wait = self.sweep(now);
+            self.refuse_hopeless_calls(now);
+            self.control_overload(now);
+            self.rates.adjust(&self.backpressure.throttle, now);
+            self.backpressure.out_of_memory.store(now < self.out_of_memory_until, Relaxed);
+        }
+    }
+
+    /// Resends or times out submissions as needed. Returns the age of the oldest that has not been
+    /// executed.
+    fn sweep(&mut self, now: Instant) -> Duration {
+        let mut longest_wait = Duration::ZERO;
+        self.pending.retain(|number, pending| {
+            if matches!(pending.stage, Stage::Executed(_)) {
+                pending.entered = now;
+            }
+            let resend_reason = match pending.stage {
+                Stage::Queued | Stage::Appending => None,
+                Stage::Logged(place) => match self.shards.record_status(place, now) {
+                    RecordStatus::Waiting => None,
+                    RecordStatus::Skipped => Some("shard_unread"),
+                    RecordStatus::Executed => {
+                        pending.stage = Stage::Executed(now);
+                        None
+                    }
+                },
+                Stage::Executed(at) if pending.sent < self.last_break => {
+                    (now - at >= TUNING.replies.overdue_after_break).then_some("link_changed")
+                }
+                Stage::Executed(at) => (now - at >= TUNING.replies.overdue).then_some("overdue"),
+            };
+            if let Some(reason) = resend_reason {
+                self.metrics.resent(reason, pending.unanswered);
+                self.queue.push(*number, pending);
+            } else if pending.resend == Resend::Due && matches!(pending.stage, Stage::Executed(_)) {
+                pending.resend = Resend::Done;
+                self.queue.push(*number, pending);
+            }
+            if !matches!(pending.stage, Stage::Executed(_)) {
+                longest_wait = longest_wait.max(now - pending.entered);
+            }
+            if !pending.abandoned && now - pending.arrived >= TUNING.replies.deadline {
+                pending.submission.refuse(&Refusal::UNAVAILABLE, &self.metrics);
+                pending.abandoned = true;
+            }
+            pending.abandoned |= pending.submission.client.is_gone();
+            let over = pending.abandoned && !matches!(pending.stage, Stage::Logged(_));
+            if over {
+                self.queue.remove(*number, pending.flow);
+            }
+            !over
+        });
+        longest_wait
+    }
+}
+
+/// The result, or the longer part of the error, if it is large.
+pub(crate) fn large_part(answer: Answer<'_>) -> Option<&[u8]> {
+    let part = match answer {
+        Answer::Committed { result, .. } => result,
+        Answer::Aborted { code, message, .. } => {
+            max_by_key(code, message, |it| it.len()).as_bytes()
+        }
+        _ => return None,
+    };
+    (part.len() > TUNING.backlog.small_result_bytes).then_some(part)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,172 @@
+//! The HTTP gateway: it appends calls to the log, and returns the workers' replies to the clients.
+//!
+//! ```text
+//! connection ─ validate ─▶ dispatcher ─ append ─▶ a shard of the log ─▶ workers
+//!      ▲                    │  ▲   ▲                                       │
+//!      └─── reply lines ────┘  │   └──────────── links ◀───────────────────┘
+//!                         control log: who the workers are, what has been executed
+//! ```
+//!
+//! A connection's task validates its calls and packs them into *submissions*. A batch request gets
+//! submissions of its own, while single calls share those of their thread's batcher. One
+//! dispatcher, on a thread without clients, keeps the table of in-flight submissions. It packs them
+//! into records, appends the records, and turns the workers' replies into response text. Threads
+//! exchange whole submissions, never single calls.
+//!
+//! Reads are validated and packed in the same way, but then go straight to the workers (`reads`).
+//! Topics of events are served from the log (`events`).
+//!
+//! Invariants:
+//!
+//! - A call is rejected either before it can reach the log, or by a worker. Once a call may be in
+//!   the log, the only answer that the gateway itself gives is `retry`.
+//! - Every call gets exactly one reply, by its deadline.
+//! - Workers run an ID once, so appending a call again is always safe. The gateway does so whenever
+//!   it is in doubt: after a failed or slow append, for a shard that nobody reads, and for a lost
+//!   reply.
+//! - All memory that is held for clients is charged to a budget.
+//!
+//! The gateway remembers no IDs and no replies, so it has nothing to recover after a crash.
+
+mod backpressure;
+mod caller;
+mod command;
+mod console;
+mod control;
+mod dispatch;
+mod events;
+mod http;
+mod in_flight;
+mod latency;
+mod line;
+mod links;
+mod metrics;
+mod mix;
+mod openapi;
+mod outcome;
+mod previews;
+mod reads;
+mod reply_writer;
+mod shards;
+mod submission;
+mod threads;
+mod throttle;
+mod traces;
+mod tuning;
+mod validate;
+
+use std::sync::Arc;
+
+use epochwright_cluster::version_hash;
+use epochwright_engine::{Application, GatewayId};
+use epochwright_link::Links;
+use epochwright_log::Log;
+use epochwright_snapshot::StoreAddress;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+pub use command::Args;
+pub use control::follow_control;
+use epochwright_api::limits;
+pub use events::cursor_offsets;
+pub use http::{Access, serve_metrics};
+pub use openapi::openapi;
+
+use crate::backpressure::Backpressure;
+use crate::dispatch::Dispatcher;
+use crate::in_flight::InFlight;
+use crate::metrics::Metrics;
+use crate::tuning::TUNING;
+
+/// Serves on the caller's runtime until it is dropped. Until `log` is ready, calls get `retry`.
+pub async fn serve(
+    listener: TcpListener,
+    application: Arc<dyn Application>,
+    log: impl Future<Output = Arc<dyn Log>>,
+    access: Access,
+    workers: Links,
+) {
+    let threads = (vec![Handle::current()], Handle::current());
+    serve_on(threads, listener, application, log, None, access, workers).await;
+}
+
+/// Like [`serve`], with client connections spread over `threads`, and a separate thread for reads.
+async fn serve_on(
+    (threads, read_thread): (Vec<Handle>, Handle),
+    listener: TcpListener,
+    application: Arc<dyn Application>,
+    log: impl Future<Output = Arc<dyn Log>>,
+    store: Option<StoreAddress>,
+    access: Access,
+    workers: Links,
+) {
+    let gateway = GatewayId(rand::random());
+    let backpressure = Arc::new(Backpressure::new(std::time::Instant::now()));
+    let metrics = Arc::new(Metrics::new(application.functions()));
+    let (submit, mut submissions) = mpsc::channel(TUNING.backlog.queued_submissions);
+    let (submit_reads, reads) = mpsc::channel(TUNING.backlog.queued_submissions);
+    let (announce, view) = watch::channel(Vec::new());
+    let (publish, control) = watch::channel(Default::default());
+    let access = Arc::new(access);
+    let console = Arc::new(console::Console::new(workers.clone(), metrics.functions.clone()));
+    let browser = Arc::new(console::browser::Browser::new(application.clone(), store));
+    let events = Arc::new(events::Events::new(control.clone()));
+    let openapi = bytes::Bytes::from(openapi(&*application));
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn(metrics.functions.clone().turn_windows());
+    let (has_seen_version, version) = (Arc::default(), version_hash(application.version()));
+    tasks.spawn(control::await_version(control.clone(), version, Arc::clone(&has_seen_version)));
+    let frontends = Vec::from_iter(threads.into_iter().map(|thread| {
+        let (batcher, work) = http::Batcher::open(backpressure.clone(), submit.clone(), false);
+        tasks.spawn_on(work, &thread);
+        let (read_batcher, work) =
+            http::Batcher::open(backpressure.clone(), submit_reads.clone(), true);
+        tasks.spawn_on(work, &thread);
+        let frontend = http::Frontend {
+            catalog: validate::Catalog::new(application.clone()),
+            openapi: openapi.clone(),
+            access: access.clone(),
+            backpressure: backpressure.clone(),
+            metrics: metrics.clone(),
+            control: control.clone(),
+            has_seen_version: has_seen_version.clone(),
+            console: console.clone(),
+            browser: browser.clone(),
+            events: events.clone(),
+            batcher,
+            submit: submit.clone(),
+            read_batcher,
+            submit_reads: submit_reads.clone(),
+        };
+        (thread, Arc::new(frontend))
+    }));
+    tasks.spawn(async move { http::accept(listener, &frontends).await });
+    let reader = reads::Reads {
+        application: application.clone(),
+        metrics: metrics.clone(),
+        workers: workers.clone(),
+        control: control.clone(),
+    };
+    tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
+    let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
+    events.log.get_or_init(|| log.clone());
+    browser.log.get_or_init(|| log.clone());
+
+    let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
+    let now = std::time::Instant::now();
+    let shards = shards::Shards::new(log.shards(), log.has_one_queue(), gateway.0 as usize, now);
+    let in_flight = InFlight::new(gateway, application, shards, backpressure, metrics.clone(), now);
+    tasks.spawn(control::follow(log.clone(), publish, announce));
+    let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
+    tasks.spawn(links::maintain(workers, gateway, view, report));
+    tasks
+        .spawn(Dispatcher { in_flight, log, previews, submissions, links, control, metrics }.run());
+
+    // No task ends normally. If one panics, the gateway must stop instead of looking healthy.
+    if let Some(Err(failure)) = tasks.join_next().await {
+        std::panic::resume_unwind(failure.into_panic());
+    }
+}

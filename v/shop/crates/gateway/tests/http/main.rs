@@ -1,0 +1,12 @@
+//! A real gateway on a real socket, between a real client and a scripted cluster.
+
+mod abuse;
+mod access;
+mod batches;
+mod calls;
+mod client;
+mod cluster;
+mod events;
+mod faults;
+mod throttling;
+mod unread;

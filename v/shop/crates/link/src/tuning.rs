@@ -1,0 +1,40 @@
+//! The timeouts and sizes of connections, each with its reason.
+
+use std::time::Duration;
+
+pub(crate) struct Tuning {
+    /// Bounds how long an unauthenticated peer can hold a connection.
+    pub(crate) handshake_timeout: Duration,
+    /// The most unfinished handshakes at one port. It is half of the lowest usual limit on open
+    /// files, and several for each worker of a large cluster.
+    pub(crate) max_handshakes: usize,
+    /// The least time between warnings about refused connections. Nodes redial many times a
+    /// second, and outsiders as often as they like.
+    pub(crate) warning_interval: Duration,
+    /// How long to wait for a port. A large process that was killed can hold it for seconds.
+    pub(crate) bind_timeout: Duration,
+    /// Short, because the wait adds to a restart's downtime.
+    pub(crate) bind_retry_pause: Duration,
+    /// How often certificates and tokens are checked for changes. A revocation must hold within a second.
+    pub(crate) reload_interval: Duration,
+    /// Without this buffer, rustls would read from the kernel 4 KiB at a time.
+    pub(crate) ciphertext_buffer_bytes: usize,
+    /// Each direction of a shared link. A larger message waits for its reader, and this much of a
+    /// worker's memory may stay in use for each.
+    pub(crate) ring_bytes: usize,
+    /// TCP waits for an acknowledgement for at least this much longer than a round trip. It is a few
+    /// of the kernel's ticks, and less than the silence that makes a worker suspect.
+    pub(crate) min_retransmission_timeout: Duration,
+}
+
+pub(crate) const TUNING: Tuning = Tuning {
+    handshake_timeout: Duration::from_secs(10),
+    max_handshakes: 512,
+    warning_interval: Duration::from_secs(10),
+    bind_timeout: Duration::from_secs(15),
+    bind_retry_pause: Duration::from_millis(10),
+    reload_interval: Duration::from_millis(250),
+    ciphertext_buffer_bytes: 64 << 10,
+    ring_bytes: 1 << 20,
+    min_retransmission_timeout: Duration::from_millis(20),
+};

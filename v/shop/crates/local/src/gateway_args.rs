@@ -1,0 +1,41 @@
+//! The options with which a command finds a cluster's gateways.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use epochwright_client::{Client, Options};
+
+use crate::Manifest;
+
+#[derive(clap::Args)]
+pub struct GatewayArgs {
+    /// The gateways' URLs, if there is no --dir
+    #[arg(long, env = "EPOCHWRIGHT_GATEWAYS", value_name = "URL,...", value_delimiter = ',')]
+    #[arg(default_value = "http://127.0.0.1:7400")]
+    gateways: Vec<String>,
+    /// Use the gateways of the cluster that `up` runs in this folder
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// A file with the bearer token, if the cluster requires one [default: $EPOCHWRIGHT_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The certificate to trust for https [default: that of --dir, or the system's]
+    #[arg(long, env = "EPOCHWRIGHT_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+impl GatewayArgs {
+    pub fn token(&self) -> anyhow::Result<Option<String>> {
+        epochwright_link::client_token(self.token_file.as_deref())
+    }
+
+    /// A client that retries each request for `timeout`. It must be made inside a tokio runtime.
+    pub fn client(&self, timeout: Duration) -> anyhow::Result<Client> {
+        let (gateways, ca) = match &self.dir {
+            None => (self.gateways.clone(), None),
+            Some(dir) => Manifest::running(dir).map(|manifest| (manifest.gateways, manifest.ca))?,
+        };
+        let (token, ca) = (self.token()?, self.ca.clone().or(ca));
+        Ok(Client::with_options(gateways, Options { token, ca, timeout, ..Options::default() })?)
+    }
+}

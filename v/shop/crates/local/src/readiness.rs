@@ -1,0 +1,125 @@
+//! Checks whether a starting cluster is ready.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
+use serde::Deserialize;
+
+use crate::tuning::TUNING;
+
+/// A condition that must hold before a cluster is announced as ready.
+pub(crate) struct Check {
+    /// What `up` reports that it is waiting for.
+    pub subject: String,
+    probe: Box<dyn Fn() -> bool>,
+}
+
+/// The body of a gateway's `/v1/status`.
+#[derive(Deserialize)]
+pub(crate) struct Status {
+    pub epoch: u64,
+    /// The hash of the version that ran it.
+    pub version: Option<String>,
+    pub partitions: usize,
+    pub busy_workers: f64,
+    pub workers: Vec<Owner>,
+    pub time_standstill: Option<Standstill>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Standstill {
+    pub code: String,
+    pub message: String,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Owner {
+    name: String,
+}
+
+/// An HTTP client for gateways, with the cluster's certificate and token.
+#[derive(Clone)]
+pub(crate) struct StatusClient {
+    http: Client,
+    token: Option<String>,
+}
+
+impl StatusClient {
+    pub(crate) fn new(ca: Option<&Path>, token: Option<&str>) -> anyhow::Result<Self> {
+        Ok(Self {
+            http: client_trusting(ca, TUNING.startup.check_timeout)?,
+            token: token.map(str::to_owned),
+        })
+    }
+
+    pub(crate) fn status(&self, gateway: &str) -> Option<Status> {
+        serde_json::from_str(&self.get(&format!("{gateway}/v1/status"))?).ok()
+    }
+
+    fn get(&self, url: &str) -> Option<String> {
+        let request = self.token.iter().fold(self.http.get(url), RequestBuilder::bearer_auth);
+        request.send().ok()?.error_for_status().ok()?.text().ok()
+    }
+}
+
+impl Status {
+    pub(crate) fn has_worker(&self, name: &str) -> bool {
+        self.workers.iter().any(|worker| worker.name == name)
+    }
+}
+
+impl Check {
+    pub(crate) fn new(subject: impl Into<String>, probe: impl Fn() -> bool + 'static) -> Self {
+        Self { subject: subject.into(), probe: Box::new(probe) }
+    }
+
+    /// Passes if a GET of `url` succeeds without a token.
+    pub(crate) fn answers(node: &str, url: String) -> Self {
+        let status_client =
+            StatusClient { http: http_client(TUNING.startup.check_timeout), token: None };
+        Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
+    }
+
+    /// Passes if calls to the gateway at `url` can commit.
+    pub(crate) fn ready(status_client: &StatusClient, node: &str, url: &str) -> Self {
+        let (status_client, url) = (status_client.clone(), format!("{url}/readyz"));
+        Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
+    }
+
+    /// Passes if the gateway at `url` reports `count` workers that own partitions.
+    pub(crate) fn workers(status_client: &StatusClient, url: &str, count: usize) -> Self {
+        let (status_client, url) = (status_client.clone(), url.to_owned());
+        Self::new(format!("{count} workers to own partitions"), move || {
+            status_client.status(&url).is_some_and(|status| status.workers.len() == count)
+        })
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        (self.probe)()
+    }
+}
+
+/// A plain HTTP client for nodes on this machine, which ignores proxy settings. The timeout covers
+/// the whole request, including the response's body.
+pub fn http_client(timeout: Duration) -> Client {
+    client_trusting(None, timeout).expect("a client without certificates reads no file")
+}
+
+fn client_trusting(ca: Option<&Path>, timeout: Duration) -> anyhow::Result<Client> {
+    // The blocking builder's own timeout would restart for the body.
+    let http = ClientBuilder::from(reqwest::Client::builder().timeout(timeout)).timeout(None);
+    Ok(http.no_proxy().tls_backend_preconfigured(epochwright_link::trusting(ca)?).build()?)
+}
+
+/// Polls `condition` until it holds or `timeout` has passed. Returns whether it held.
+pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let start = Instant::now();
+    while !condition() {
+        if start.elapsed() >= timeout {
+            return false;
+        }
+        std::thread::sleep(TUNING.startup.poll_interval);
+    }
+    true
+}

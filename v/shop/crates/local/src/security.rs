@@ -1,0 +1,81 @@
+//! The credentials that `up` passes to its nodes and uses itself.
+//!
+//! A node's command must restart it from any shell with the same protection, and must contain no
+//! secret. So commands only name files, and tokens from the environment are first written to files.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use epochwright_link::{Credentials, Links, SecurityArgs, TokenArgs, write_secret};
+
+use crate::readiness::StatusClient;
+
+pub(crate) struct Security {
+    /// The certificate that clients must trust, if there is TLS.
+    pub ca: Option<PathBuf>,
+    pub status_client: StatusClient,
+    pub links: Links,
+    insecure: Vec<String>,
+    credentials: Vec<String>,
+    tokens: Vec<String>,
+}
+
+impl Security {
+    pub(crate) fn resolve(
+        args: &SecurityArgs,
+        tokens: &TokenArgs,
+        dir: &Path,
+    ) -> anyhow::Result<Self> {
+        let absolute = |folder: &PathBuf| {
+            folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))
+        };
+        let folder = args.credentials.as_ref().map(absolute).transpose()?;
+        let credentials = folder.as_ref().map(Credentials::in_folder);
+        let secrets = tokens.read(credentials.as_ref())?;
+        let mut tokens = Vec::new();
+        for (option, name, secret) in [
+            ("--token-file", "call.token", &secrets.call),
+            ("--admin-token-file", "admin.token", &secrets.admin),
+        ] {
+            if let Some(secret) = secret {
+                let file = dir.join("secrets").join(name);
+                epochwright_disk::create_folder(&dir.join("secrets"))?;
+                write_secret(&file, secret)?;
+                tokens.extend(naming(option, &file));
+            }
+        }
+        let ca = credentials.map(|credentials| credentials.authority());
+        Ok(Self {
+            status_client: StatusClient::new(ca.as_deref(), secrets.strongest())?,
+            ca,
+            links: args.links()?,
+            insecure: Vec::from_iter(args.insecure.insecure.then(|| "--insecure".to_owned())),
+            credentials: folder.iter().flat_map(|folder| naming("--credentials", folder)).collect(),
+            tokens,
+        })
+    }
+
+    pub(crate) fn url(&self, address: &str) -> String {
+        format!("{}://{address}", if self.ca.is_some() { "https" } else { "http" })
+    }
+
+    /// The options for a node that runs `subcommand`.
+    pub(crate) fn options(&self, subcommand: &str) -> Vec<String> {
+        match subcommand {
+            "kafka" | "ceph" => self.insecure.clone(),
+            "log" | "coordinator" => [&self.insecure[..], &self.credentials].concat(),
+            "runner" => {
+                // It is a client, with the strongest token, which comes last.
+                let token = self.tokens.last().map(|file| naming("--token-file", file.as_ref()));
+                let ca = self.ca.as_deref().map(|file| naming("--ca", file));
+                let client = Vec::from_iter(token.into_iter().chain(ca).flatten());
+                [&self.insecure[..], &self.credentials, &client].concat()
+            }
+            _ => [&self.insecure[..], &self.credentials, &self.tokens].concat(),
+        }
+    }
+}
+
+fn naming(option: &str, path: &Path) -> [String; 2] {
+    [option.to_owned(), path.display().to_string()]
+}

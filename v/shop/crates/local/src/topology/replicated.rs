@@ -1,0 +1,195 @@
+//! The replicas of a topology's log and store.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::ensure;
+use epochwright_link::Links;
+use epochwright_log::embedded::are_replicas_healthy;
+use tracing::info;
+
+use super::{Storage, TopologyBuilder};
+use crate::Program;
+use crate::folder::{LogPorts, QuorumPorts};
+use crate::launcher::{Build, KAFKA_PORTS, Launcher, LauncherRequest, OSD_PORTS};
+use crate::manifest::{Process, Role};
+use crate::readiness::Check;
+use crate::up::UpArgs;
+
+/// The brokers of a folder that is [leaving Kafka](crate::leave_kafka), and the replicas that follow them.
+pub(crate) struct BothLogs {
+    pub processes: Vec<Process>,
+    /// These checks pass once all six have every record of their log.
+    pub checks: Vec<Check>,
+    pub links: Links,
+    /// The old log's, and the new one's.
+    pub addresses: [String; 2],
+    /// Those of the brokers.
+    pub ports: [u16; 3],
+}
+
+/// A replica's name, and so its folder's, until it takes a broker's place.
+pub(crate) fn new_replica(index: usize) -> String {
+    format!("new-log-{index}")
+}
+
+impl BothLogs {
+    pub(crate) fn new(
+        args: &UpArgs,
+        build: Build,
+        dir: &Path,
+        program: Program,
+        quorum: QuorumPorts,
+    ) -> anyhow::Result<Self> {
+        let mut builder = TopologyBuilder::new(args, dir, program)?;
+        builder.reserve_quorum_ports(quorum)?;
+        let (launcher, (ports, _)) = (builder.launcher(build, quorum.log)?, quorum.log.ranges());
+        let old = builder.kafka(&launcher, ports);
+        let temporary = builder.take_three(1)?;
+        let new = builder.embedded_replicas(temporary, new_replica);
+        let TopologyBuilder { processes, replica_checks: checks, security, .. } = builder;
+        Ok(Self { processes, checks, links: security.links, addresses: [old, new], ports })
+    }
+}
+
+impl LogPorts {
+    /// Each replica's first port, and how many it has.
+    fn ranges(self) -> ([u16; 3], u16) {
+        match self {
+            Self::Embedded(ports) => (ports, 1),
+            Self::Kafka(ports) | Self::LeavingKafka(ports) => (ports, KAFKA_PORTS),
+        }
+    }
+}
+
+impl TopologyBuilder<'_> {
+    pub(super) fn choose_quorum_ports(&mut self) -> anyhow::Result<QuorumPorts> {
+        let log = match self.args.on_kafka {
+            true => LogPorts::Kafka(self.take_three(KAFKA_PORTS)?),
+            false => LogPorts::Embedded(self.take_three(1)?),
+        };
+        Ok(QuorumPorts { log, monitors: self.take_three(1)? })
+    }
+
+    fn take_three(&mut self, width: u16) -> anyhow::Result<[u16; 3]> {
+        Ok([self.ports.take(width)?, self.ports.take(width)?, self.ports.take(width)?])
+    }
+
+    pub(super) fn reserve_quorum_ports(&mut self, ports: QuorumPorts) -> anyhow::Result<()> {
+        let (log, width) = ports.log.ranges();
+        let (first, last) = (log[0], ports.monitors[2]);
+        for port in log.into_iter().flat_map(|first| first..first + width).chain(ports.monitors) {
+            ensure!(
+                self.ports.reserve(port),
+                "port {port} is in use, and this cluster's log and store cannot move from \
+                 ports {first} to {last}; free it, or choose a --port outside those"
+            );
+        }
+        if !self.ports.spans(first) {
+            info!(
+                "the log and Ceph's monitors stay on the ports of the first run, {first} to {last}"
+            );
+        }
+        Ok(())
+    }
+
+    fn launcher(&self, build: Build, log: LogPorts) -> anyhow::Result<Launcher> {
+        ensure!(
+            build.kafka || matches!(log, LogPorts::Embedded(_)),
+            "this cluster's log is on Kafka, and this program was built without the feature `kafka`; \
+             keep that feature of `epochwright` in Cargo.toml until `up` has moved the log"
+        );
+        Launcher::find(self.args.launcher.as_deref(), build)
+    }
+
+    pub(super) fn replicated(
+        &mut self,
+        build: Build,
+        ports: QuorumPorts,
+    ) -> anyhow::Result<Storage> {
+        let launcher = &self.launcher(build, ports.log)?;
+        let (mut osds, mut gateways) = (Vec::new(), Vec::new());
+        for index in 0..ports.monitors.len() {
+            osds.push(self.free_address(&format!("store-{index}"), OSD_PORTS)?);
+            gateways.push(self.free_address(&format!("store-gateway-{index}"), 1)?);
+        }
+        let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways)?;
+        let log = match ports.log {
+            LogPorts::Embedded(ports) => self.embedded_replicas(ports, |at| format!("log-{at}")),
+            LogPorts::Kafka(ports) | LogPorts::LeavingKafka(ports) => self.kafka(launcher, ports),
+        };
+        let monitors = self.addresses("store-monitor", ports.monitors);
+        self.ceph(launcher, [&monitors, &osds, &gateways], &prepared.tools);
+        Ok(Storage { log, store: prepared.store })
+    }
+
+    fn embedded_replicas(&mut self, ports: [u16; 3], name: fn(usize) -> String) -> String {
+        let addresses = self.addresses("log", ports);
+        let (replicas, links) = (list(&addresses), self.security.links.clone());
+        for (index, listen) in addresses.iter().enumerate() {
+            let options = ["--listen", &listen.to_string(), "--replicas", &replicas];
+            self.add_log(&name(index), &options);
+        }
+        let address = format!("embedded://{replicas}");
+        let are_healthy = move || are_replicas_healthy(&links, &replicas);
+        self.replica_checks.push(Check::new("all three log replicas", are_healthy));
+        address
+    }
+
+    fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3]) -> String {
+        let tools = self.args.tools.as_ref().map(|tools| format!("--tools={tools}"));
+        let peers = list(&self.addresses("log", ports));
+        for index in 0..ports.len() {
+            let id = index.to_string();
+            let mut words = vec!["kafka", "--node-id", &id, "--peers", &peers];
+            words.extend(tools.as_deref());
+            self.add_running(
+                &launcher.0,
+                &format!("log-{index}"),
+                Role::Log,
+                &words,
+                Some("--dir"),
+            );
+        }
+        let address = format!("kafka://{peers}");
+        let request = LauncherRequest::IsLogComplete { peers };
+        self.replica_checks.push(launcher.check("all three Kafka brokers", request));
+        address
+    }
+
+    fn ceph(
+        &mut self,
+        launcher: &Launcher,
+        [monitors, osds, gateways]: [&[SocketAddr]; 3],
+        tools: &str,
+    ) {
+        let add = |builder: &mut Self, name: &str, role, listen: SocketAddr, words: &[&str]| {
+            let (listen, monitors) = (listen.to_string(), list(monitors));
+            let site = ["--listen", &listen, "--monitors", &monitors, "--tools", tools];
+            let words = [&["ceph"], words, &site].concat();
+            builder.add_running(&launcher.0, name, role, &words, Some("--dir"));
+        };
+        for (index, &monitor) in monitors.iter().enumerate() {
+            add(self, &format!("store-monitor-{index}"), Role::Support, monitor, &["mon"]);
+
+            let (name, gib) = (format!("store-{index}"), self.args.store_gib.to_string());
+            add(self, &name, Role::Store, osds[index], &["osd", "--name", &name, "--gib", &gib]);
+
+            let (name, listen) = (format!("store-gateway-{index}"), gateways[index]);
+            let words: &[&str] = if index == 0 { &["gateway", "--first"] } else { &["gateway"] };
+            add(self, &name, Role::Support, listen, words);
+            self.replica_checks.push(Check::answers(&name, format!("http://{listen}")));
+        }
+        let (tools, dir, monitors) = (tools.into(), self.dir.into(), monitors.into());
+        let request = LauncherRequest::IsStoreComplete { tools, dir, monitors };
+        self.replica_checks.push(launcher.check("all three store replicas", request));
+    }
+
+    fn addresses(&self, kind: &str, ports: [u16; 3]) -> [SocketAddr; 3] {
+        std::array::from_fn(|index| self.address(&format!("{kind}-{index}"), ports[index]))
+    }
+}
+
+fn list(addresses: &[SocketAddr]) -> String {
+    addresses.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",")
+}

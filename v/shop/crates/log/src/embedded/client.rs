@@ -1,0 +1,200 @@
+//! The embedded log's client.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use epochwright_link::Links;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use super::appender::Appender;
+use super::filler::Filler;
+use super::folder::Identity;
+use super::stale_copy::SeenOffsets;
+use super::topics::{TopicClient, TopicRequest};
+use super::wire::{self, Action, Remote, Request};
+use super::{frame, leader_watch, packing};
+use crate::address::AttemptError;
+use crate::attachment::attachment_of;
+use crate::feed::Feed;
+use crate::tuning::TUNING;
+use crate::{Log, LogError, Offset, Record, ReplicaStatus, Roll, Stream, Topics};
+
+struct Client {
+    server: Remote,
+    identity: Identity,
+    appenders: BTreeMap<Stream, Appender>,
+    topics: Arc<TopicClient>,
+    runtime: Handle,
+}
+
+pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, AttemptError> {
+    let servers = leader_watch::start(links, &Vec::from_iter(address.split(',')));
+    let server = Remote { links: links.clone(), servers, seen: SeenOffsets::default() };
+    let (_, identity) = wire::greet::<Identity>(&server, &Request::Identify)
+        .await
+        .map_err(|e| AttemptError::Transient(e.to_string()))?;
+    let runtime = Handle::current();
+    let appenders = Stream::all(identity.shards)
+        .map(|stream| (stream, Appender::start(&runtime, server.clone(), identity, stream)))
+        .collect();
+    let topics = Arc::new(TopicClient::new(server.clone(), identity));
+    Ok(Arc::new(Client { server, identity, appenders, topics, runtime }))
+}
+
+impl Client {
+    fn open_reader(
+        &self,
+        stream: Stream,
+        from: Offset,
+        action: fn(Offset) -> Action,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        let (mut feed, records) = Feed::open(stream, from);
+        let (server, identity) = (self.server.clone(), self.identity);
+        self.runtime.spawn(async move {
+            while !feed.is_abandoned() {
+                let (pause, request) =
+                    (server.pause(), Request::Use(identity, stream, action(feed.next())));
+                match follow(&server, &request, &mut feed).await {
+                    Ok(()) | Err(LogError::Unavailable(_)) => pause.await,
+                    Err(error) => return feed.fail(error).await,
+                }
+            }
+        });
+        records
+    }
+}
+
+#[async_trait]
+impl Log for Client {
+    fn shards(&self) -> u16 {
+        self.identity.shards
+    }
+
+    fn append(
+        &self,
+        stream: Stream,
+        record: Bytes,
+    ) -> BoxFuture<'static, Result<Offset, LogError>> {
+        self.appenders[&stream].append(record)
+    }
+
+    fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        self.open_reader(stream, from, |from| Action::Read { from })
+    }
+
+    fn takes_attachments(&self) -> bool {
+        true
+    }
+
+    fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        let records = self.open_reader(Stream::Control, from, |from| Action::ReadWhole { from });
+        records.map_ok(|it| Record { bytes: attachment_of(&it.bytes), ..it }).boxed()
+    }
+
+    async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
+        ask(&self.server, &Request::Use(self.identity, stream, Action::Bounds)).await
+    }
+
+    async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
+        ask(&self.server, &Request::Use(self.identity, stream, Action::Trim { first })).await
+    }
+
+    fn filler(&self) -> Option<Filler> {
+        Some(Filler { server: self.server.clone(), identity: self.identity })
+    }
+
+    fn replicas(&self) -> Vec<ReplicaStatus> {
+        self.server.servers.borrow().replicas.clone()
+    }
+
+    fn topics(&self) -> Arc<dyn Topics> {
+        self.topics.clone()
+    }
+
+    async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
+        let request = Request::Use(self.identity, stream, Action::Roll);
+        let () = ask_within(TUNING.replica.erasure_timeout, &self.server, &request).await?;
+        Ok(Roll { deleted_after: TUNING.deletion_margin, ..Roll::default() })
+    }
+
+    async fn confirm_deletion(&self) -> Result<(), LogError> {
+        erase(&self.server, self.identity).await
+    }
+}
+
+/// Returns once no running server has the bytes of a trimmed record.
+pub(super) async fn erase(server: &Remote, identity: Identity) -> Result<(), LogError> {
+    let request = Request::Topics(identity, TopicRequest::Erase);
+    ask_within(TUNING.replica.erasure_timeout, server, &request).await
+}
+
+pub(super) async fn ask<T: DeserializeOwned>(
+    server: &Remote,
+    request: &Request,
+) -> Result<T, LogError> {
+    ask_within(TUNING.timeout, server, request).await
+}
+
+/// Any such request can be repeated, and is, while replicas may be electing a leader.
+async fn ask_within<T: DeserializeOwned>(
+    limit: Duration,
+    server: &Remote,
+    request: &Request,
+) -> Result<T, LogError> {
+    let attempts = async {
+        loop {
+            let pause = server.pause();
+            let exchange = async { wire::dial(server, request).await?.0.0.receive().await };
+            match exchange.await {
+                Err(LogError::Unavailable(_)) if !server.servers.borrow().replicas.is_empty() => {}
+                answer => return answer?,
+            }
+            pause.await;
+        }
+    };
+    wire::within(limit, attempts).await
+}
+
+/// Feeds a reader from one connection, until the reader is dropped or the connection fails.
+async fn follow(server: &Remote, request: &Request, feed: &mut Feed) -> Result<(), LogError> {
+    let ((mut incoming, _outgoing), run) = wire::dial(server, request).await?;
+    while !feed.is_abandoned() {
+        let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
+        let mut frames = answer.map_err(LogError::unavailable)??;
+        while !frames.is_empty() {
+            let records = take_batch(feed.stream(), &mut frames);
+            let Some(last) = records.last() else {
+                let (stream, offset) = (feed.stream(), feed.next());
+                let damage = format!("record {offset} of {stream} fails its checksum");
+                return Err(LogError::Corrupt(damage));
+            };
+            server.seen.record(feed.stream(), last.offset, run);
+            feed.deliver(records).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Takes records off `frames`, up to a damaged one. Packed records may expand to many batches.
+fn take_batch(stream: Stream, frames: &mut Bytes) -> Vec<Record> {
+    let unpack = if stream == Stream::Control { Some } else { packing::unpack };
+    let (mut records, mut total, mut rest) = (Vec::new(), 0, frames.clone());
+    while total < TUNING.read_batch_bytes
+        && let Some(Record { offset, bytes }) = frame::decode(&mut rest)
+        && let Some(bytes) = unpack(bytes)
+    {
+        total += bytes.len();
+        records.push(Record { offset, bytes });
+        *frames = rest.clone();
+    }
+    records
+}

@@ -1,0 +1,95 @@
+//! A log with one replica. It has nobody to agree with, so a record is committed once it is synced,
+//! and goes straight to its channel's files.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio_util::sync::CancellationToken;
+
+use super::service::{Appended, Channel, Form, Service};
+use super::stale_copy::Starts;
+use super::store::Store;
+use super::wire::Bounds;
+use crate::{Digest, LogError, Offset, Stream};
+
+pub(super) struct Lone {
+    pub(super) store: Arc<Store>,
+    starts: Starts,
+}
+
+impl Lone {
+    pub(super) fn new(store: Store) -> Lone {
+        let starts = Starts::add(&store.folder.file("starts"), store.stream_ends());
+        Lone { store: Arc::new(store), starts }
+    }
+}
+
+#[async_trait]
+impl Service for Lone {
+    fn starts(&self) -> &Starts {
+        &self.starts
+    }
+
+    fn end(&self) -> CancellationToken {
+        CancellationToken::new()
+    }
+
+    async fn confirm(&self) -> Result<(), LogError> {
+        Ok(())
+    }
+
+    async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
+        Ok(self.store.writer(channel).await?.enqueue(records).await.boxed())
+    }
+
+    fn read(
+        self: Arc<Self>,
+        channel: Channel,
+        from: Offset,
+        form: Form,
+    ) -> BoxStream<'static, Result<Bytes, LogError>> {
+        let open = async move {
+            let start = (self.store.existing(&channel).await?, from);
+            Ok(stream::try_unfold(start, move |(writer, from)| async move {
+                let (frames, next) = writer.read(from, form).await?;
+                Ok(Some((frames, (writer, next))))
+            }))
+        };
+        stream::once(open).try_flatten().boxed()
+    }
+
+    async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError> {
+        self.store.bounds(channel).await
+    }
+
+    async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {
+        let writer = self.store.existing(channel).await?;
+        match channel {
+            Channel::Stream(_) => writer.trim(first).await,
+            Channel::Topic(_) => writer.erase(first).await,
+        }
+    }
+
+    async fn roll(&self, stream: Stream) -> Result<(), LogError> {
+        self.store.writer(&Channel::Stream(stream)).await?.roll().await
+    }
+
+    async fn erase_trimmed(&self) -> Result<(), LogError> {
+        Ok(())
+    }
+
+    async fn topics(&self) -> Result<Vec<String>, LogError> {
+        self.store.topics.names().map_err(LogError::unavailable)
+    }
+
+    async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
+        self.store.topics.incarnation(topic).await
+    }
+
+    async fn last_dropped(&self, topic: &str, offset: Offset) -> Result<Option<Digest>, LogError> {
+        self.store.topics.last_dropped(topic, offset).await
+    }
+}

@@ -1,0 +1,90 @@
+//! What the replicas agree on, and the types that `openraft` is given.
+//!
+//! These types are stored in the journal with `postcard`, so a variant can only be added at the end.
+
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use serde::{Deserialize, Serialize};
+
+use crate::embedded::folder::Identity;
+use crate::embedded::service::Channel;
+use crate::embedded::stale_copy::Run;
+use crate::tuning::TUNING;
+use crate::{LogError, Offset};
+
+openraft::declare_raft_types!(pub(super) Types: D = Command, R = Outcome, Node = openraft::EmptyNode);
+
+pub(super) type Entry = EntryOf<Types>;
+pub(super) type LogId = LogIdOf<Types>;
+pub(super) type Vote = VoteOf<Types>;
+
+/// The position of an entry in the journal. Clients see only offsets, which the ledger derives.
+pub(super) type Index = u64;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Command {
+    /// A leader begins to serve. The first such command founds the log, with this identity.
+    Begin {
+        nonce: u64,
+        identity: Identity,
+    },
+    Append(Channel, Vec<Bytes>),
+    Trim(Channel, Offset),
+    /// Every replica deletes its journal up to here, and with it the bytes of trimmed records.
+    Erase,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Outcome {
+    /// The run in which the command took effect.
+    pub(super) run: Option<Run>,
+    /// The offset of an append's first record, or the index of any other command.
+    pub(super) position: Result<u64, LogError>,
+}
+
+impl Command {
+    /// About how much memory it takes.
+    pub(super) fn weight(&self) -> usize {
+        let bytes: usize = self.records().iter().map(Bytes::len).sum();
+        bytes + TUNING.embedded.append_overhead_bytes
+    }
+
+    pub(super) fn records(&self) -> &[Bytes] {
+        match self {
+            Command::Append(_, records) => records,
+            _ => &[],
+        }
+    }
+}
+
+pub(super) fn command_of(entry: &Entry) -> Option<&Command> {
+    match &entry.payload {
+        EntryPayload::Normal(command) => Some(command),
+        _ => None,
+    }
+}
+
+pub(super) fn weight_of(entry: &Entry) -> usize {
+    command_of(entry).map_or(TUNING.embedded.append_overhead_bytes, Command::weight)
+}
+
+/// The library may log a command, so this leaves out the records.
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Command::Begin { .. } => write!(f, "begin"),
+            Command::Append(channel, records) => write!(f, "append {} to {channel}", records.len()),
+            Command::Trim(channel, first) => write!(f, "trim {channel} to {first}"),
+            Command::Erase => write!(f, "erase"),
+        }
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

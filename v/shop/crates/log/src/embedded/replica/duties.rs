@@ -1,0 +1,168 @@
+//! What a replica does beside Raft for as long as it runs.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep};
+
+use super::leader::{Leader, not_leading};
+use super::peers::PeerRequest;
+use super::{Raft, Replica};
+use crate::LogError;
+use crate::tuning::TUNING;
+
+impl Replica {
+    /// Returns when the replica has to be opened again.
+    pub(in crate::embedded) async fn run(self: &Arc<Self>) {
+        let work = async {
+            let raft = self.join().await?;
+            tokio::try_join!(
+                self.catch_up(),
+                self.keep_seat(),
+                self.follow_votes(raft),
+                self.heed_clients(),
+                self.stand_when_due(raft),
+                self.hand_over_when_unfit(raft),
+                self.keep_tidy(raft)
+            )
+        };
+        tokio::select! {
+            Err(error) = work => tracing::error!("the replica starts again: {error:#}"),
+            () = self.await_rebuild() => return,
+        }
+        self.resign();
+        if self.health.damaged.is_cancelled() {
+            self.await_rebuild().await;
+        }
+    }
+
+    /// A damaged replica keeps what it has until both others are there to copy from.
+    async fn await_rebuild(&self) {
+        self.health.damaged.cancelled().await;
+        // If two are damaged at once, the later one sees that the earlier is rebuilding.
+        loop {
+            sleep(TUNING.embedded.heartbeat.mul_f64(rand::random())).await;
+            if self.ask_both().await.is_ok_and(|peers| peers.iter().all(|peer| !peer.is_empty())) {
+                return self.is_rebuilding.store(true, Ordering::SeqCst);
+            }
+        }
+    }
+
+    /// Tells clients who leads, and serves them while this replica does.
+    async fn follow_votes(self: &Arc<Self>, raft: &Raft) -> anyhow::Result<Infallible> {
+        let mut metrics = raft.server_metrics();
+        loop {
+            let (vote, leads) = {
+                let metrics = metrics.borrow_and_update();
+                (metrics.vote, metrics.state.is_leader())
+            };
+            if vote.committed {
+                self.elected
+                    .send_replace(Some((vote.leader_id.term, vote.leader_id.node_id as usize)));
+            }
+            let lead = async {
+                while leads && self.leader.borrow().is_none() {
+                    match Leader::begin(self.clone()).await {
+                        Ok(leader) => {
+                            tracing::info!(
+                                term = vote.leader_id.term,
+                                "this replica leads the log"
+                            );
+                            self.leader.send_replace(Some(Arc::new(leader)));
+                        }
+                        Err(_) => sleep(TUNING.replica.heartbeat).await,
+                    }
+                }
+                std::future::pending::<Infallible>().await
+            };
+            let change =
+                metrics.wait_until(|now| (now.vote, now.state.is_leader()) != (vote, leads));
+            tokio::select! { changed = change => drop(changed?), never = lead => match never {} }
+            self.resign();
+        }
+    }
+
+    pub(super) fn resign(&self) {
+        if let Some(leader) = self.leader.send_replace(None) {
+            tracing::info!("this replica no longer leads the log");
+            leader.deposed.cancel();
+        }
+    }
+
+    async fn hand_over_when_unfit(&self, raft: &Raft) -> anyhow::Result<Infallible> {
+        let mut leader = self.leader.subscribe();
+        loop {
+            sleep(TUNING.replica.election_timeout.start).await;
+            leader.wait_for(Option::is_some).await?;
+            if !self.may_lead()
+                && let Some(successor) = self.best_follower(raft)
+            {
+                let _ = self.make_way_for(successor).await;
+            }
+        }
+    }
+
+    fn best_follower(&self, raft: &Raft) -> Option<usize> {
+        let matched = raft.metrics().borrow_watched().replication.clone()?;
+        self.peers.others().into_iter().max_by_key(|&peer| matched.get(&(peer as u64)).copied())
+    }
+
+    /// Hands the lead to a follower that is up to date. A new leader does not, so that the lead
+    /// cannot go round in circles.
+    async fn make_way_for(&self, successor: usize) -> Result<(), LogError> {
+        let (raft, since) =
+            (self.raft()?, self.leader.borrow().as_ref().ok_or_else(not_leading)?.since);
+        if since.elapsed() >= TUNING.replica.min_tenure && self.is_in_sync(successor) {
+            tracing::warn!(successor, "handing the lead to another replica");
+            raft.trigger()
+                .transfer_leader(successor as u64)
+                .await
+                .map_err(LogError::unavailable)?;
+        }
+        Ok(())
+    }
+
+    /// For a client that reaches this replica, but not the leader.
+    pub(in crate::embedded) fn take_over(&self) {
+        *self.last_wanted.lock() = Some(Instant::now());
+    }
+
+    pub(super) fn is_wanted(&self) -> bool {
+        let last = *self.last_wanted.lock();
+        self.may_lead() && last.is_some_and(|it| it.elapsed() < TUNING.replica.unreachable_leader)
+    }
+
+    /// Makes way for a follower that clients want. The leader has to ask, since one that clients
+    /// cannot connect to may accept no connection from its followers either.
+    async fn heed_clients(&self) -> anyhow::Result<Infallible> {
+        let mut leader = self.leader.subscribe();
+        loop {
+            sleep(TUNING.replica.unreachable_leader / 2).await;
+            leader.wait_for(Option::is_some).await?;
+            for follower in self.peers.others().into_iter().filter(|&it| self.is_in_sync(it)) {
+                if let Ok(true) = self.peers.ask(follower, &PeerRequest::IsWanted).await {
+                    let _ = self.make_way_for(follower).await;
+                }
+            }
+        }
+    }
+
+    async fn keep_tidy(&self, raft: &Raft) -> anyhow::Result<Infallible> {
+        let mut was_failing = false;
+        loop {
+            let tidied = self.archive.tidy().await.map_err(|error| self.health.absorb(error));
+            match &tidied {
+                Ok(true) => raft.trigger().snapshot().await?,
+                Err(error) if !was_failing => tracing::warn!(%error, "cannot shorten the journal"),
+                _ => {}
+            }
+            was_failing = tidied.is_err();
+            if !was_failing && let Ok(erased) = self.archive.journal.delete_purged().await {
+                self.erased_before.store(erased, Ordering::SeqCst);
+            }
+            sleep(TUNING.replica.tidy_interval).await;
+        }
+    }
+}

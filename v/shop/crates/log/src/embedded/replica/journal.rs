@@ -1,0 +1,390 @@
+//! Raft's own log, called the journal here: the commands of all channels in one order.
+//!
+//! On the disk it is a stream like any other, whose offsets are Raft's indexes. The newest entries
+//! are also in memory, from where they go to followers before they are synced, and to readers.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::ops::{Bound, Range, RangeBounds};
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
+
+use super::command::{Entry, Index, LogId, Types, Vote, command_of, weight_of};
+use super::guard::Promises;
+use super::health::Health;
+use super::journal_writer::{Change, Job, JournalWriter};
+use super::ledger::{Place, Summary};
+use super::witness::Witness;
+use crate::embedded::folder::{self, Folder, damage};
+use crate::embedded::frame;
+use crate::embedded::log_path::LogPath;
+use crate::embedded::stream_files::{Confirmed, StreamFiles};
+use crate::tuning::TUNING;
+use crate::{Offset, Record};
+
+#[derive(Clone)]
+pub(super) struct Journal(Arc<Shared>);
+
+struct Shared {
+    path: LogPath,
+    /// Raft applies the entries up to this one a few at a time when it starts, and all others at once.
+    committed_at_start: Option<LogId>,
+    tail: Mutex<Tail>,
+    synced: watch::Receiver<Confirmed>,
+    jobs: mpsc::UnboundedSender<Job>,
+    /// Bounds the bytes that wait for the disk.
+    room: Arc<Semaphore>,
+    witness: Arc<Mutex<Witness>>,
+    health: Arc<Health>,
+}
+
+struct Tail {
+    vote: Option<Vote>,
+    /// `None` while the vote waits for the disk.
+    vote_stored_at: Option<Instant>,
+    purged: Option<LogId>,
+    last: Option<LogId>,
+    /// It ends with the last entry, and has all that are not synced.
+    recent: VecDeque<Entry>,
+    recent_bytes: usize,
+}
+
+impl Journal {
+    /// Opens the entries after `summary`. Also returns whether the witness confirms that none is lost.
+    pub(super) fn open(
+        folder: Arc<Folder>,
+        summary: &Summary,
+        health: Arc<Health>,
+    ) -> io::Result<(Journal, bool)> {
+        let (path, purged) = (folder.file("journal"), summary.head.applied);
+        StreamFiles::create(&path)?;
+        folder::sync_parent(&path)?;
+        let mut files = StreamFiles::recover(path.clone())?.rolled_by_caller();
+        let vote = folder::load_or_save(&folder.file("vote"), None)?;
+        // The last server may have died in the sync of this vote.
+        folder::overwrite(&folder.file("vote"), &vote)?;
+        if files.confirmed().bounds().start > purged.next_index() {
+            return Err(damage(&path, "its oldest entries are missing"));
+        }
+        files.skip_to(purged.next_index())?;
+        let (synced, bounds) = (files.subscribe(), files.confirmed().bounds());
+        let id_at = |index: Index| {
+            let entries =
+                read_synced(&synced, index..index + 1).map_err(|error| damage(&path, error));
+            entries.map(|mut entries| entries.pop().map(|entry| entry.log_id))
+        };
+        let mut last = id_at(bounds.end.saturating_sub(1))?.or(purged);
+        let found = summary.committed.map_or(Ok(None), |committed| id_at(committed.index))?;
+        let committed_at_start = found.filter(|_| found == summary.committed);
+        if last < purged {
+            files.truncate(bounds.start)?;
+            last = purged;
+        }
+        let mut witness = Witness::new(folder.root(), folder.identity.nonce);
+        let is_whole = witness.confirms((vote, last));
+        let witness = Arc::new(Mutex::new(witness));
+        let (jobs, queue) = mpsc::unbounded_channel();
+        let promises = (vote, last);
+        let writer = JournalWriter {
+            folder,
+            files,
+            promises,
+            witness: witness.clone(),
+            health: health.clone(),
+            fill: 1.0,
+        };
+        thread::Builder::new().name("log-journal".into()).spawn(|| writer.work(queue))?;
+        let tail = Mutex::new(Tail {
+            vote,
+            vote_stored_at: Some(Instant::now()),
+            purged,
+            last,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+        });
+        let room = Arc::new(Semaphore::new(TUNING.replica.max_unsynced_bytes));
+        Ok((
+            Journal(Arc::new(Shared {
+                path,
+                committed_at_start,
+                tail,
+                synced,
+                jobs,
+                room,
+                witness,
+                health,
+            })),
+            is_whole,
+        ))
+    }
+
+    /// The newest vote and entry, synced or not.
+    pub(super) fn newest(&self) -> Promises {
+        let tail = self.0.tail.lock();
+        (tail.vote, tail.last)
+    }
+
+    pub(super) fn vote_stored_at(&self) -> Option<Instant> {
+        self.0.tail.lock().vote_stored_at
+    }
+
+    pub(super) fn witness(&self) -> MutexGuard<'_, Witness> {
+        self.0.witness.lock()
+    }
+
+    pub(super) fn unsynced_bytes(&self) -> usize {
+        TUNING.replica.max_unsynced_bytes - self.0.room.available_permits()
+    }
+
+    /// The entries of each segment but the newest.
+    pub(super) fn closed_segments(&self) -> Vec<Range<Index>> {
+        let mut segments = self.0.synced.borrow().segments();
+        segments.pop();
+        segments
+    }
+
+    /// Deletes the files of purged entries, and returns the index before which none is on the disk.
+    pub(super) async fn delete_purged(&self) -> io::Result<Index> {
+        let (path, oldest) = (self.0.path.clone(), self.0.synced.borrow().segments()[0].start);
+        let delete = move || delete_gradually(&StreamFiles::files_before(&path, oldest)?);
+        spawn_blocking(delete).await?.map(|()| oldest)
+    }
+
+    /// Queues `change` at once. The future ends when it is durable, and so is all before it.
+    pub(super) fn change(&self, change: Change) -> impl Future<Output = io::Result<()>> + use<> {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.0.jobs.send(Job::Change(change, done));
+        async { outcome.await.map_err(io::Error::other) }
+    }
+
+    /// The first of these entries, about one batch of them. It has none that were purged.
+    async fn batch(&self, wanted: Range<Index>) -> io::Result<Vec<Entry>> {
+        let recent = self.0.tail.lock().batch(wanted);
+        match recent {
+            Ok(entries) => Ok(entries),
+            Err(older) => self.read_older(vec![older]).await,
+        }
+    }
+
+    async fn read_older(&self, ranges: Vec<Range<Index>>) -> io::Result<Vec<Entry>> {
+        let synced = self.0.synced.clone();
+        let read = move || ranges.into_iter().map(|range| read_synced(&synced, range)).collect();
+        let batches: io::Result<Vec<_>> = spawn_blocking(read).await?;
+        let batches = batches.inspect_err(|error| self.0.health.report_damage(error))?;
+        Ok(batches.into_iter().flatten().collect())
+    }
+
+    /// The records at `places`, from `from` on. They end early at an entry that has been purged.
+    pub(super) async fn records(&self, places: &[Place], from: Offset) -> io::Result<Vec<Record>> {
+        let (mut older, mut recent) = (Vec::new(), Vec::new());
+        {
+            let tail = self.0.tail.lock();
+            for place in places {
+                match tail.batch(place.index..place.index + 1) {
+                    Ok(entries) => recent.extend(entries),
+                    Err(range) => older.push(range),
+                }
+            }
+        }
+        let older = if older.is_empty() { Vec::new() } else { self.read_older(older).await? };
+        let found = places.iter().zip(older.iter().chain(&recent));
+        let mut records = Vec::new();
+        for (place, entry) in found.take_while(|(place, entry)| place.index == entry.log_id.index) {
+            let held = command_of(entry).into_iter().flat_map(|command| command.records());
+            let wanted = place.offsets.clone().zip(held).filter(|(offset, _)| *offset >= from);
+            records.extend(wanted.map(|(offset, bytes)| Record { offset, bytes: bytes.clone() }));
+        }
+        Ok(records)
+    }
+}
+
+impl Tail {
+    /// A batch from the start of `wanted`, or else the part of `wanted` that is only on the disk.
+    fn batch(&self, wanted: Range<Index>) -> Result<Vec<Entry>, Range<Index>> {
+        let end = self.last.next_index();
+        let wanted = wanted.start.max(self.purged.next_index())..wanted.end.min(end);
+        let oldest = end - self.recent.len() as u64;
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        } else if wanted.start < oldest {
+            return Err(wanted.start..wanted.end.min(oldest));
+        }
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let has_room = bytes < TUNING.read_batch_bytes;
+            bytes += weight_of(entry);
+            has_room
+        };
+        let entries =
+            self.recent.range((wanted.start - oldest) as usize..(wanted.end - oldest) as usize);
+        Ok(entries.take_while(fits).cloned().collect())
+    }
+}
+
+/// A disk that discards a whole segment at once stalls every sync meanwhile.
+fn delete_gradually(paths: &[LogPath]) -> io::Result<()> {
+    let step = TUNING.replica.deletion_step_bytes;
+    for path in paths {
+        let file = fs::File::options().write(true).open(path)?;
+        for steps_left in (1..file.metadata()?.len().div_ceil(step)).rev() {
+            file.set_len(steps_left * step)?;
+            thread::sleep(TUNING.replica.deletion_pause / paths.len() as u32);
+        }
+        fs::remove_file(path)?;
+    }
+    Ok(())
+}
+
+fn read_synced(
+    synced: &watch::Receiver<Confirmed>,
+    wanted: Range<Index>,
+) -> io::Result<Vec<Entry>> {
+    let (first, read) = {
+        let synced = synced.borrow();
+        let bounds = synced.bounds();
+        let wanted = wanted.start.max(bounds.start)..wanted.end.min(bounds.end);
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        }
+        (wanted.start, synced.plan_read(wanted).map_err(io::Error::other)?)
+    };
+    let (mut frames, end) = match read() {
+        // Its file is being deleted.
+        Err(_) if first < synced.borrow().bounds().start => return Ok(Vec::new()),
+        read => read?,
+    };
+    let decode = |index| {
+        let record = frame::decode(&mut frames).filter(|record| record.offset == index);
+        let entry = record.and_then(|record| postcard::from_bytes(&record.bytes).ok());
+        entry.ok_or_else(|| io::Error::other(format!("entry {index} fails its checksum")))
+    };
+    (first..end).map(decode).collect()
+}
+
+impl RaftLogReader<Types> for Journal {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<Index> + Clone + Debug + Send,
+    {
+        let mut next = match range.start_bound() {
+            Bound::Included(&start) => start,
+            Bound::Excluded(&before) => before + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&last) => last.saturating_add(1),
+            Bound::Excluded(&end) => end,
+            Bound::Unbounded => Index::MAX,
+        };
+        next = next.max(self.0.synced.borrow().bounds().start);
+        let mut entries = Vec::new();
+        loop {
+            let batch = self.batch(next..end).await?;
+            let Some(last) = batch.last() else { return Ok(entries) };
+            if batch[0].log_id.index != next {
+                // A purge has overtaken this read, and the result may have no hole.
+                entries.clear();
+            }
+            next = last.log_id.index + 1;
+            entries.extend(batch);
+        }
+    }
+
+    async fn limited_get_log_entries(
+        &mut self,
+        start: Index,
+        end: Index,
+    ) -> io::Result<Vec<Entry>> {
+        self.batch(start..end).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.0.tail.lock().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Journal {
+    type LogReader = Journal;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let tail = self.0.tail.lock();
+        Ok(LogState { last_purged_log_id: tail.purged, last_log_id: tail.last })
+    }
+
+    async fn get_log_reader(&mut self) -> Journal {
+        self.clone()
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        Ok(self.0.committed_at_start)
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        {
+            let mut tail = self.0.tail.lock();
+            (tail.vote, tail.vote_stored_at) = (Some(*vote), None);
+        }
+        self.change(Change::Vote(*vote)).await?;
+        self.0.tail.lock().vote_stored_at = Some(Instant::now());
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries = Vec::from_iter(entries);
+        let bytes: usize = entries.iter().map(weight_of).sum();
+        let needed = bytes.min(TUNING.replica.max_unsynced_bytes) as u32;
+        let permit =
+            self.0.room.clone().acquire_many_owned(needed).await.map_err(io::Error::other)?;
+        let synced_end = self.0.synced.borrow().bounds().end;
+        let mut tail = self.0.tail.lock();
+        tail.last = entries.last().map(|entry| entry.log_id).or(tail.last);
+        tail.recent.extend(entries.iter().cloned());
+        tail.recent_bytes += bytes;
+        while tail.recent_bytes > TUNING.replica.recent_bytes
+            && let Some(old) = tail.recent.pop_front_if(|entry| entry.log_id.index < synced_end)
+        {
+            tail.recent_bytes -= weight_of(&old);
+        }
+        drop(tail);
+        let stopped = |_| io::Error::other("the replica has stopped");
+        self.0.jobs.send(Job::Append(entries, flushed, permit)).map_err(stopped)
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let last = {
+            let mut tail = self.0.tail.lock();
+            if last.next_index() >= tail.last.next_index() {
+                return Ok(());
+            }
+            tail.last = last.max(tail.purged);
+            while let Some(cut) = tail.recent.pop_back_if(|it| it.log_id.index >= last.next_index())
+            {
+                tail.recent_bytes -= weight_of(&cut);
+            }
+            tail.last
+        };
+        self.change(Change::TruncateAfter(last)).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let mut tail = self.0.tail.lock();
+        tail.purged = tail.purged.max(Some(last));
+        tail.last = tail.last.max(tail.purged);
+        while let Some(old) = tail.recent.pop_front_if(|entry| entry.log_id.index <= last.index) {
+            tail.recent_bytes -= weight_of(&old);
+        }
+        // Raft need not wait, since a restart purges all that the saved summary covers.
+        drop(self.change(Change::PurgeThrough(last)));
+        Ok(())
+    }
+}

@@ -1,0 +1,146 @@
+//! The thread that writes a replica's journal and its vote. One sync covers all waiting entries,
+//! whichever channels they belong to.
+//!
+//! A write that fails is undone and made again from memory until it succeeds, so a full disk or a
+//! failed sync only makes this replica slow.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::thread;
+
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use openraft::storage::IOFlushed;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+
+use super::command::{Command, Entry, LogId, Types, Vote, command_of};
+use super::guard::Promises;
+use super::health::Health;
+use super::witness::Witness;
+use crate::embedded::folder::{self, Folder};
+use crate::embedded::stream_files::StreamFiles;
+use crate::tuning::TUNING;
+
+pub(super) enum Job {
+    Append(Vec<Entry>, IOFlushed<Types>, OwnedSemaphorePermit),
+    Change(Change, oneshot::Sender<()>),
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Change {
+    Vote(Vote),
+    TruncateAfter(Option<LogId>),
+    PurgeThrough(LogId),
+    BeginWitness,
+}
+
+pub(super) struct JournalWriter {
+    pub(super) folder: Arc<Folder>,
+    pub(super) files: StreamFiles,
+    pub(super) promises: Promises,
+    pub(super) witness: Arc<Mutex<Witness>>,
+    pub(super) health: Arc<Health>,
+    /// The share of a full segment at which this one ends. It is random, so that the replicas
+    /// seldom start a segment at the same time, and the other two hide the pause.
+    pub(super) fill: f64,
+}
+
+impl JournalWriter {
+    /// Returns when the replica stops.
+    pub(super) fn work(mut self, mut queue: mpsc::UnboundedReceiver<Job>) -> Option<()> {
+        let (mut jobs, mut entries, mut waiters) = (Vec::new(), Vec::new(), Vec::new());
+        while queue.blocking_recv_many(&mut jobs, TUNING.embedded.max_group) > 0 {
+            let mut jobs = jobs.drain(..).peekable();
+            while let Some(job) = jobs.next() {
+                match job {
+                    Job::Append(more, flushed, permit) => {
+                        entries.extend(more);
+                        waiters.push((flushed, permit));
+                        if !matches!(jobs.peek(), Some(Job::Append(..))) {
+                            self.append(&std::mem::take(&mut entries))?;
+                            // The newest covers the others, so Raft is woken only once.
+                            waiters.drain(..).rev().for_each(|(it, _)| it.io_completed(Ok(())));
+                        }
+                    }
+                    Job::Change(change, done) => {
+                        self.persist(|writer| writer.change(change))?;
+                        self.witness.lock().note(self.promises);
+                        let _ = done.send(());
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    fn append(&mut self, entries: &[Entry]) -> Option<()> {
+        // All that precedes an erasure can then be deleted as whole segments.
+        let is_erasure = |entry| matches!(command_of(entry), Some(Command::Erase));
+        for entries in entries.chunk_by(|_, next| !matches!(command_of(next), Some(Command::Erase)))
+        {
+            if is_erasure(&entries[0]) || self.is_segment_full() {
+                self.persist(|writer| writer.files.roll())?;
+                self.fill = rand::random_range(0.7..1.0);
+            }
+            let first = entries[0].log_id.index;
+            let records = Vec::from_iter(entries.iter().map(encode));
+            let is_empty = self.files.confirmed().bounds().is_empty();
+            let keep_from = if is_empty { first } else { 0 };
+            self.persist(|writer| writer.files.copy_in(keep_from, first, &records))?;
+            self.promises.1 = entries.last().map(|entry| entry.log_id);
+        }
+        self.witness.lock().note(self.promises);
+        Some(())
+    }
+
+    fn is_segment_full(&self) -> bool {
+        let (entries, bytes) = self.files.confirmed().newest_size();
+        let tuning = &TUNING.replica;
+        bytes as f64 >= self.fill * tuning.segment_bytes as f64
+            || entries as f64 >= self.fill * tuning.segment_entries as f64
+    }
+
+    fn change(&mut self, change: Change) -> io::Result<()> {
+        match change {
+            Change::Vote(vote) => {
+                folder::overwrite(&self.folder.file("vote"), &Some(vote))?;
+                self.promises.0 = Some(vote);
+            }
+            Change::TruncateAfter(last) => {
+                self.files.truncate(last.next_index())?;
+                self.promises.1 = self.promises.1.min(last);
+            }
+            Change::PurgeThrough(last) => {
+                self.files.skip_to(last.index + 1)?;
+                self.promises.1 = self.promises.1.max(Some(last));
+            }
+            Change::BeginWitness => self.witness.lock().begin(self.promises),
+        }
+        Ok(())
+    }
+
+    /// Repeats `write` until it succeeds, or the replica stops.
+    fn persist(&mut self, write: impl Fn(&mut Self) -> io::Result<()>) -> Option<()> {
+        while !self.health.stopping.is_cancelled() {
+            let written = write(self);
+            self.health.note_write(written.as_ref().err());
+            match written {
+                Ok(()) => return Some(()),
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) =>
+                {
+                    self.health.report_damage(error);
+                }
+                Err(_) => {}
+            }
+            thread::sleep(TUNING.embedded.reconnect_pause);
+        }
+        None
+    }
+}
+
+fn encode(entry: &Entry) -> Bytes {
+    let buffer = Vec::with_capacity(super::command::weight_of(entry));
+    postcard::to_io(entry, buffer).expect("a vector takes any entry").into()
+}

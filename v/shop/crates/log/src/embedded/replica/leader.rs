@@ -1,0 +1,242 @@
+//! Serves clients for as long as this replica leads.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
+use openraft::impls::ProgressResponder;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::Replica;
+use super::command::{Command, Index, Outcome};
+use super::ledger::Ledger;
+use super::peers::PeerRequest;
+use crate::embedded::folder::Identity;
+use crate::embedded::frame;
+use crate::embedded::service::{Appended, Channel, Form, Service};
+use crate::embedded::stale_copy::Starts;
+use crate::embedded::wire::{Bounds, within};
+use crate::tuning::TUNING;
+use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
+
+pub(super) struct Leader {
+    replica: Arc<Replica>,
+    identity: Identity,
+    starts: Starts,
+    pub(super) since: Instant,
+    pub(super) deposed: CancellationToken,
+    /// Bounds the bytes that are not committed yet, for the control log and for all else.
+    control_room: Arc<Semaphore>,
+    bulk_room: Arc<Semaphore>,
+}
+
+pub(super) fn not_leading() -> LogError {
+    LogError::unavailable("this replica does not lead the log")
+}
+
+/// Queues `command` in Raft, and returns a future for its outcome.
+async fn propose(
+    replica: &Replica,
+    command: Command,
+) -> Result<impl Future<Output = Result<Outcome, LogError>> + use<>, LogError> {
+    let raft = replica.raft()?;
+    // Raft refuses commands while no follower has answered lately. That mostly passes in a moment.
+    let mut metrics = raft.metrics();
+    loop {
+        let (leads, heard) = {
+            let metrics = metrics.borrow_and_update();
+            (metrics.state.is_leader(), metrics.last_quorum_acked)
+        };
+        let lease = TUNING.replica.election_timeout.end - TUNING.replica.election_timeout.start;
+        if !leads || heard.is_some_and(|heard| openraft::Instant::elapsed(&*heard) < lease) {
+            break;
+        }
+        metrics.changed().await.map_err(LogError::unavailable)?;
+    }
+    let (responder, outcome) = ProgressResponder::complete_only();
+    raft.client_write_ff(command, Some(responder)).await.map_err(LogError::unavailable)?;
+    Ok(async { Ok(outcome.await.map_err(LogError::unavailable)?.map_err(|_| not_leading())?.data) })
+}
+
+impl Leader {
+    /// Begins a run. Once that is committed, the ledger has all that earlier leaders acknowledged.
+    pub(super) async fn begin(replica: Arc<Replica>) -> Result<Leader, LogError> {
+        let shards = replica.archive.store.folder.identity.shards;
+        let (nonce, identity) = (rand::random(), Identity { nonce: rand::random(), shards });
+        let outcome = propose(&replica, Command::Begin { nonce, identity }).await?.await?;
+        let head = replica.archive.ledger.lock().head.clone();
+        let starts = Starts::of(head.starts).filter(|it| Some(it.present()) == outcome.run);
+        let (starts, identity) = starts.zip(head.identity).ok_or_else(not_leading)?;
+        let [control_room, bulk_room] =
+            [TUNING.max_pending_bytes, TUNING.replica.bulk_window_bytes]
+                .map(|it| Semaphore::new(it).into());
+        let (since, deposed) = (Instant::now(), CancellationToken::new());
+        Ok(Leader { replica, identity, starts, since, deposed, control_room, bulk_room })
+    }
+
+    /// Reads the ledger, unless a later run has begun. A client must know in which run it saw a record.
+    fn look<T>(&self, read: impl FnOnce(&Ledger) -> T) -> Result<T, LogError> {
+        let ledger = self.replica.archive.ledger.lock();
+        (ledger.run() == Some(self.starts.present())).then(|| read(&ledger)).ok_or_else(not_leading)
+    }
+
+    async fn submit(&self, command: Command) -> Result<Appended, LogError> {
+        let (room, bytes) = match &command {
+            Command::Append(channel, _) if *channel != Channel::Stream(Stream::Control) => {
+                (&self.bulk_room, command.weight().min(TUNING.replica.bulk_window_bytes))
+            }
+            _ => (&self.control_room, command.weight()),
+        };
+        let permit = room.clone().acquire_many_owned(bytes as u32);
+        let permit = self.deposed.run_until_cancelled(permit).await.ok_or_else(not_leading)?;
+        let (outcome, run) = (propose(&self.replica, command).await?, self.starts.present());
+        let position = async move {
+            let outcome = outcome.await?;
+            drop(permit);
+            if outcome.run == Some(run) { outcome.position } else { Err(not_leading()) }
+        };
+        Ok(position.boxed())
+    }
+
+    /// Waits for the record at `from`. Returns a batch of frames, and the offset after it.
+    async fn frames(
+        &self,
+        channel: &Channel,
+        from: Offset,
+        form: Form,
+    ) -> Result<(Bytes, Offset), LogError> {
+        let archive = &self.replica.archive;
+        loop {
+            let found = self.look(|ledger| {
+                let extent = ledger.channels.get(channel)?;
+                let places = extent.batch(from, TUNING.read_batch_bytes);
+                let is_bare =
+                    form == Form::Bare && places.first().is_some_and(|it| it.bare.is_some());
+                let bare = is_bare.then(|| frame::encode_batch(from, extent.bare_records(from)));
+                Some((extent.bounds.clone(), places, bare, extent.growth.subscribe()))
+            });
+            let (bounds, mut places, bare, mut growth) = found?.ok_or_else(|| channel.missing())?;
+            if from < bounds.start {
+                return Err(LogError::Trimmed { wanted: from, first: bounds.start });
+            } else if from >= bounds.end {
+                growth.changed().await.map_err(|_| not_leading())?;
+                continue;
+            } else if let Some(batch) = bare {
+                return Ok(batch);
+            } else if places.is_empty() {
+                let read = archive.store.read_checked(channel, from, form).await;
+                return read.map_err(|error| self.replica.health.absorb(error));
+            } else if form == Form::Bare {
+                places.truncate(places.iter().take_while(|it| it.bare.is_none()).count());
+            }
+            let mut records =
+                archive.journal.records(&places, from).await.map_err(LogError::unavailable)?;
+            // The frames of a single entry may be more than a message holds.
+            let mut bytes = 0;
+            records.retain(|record| {
+                let has_room = bytes < MAX_RECORD_BYTES / 2;
+                bytes += frame::HEADER_BYTES + record.bytes.len();
+                has_room
+            });
+            if !records.is_empty() {
+                let frames = frame::encode_all(from, records.iter().map(|record| &record.bytes));
+                return Ok((frames.into(), from + records.len() as u64));
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Service for Leader {
+    fn starts(&self) -> &Starts {
+        &self.starts
+    }
+
+    fn end(&self) -> CancellationToken {
+        self.deposed.clone()
+    }
+
+    async fn confirm(&self) -> Result<(), LogError> {
+        let raft = self.replica.raft()?;
+        let confirm = async {
+            // A round fails if no follower answers it within the lease.
+            while raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+                sleep(TUNING.replica.heartbeat).await;
+            }
+            self.look(|_| ())
+        };
+        let confirmed = self.deposed.run_until_cancelled(within(TUNING.timeout, confirm)).await;
+        confirmed.ok_or_else(not_leading)?
+    }
+
+    async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError> {
+        self.submit(Command::Append(channel.clone(), records)).await
+    }
+
+    fn read(
+        self: Arc<Self>,
+        channel: Channel,
+        from: Offset,
+        form: Form,
+    ) -> BoxStream<'static, Result<Bytes, LogError>> {
+        let batches =
+            stream::try_unfold((self, channel, from), move |(leader, channel, from)| async move {
+                let (frames, next) = leader.frames(&channel, from, form).await?;
+                Ok(Some((frames, (leader, channel, next))))
+            });
+        batches.boxed()
+    }
+
+    async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError> {
+        self.confirm().await?;
+        self.look(|ledger| ledger.channels.get(channel).map(|extent| extent.bounds.clone()))
+    }
+
+    async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError> {
+        self.submit(Command::Trim(channel.clone(), first)).await?.await.map(drop)
+    }
+
+    /// The stream's records move to its own files, from which a trim erases them exactly.
+    async fn roll(&self, _: Stream) -> Result<(), LogError> {
+        self.erase_trimmed().await
+    }
+
+    async fn erase_trimmed(&self) -> Result<(), LogError> {
+        let (index, peers) = (self.submit(Command::Erase).await?.await?, &self.replica.peers);
+        let erased = async {
+            loop {
+                let ask = |peer| peers.ask::<Index>(peer, &PeerRequest::Erased);
+                let running = join_all(peers.others().map(ask)).await.into_iter().flatten();
+                if running.chain([self.replica.erased_before()]).all(|erased| erased >= index) {
+                    return Ok(());
+                }
+                sleep(TUNING.embedded.reconnect_pause).await;
+            }
+        };
+        within(TUNING.replica.erasure_timeout, erased).await
+    }
+
+    async fn topics(&self) -> Result<Vec<String>, LogError> {
+        self.confirm().await?;
+        let name = |channel: &Channel| match channel {
+            Channel::Topic(name) => Some(name.clone()),
+            Channel::Stream(_) => None,
+        };
+        self.look(|ledger| ledger.channels.keys().filter_map(name).collect())
+    }
+
+    /// A replicated topic is never made again: a replica that has lost it copies it from the others.
+    async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
+        let incarnation =
+            xxhash_rust::xxh3::xxh3_64_with_seed(topic.as_bytes(), self.identity.nonce);
+        Ok(self.bounds(&Channel::Topic(topic.into())).await?.map(|_| incarnation))
+    }
+}

@@ -1,0 +1,125 @@
+//! Answers a peer's messages.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteResponse};
+
+use super::archive::snapshot_of;
+use super::catch_up::{self, Step};
+use super::command::Types;
+use super::guard::are_different_logs;
+use super::peers::{Hello, PeerRequest, Refusal};
+use super::{Raft, Replica};
+use crate::LogError;
+use crate::embedded::wire::{self, Connection};
+use crate::tuning::TUNING;
+
+impl Replica {
+    /// An error only explains why the connection ended.
+    pub(in crate::embedded) async fn serve_peer(
+        self: &Arc<Self>,
+        hello: Hello,
+        mut connection: Connection,
+    ) -> Result<(), LogError> {
+        match self.peers.admit(&hello) {
+            Ok(token) => wire::end_with(&mut connection, token),
+            Err(refusal) => return connection.1.send(&Some(refusal)).await,
+        }
+        connection.1.send(&None::<Refusal>).await?;
+        loop {
+            let (request, outgoing) = (connection.0.receive().await?, &mut connection.1);
+            let raft = match are_different_logs(self.identity(), hello.identity) {
+                true => Err(LogError::unavailable("that is a replica of another log")),
+                false => self.raft(),
+            };
+            match request {
+                PeerRequest::Standing => {
+                    outgoing.send(&(self.standing(), self.peers.seats())).await?
+                }
+                PeerRequest::Erased => outgoing.send(&self.erased_before()).await?,
+                PeerRequest::IsWanted => outgoing.send(&self.is_wanted()).await?,
+                PeerRequest::Canvass(last) => {
+                    outgoing.send(&(raft.is_ok() && self.would_vote_for(last).await)).await?
+                }
+                PeerRequest::Vote(request) if !self.may_help(request.last_log_id) => {
+                    let (vote, last) = self.archive.journal.newest();
+                    let vote = vote.ok_or(LogError::unavailable("this replica has no vote"))?;
+                    outgoing.send(&VoteResponse::<Types>::new(vote, last, false)).await?
+                }
+                PeerRequest::Vote(mut request) => {
+                    self.waive_lease(&mut request);
+                    let answer = raft?.vote(request).await.map_err(LogError::unavailable)?;
+                    outgoing.send(&answer).await?
+                }
+                PeerRequest::Heartbeat(request) => {
+                    let raft = raft?;
+                    self.hear(request.vote);
+                    let answer =
+                        raft.append_entries(request).await.map_err(LogError::unavailable)?;
+                    outgoing.send::<StreamAppendResult<Types>>(&answer.map_err(Into::into)).await?
+                }
+                PeerRequest::Transfer(_) if !self.may_lead() => return Ok(()),
+                PeerRequest::Transfer(request) => {
+                    let answer = raft?.handle_transfer_leader(request).await;
+                    outgoing.send(&answer.map_err(LogError::unavailable)?).await?
+                }
+                PeerRequest::Appends => return take_appends(self.clone(), raft?, connection).await,
+                PeerRequest::Snapshot(vote, mut summary) => {
+                    let raft = raft?;
+                    let fetched =
+                        catch_up::fetch(&self.archive.store, &mut summary, &mut connection);
+                    fetched.await.map_err(|error| self.health.absorb(error))?;
+                    let answer = raft.install_full_snapshot(vote, snapshot_of(summary)).await;
+                    connection
+                        .1
+                        .send(&Step::Done(answer.map_err(LogError::unavailable)?.vote))
+                        .await?
+                }
+            }
+        }
+    }
+}
+
+async fn take_appends(
+    replica: Arc<Replica>,
+    raft: &Raft,
+    (mut incoming, mut outgoing): Connection,
+) -> Result<(), LogError> {
+    incoming.double_limit();
+    let requests = stream::unfold(incoming, |mut incoming| async {
+        let request: Option<AppendEntriesRequest<Types>> = incoming.receive().await.ok()?;
+        Some((request?, incoming))
+    });
+    let requests = requests.inspect(move |request| replica.hear(request.vote));
+    let merged = requests.ready_chunks(TUNING.replica.max_merged_requests).map(merge);
+    let mut answers = pin!(
+        raft.stream_append(merged.flat_map(stream::iter))
+            .ready_chunks(TUNING.replica.max_merged_requests)
+    );
+    // An acknowledgement covers all before it, and a refusal is the last answer.
+    while let Some(answer) = answers.next().await.and_then(|mut ready| ready.pop()) {
+        let answer: StreamAppendResult<Types> =
+            answer.map_err(LogError::unavailable)?.map_err(Into::into);
+        outgoing.send(&Some(answer)).await?;
+    }
+    outgoing.send(&None::<()>).await
+}
+
+/// Raft lets only 64 requests wait for a sync, so those that have queued up are joined.
+fn merge(requests: Vec<AppendEntriesRequest<Types>>) -> Vec<AppendEntriesRequest<Types>> {
+    let mut merged: Vec<AppendEntriesRequest<Types>> = Vec::new();
+    for request in requests {
+        match merged.last_mut() {
+            Some(last)
+                if last.vote == request.vote && last.last_log_id() == request.prev_log_id =>
+            {
+                last.entries.extend(request.entries);
+                last.leader_commit = request.leader_commit;
+            }
+            _ => merged.push(request),
+        }
+    }
+    merged
+}

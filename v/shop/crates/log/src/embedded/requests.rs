@@ -1,0 +1,257 @@
+//! Answers the request of one connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_link::Links;
+use futures::StreamExt;
+use tokio::net::TcpStream;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::timeout;
+
+use super::folder::Identity;
+use super::lone::Lone;
+use super::replica::Replica;
+use super::service::{Channel, Form, Service};
+use super::stale_copy::{Ends, StaleCopyAlarm};
+use super::topics::TopicRequest;
+use super::wire::{self, Action, Connection, Outgoing, Request, within};
+use crate::tuning::TUNING;
+use crate::{LogError, Offset, Stream};
+
+pub(super) enum Backend {
+    Lone(Arc<Lone>),
+    Replica(Arc<Replica>),
+}
+
+pub(super) struct Requests {
+    pub(super) links: Links,
+    pub(super) backend: Backend,
+    pub(super) alarm: StaleCopyAlarm,
+    /// The operator's setting, which the cluster asks for and applies.
+    pub(super) event_retention: Duration,
+    /// Held from the check of a [filler](super::filler)'s offset until its batch is stored.
+    pub(super) filling: Mutex<()>,
+}
+
+impl Requests {
+    /// An error only explains why the connection ended.
+    pub(super) async fn serve(self: Arc<Self>, socket: TcpStream) -> Result<(), LogError> {
+        let link = self.links.accept(socket).await.map_err(LogError::unavailable)?;
+        let mut connection = wire::split(link);
+        let (request, seen) = within(TUNING.timeout, connection.0.receive()).await?;
+        match (request, &self.backend) {
+            (Request::Identify, _) => {
+                let identity = self.service().await.and_then(|_| self.identity());
+                connection.1.answer(identity).await
+            }
+            (Request::Use(identity, Stream::Shard(shard), _), _) if shard >= identity.shards => {
+                connection
+                    .1
+                    .answer::<()>(Err(LogError::Corrupt(format!("it has no shard {shard}"))))
+                    .await
+            }
+            (Request::Use(identity, stream, action), _) => {
+                let service = self.greet(identity, &seen, &mut connection).await?;
+                let served = act(service, stream, action, &mut connection);
+                self.alarm.raised.run_until_cancelled(served).await.unwrap_or(Ok(()))
+            }
+            (Request::Topics(identity, request), _) => {
+                let service = self.greet(identity, &seen, &mut connection).await?;
+                let Err(error) = self.act_on_topics(service, request, &mut connection).await else {
+                    return Ok(());
+                };
+                connection.1.answer::<()>(Err(error)).await
+            }
+            (Request::Fill(identity, channel, at), _) => {
+                let service = self.greet(identity, &seen, &mut connection).await?;
+                let records = connection.0.receive().await?;
+                connection.1.answer(self.fill(&*service, &channel, at, records).await).await
+            }
+            (Request::Watch, Backend::Replica(replica)) => {
+                let mut elections = replica.elections();
+                loop {
+                    connection.1.answer(Ok(replica.report())).await?;
+                    let _ = timeout(TUNING.replica.report_interval, elections.changed()).await;
+                }
+            }
+            (Request::TakeOver, Backend::Replica(replica)) => {
+                replica.take_over();
+                connection.1.answer(Ok(())).await
+            }
+            (Request::Peer(hello), Backend::Replica(replica)) => {
+                replica.serve_peer(hello, connection).await
+            }
+            (_, Backend::Lone(_)) => {
+                let error = LogError::unavailable("that server was started without --replicas");
+                connection.1.answer::<()>(Err(error)).await
+            }
+        }
+    }
+
+    fn identity(&self) -> Result<Identity, LogError> {
+        match &self.backend {
+            Backend::Lone(lone) => Ok(lone.store.folder.identity),
+            Backend::Replica(replica) => {
+                replica.identity().ok_or(LogError::unavailable("it has no leader yet"))
+            }
+        }
+    }
+
+    async fn service(&self) -> Result<Arc<dyn Service>, LogError> {
+        match &self.backend {
+            Backend::Lone(lone) => Ok(lone.clone()),
+            Backend::Replica(replica) => replica.service().await,
+        }
+    }
+
+    /// Tells the client which run serves it, or why none does. The connection ends with that run.
+    async fn greet(
+        &self,
+        expected: Identity,
+        seen: &Ends,
+        connection: &mut Connection,
+    ) -> Result<Arc<dyn Service>, LogError> {
+        let service = self.check(expected, seen).await;
+        connection.1.answer(service.clone().map(|service| service.starts().present())).await?;
+        service.inspect(|service| wire::end_with(connection, service.end()))
+    }
+
+    /// Fails unless this is the log that the client knows, with all that the client has seen of it.
+    async fn check(&self, expected: Identity, seen: &Ends) -> Result<Arc<dyn Service>, LogError> {
+        let service = self.service().await?;
+        if expected != self.identity()? {
+            let message = "it was replaced by another at the same address; restore its folder";
+            return Err(LogError::Corrupt(message.into()));
+        }
+        for (&stream, &(seen, run)) in seen {
+            if service.starts().end_after(run, stream).is_some_and(|end| end < seen) {
+                // A deposed leader lacks records too.
+                service.confirm().await?;
+                self.alarm.raise(stream, seen);
+            }
+        }
+        if self.alarm.raised.is_cancelled() { Err(self.alarm.error()) } else { Ok(service) }
+    }
+
+    async fn fill(
+        &self,
+        service: &dyn Service,
+        channel: &Channel,
+        at: Offset,
+        records: Vec<Bytes>,
+    ) -> Result<(), LogError> {
+        if let Channel::Topic(name) = channel {
+            Channel::topic(name.clone())?;
+        }
+        let _turn = self.filling.lock().await;
+        let end = service.bounds(channel).await?.ok_or_else(|| channel.missing())?.end;
+        if end != at {
+            return Err(LogError::unavailable(format!("{channel} ends at {end}, not at {at}")));
+        }
+        service.append(channel, records).await?.await.map(drop)
+    }
+
+    /// An error is for the client, if it is still there.
+    async fn act_on_topics(
+        &self,
+        service: Arc<dyn Service>,
+        request: TopicRequest,
+        (incoming, outgoing): &mut Connection,
+    ) -> Result<(), LogError> {
+        match request {
+            TopicRequest::Names => outgoing.answer(service.topics().await).await,
+            TopicRequest::Publish(topic) => {
+                let topic = Channel::topic(topic)?;
+                loop {
+                    let records: Vec<_> = incoming.receive().await?;
+                    let count = records.len() as u64;
+                    let start = service.append(&topic, records).await?.await?;
+                    outgoing.answer(Ok(start + count)).await?;
+                }
+            }
+            TopicRequest::Read(topic, from) => {
+                send_records(service, Channel::topic(topic)?, from, Form::Whole, outgoing).await
+            }
+            TopicRequest::Bounds(topic) => {
+                outgoing.answer(service.bounds(&Channel::topic(topic)?).await).await
+            }
+            TopicRequest::Trim(topic, first) => {
+                outgoing.answer(service.trim(&Channel::topic(topic)?, first).await).await
+            }
+            TopicRequest::Retention => outgoing.answer(Ok(self.event_retention)).await,
+            TopicRequest::Incarnation(topic) => {
+                Channel::topic(topic.clone())?;
+                outgoing.answer(service.incarnation(&topic).await).await
+            }
+            TopicRequest::LastDropped(topic, offset) => {
+                Channel::topic(topic.clone())?;
+                outgoing.answer(service.last_dropped(&topic, offset).await).await
+            }
+            TopicRequest::Erase => outgoing.answer(service.erase_trimmed().await).await,
+        }
+    }
+}
+
+async fn act(
+    service: Arc<dyn Service>,
+    stream: Stream,
+    action: Action,
+    connection: &mut Connection,
+) -> Result<(), LogError> {
+    let (channel, outgoing) = (Channel::Stream(stream), &mut connection.1);
+    match action {
+        Action::Append => take_appends(&*service, &channel, connection).await,
+        Action::Read { from } | Action::ReadWhole { from } => {
+            let is_bare = stream == Stream::Control && matches!(action, Action::Read { .. });
+            let form = if is_bare { Form::Bare } else { Form::Whole };
+            let error = send_records(service, channel, from, form, outgoing).await;
+            outgoing.answer(error).await
+        }
+        Action::Bounds => {
+            let bounds = service.bounds(&channel).await;
+            outgoing.answer(bounds.and_then(|bounds| bounds.ok_or_else(|| channel.missing()))).await
+        }
+        Action::Roll => outgoing.answer(service.roll(stream).await).await,
+        Action::Trim { first } => outgoing.answer(service.trim(&channel, first).await).await,
+    }
+}
+
+async fn take_appends(
+    service: &dyn Service,
+    channel: &Channel,
+    (incoming, outgoing): &mut Connection,
+) -> Result<(), LogError> {
+    let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
+    let receive = async {
+        loop {
+            let outcome = service.append(channel, vec![incoming.receive().await?]).await?;
+            if unanswered.send(outcome).await.is_err() {
+                return Ok(());
+            }
+        }
+    };
+    let acknowledge = async {
+        while let Some(outcome) = outcomes.recv().await {
+            outgoing.answer(outcome.await).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(receive, acknowledge).map(drop)
+}
+
+async fn send_records(
+    service: Arc<dyn Service>,
+    channel: Channel,
+    from: Offset,
+    form: Form,
+    outgoing: &mut Outgoing,
+) -> Result<(), LogError> {
+    let mut batches = service.read(channel, from, form);
+    loop {
+        let batch = timeout(TUNING.embedded.heartbeat, batches.next()).await;
+        let Some(frames) = batch.unwrap_or(Some(Ok(Bytes::new()))) else { return Ok(()) };
+        outgoing.answer(Ok(frames?)).await?;
+    }
+}

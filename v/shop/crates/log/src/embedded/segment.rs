@@ -1,0 +1,165 @@
+//! One file of consecutive records, named after the offset of the first.
+//!
+//! Its header is an empty frame whose offset is the confirmed end. Without it, a torn write and a
+//! corrupt last acknowledged record would look the same. The header is rewritten after each sync
+//! and becomes durable with the next sync, so after a power cut it can be one group behind, but
+//! never ahead. It fits in a sector, which disks write atomically.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::folder::{damage, sync_parent};
+use super::frame;
+use super::log_path::LogPath;
+use crate::Offset;
+use crate::attachment::bare_copy;
+use crate::tuning::TUNING;
+
+pub(super) const UNFINISHED_COPY: &str = "copy";
+
+pub(super) struct Segment {
+    pub(super) file: Arc<File>,
+    pub(super) base: Offset,
+    /// Where in the file each record starts, and where the last one ends.
+    positions: Vec<u64>,
+    /// The records that have an attachment, without it.
+    pub(super) bare: BTreeMap<Offset, Bytes>,
+}
+
+impl Segment {
+    pub(super) fn path(folder: &LogPath, base: Offset) -> LogPath {
+        folder.child(&format!("{base:020}.segment"))
+    }
+
+    /// The base offsets of the segments in `folder`, in order.
+    pub(super) fn list(folder: &Path) -> io::Result<Vec<Offset>> {
+        let mut bases = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let name = entry?.file_name();
+            let base = name.to_str().and_then(|name| name.strip_suffix(".segment"));
+            bases.extend(base.and_then(|base| base.parse::<Offset>().ok()));
+        }
+        bases.sort_unstable();
+        Ok(bases)
+    }
+
+    /// Whether the file has more than a header. One that a failed roll has left never has.
+    pub(super) fn has_records(folder: &LogPath, base: Offset) -> io::Result<bool> {
+        Ok(fs::metadata(Segment::path(folder, base))?.len() > frame::HEADER_BYTES as u64)
+    }
+
+    pub(super) fn create(folder: &LogPath, base: Offset) -> io::Result<Segment> {
+        let path = Segment::path(folder, base);
+        let file =
+            File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
+        confirm(&file, &path, base)?;
+        file.sync_all()?;
+        sync_parent(&path)?;
+        Ok(Segment {
+            file: Arc::new(file),
+            base,
+            positions: vec![frame::HEADER_BYTES as u64],
+            bare: BTreeMap::new(),
+        })
+    }
+
+    /// Checks every record, truncates a torn tail, and confirms the rest.
+    pub(super) fn recover(folder: &LogPath, base: Offset) -> io::Result<Segment> {
+        let path = Segment::path(folder, base);
+        let file = Arc::new(File::options().read(true).write(true).open(&path)?);
+        let mut contents = fs::read(&path)?;
+        path.toggle_binding(&mut contents);
+        let contents = Bytes::from(contents);
+        let mut rest = contents.clone();
+        let header = frame::decode(&mut rest).filter(|it| it.bytes.is_empty() && it.offset >= base);
+        let header = header
+            .ok_or_else(|| damage(&path, "its header is bad, or is that of another file or log"))?;
+        let mut segment = Segment {
+            file,
+            base,
+            positions: vec![frame::HEADER_BYTES as u64],
+            bare: BTreeMap::new(),
+        };
+        while let Some(record) = frame::decode(&mut rest).filter(|r| r.offset == segment.end()) {
+            segment.push(&record.bytes);
+        }
+        if segment.end() < header.offset {
+            let what = format!("acknowledged record {} is bad or missing", segment.end());
+            return Err(damage(&path, what));
+        }
+        if segment.file.metadata()?.len() > segment.size() {
+            tracing::warn!(path = %path.display(), at = segment.end(), "truncating a torn write");
+            segment.file.set_len(segment.size())?;
+        }
+        // A killed server may have left whole records that are only in the page cache. If it died in
+        // a sync that failed, their pages count as clean, and only writing them again saves them.
+        let unconfirmed = segment.positions[(header.offset - base) as usize];
+        let tail = &contents[unconfirmed as usize..segment.size() as usize];
+        segment.file.write_all_at(tail, unconfirmed)?;
+        segment.file.sync_data()?;
+        confirm(&segment.file, &path, segment.end())?;
+        Ok(segment)
+    }
+
+    /// Makes a segment of its records from `first` on, if it has any. A restart prefers that one.
+    pub(super) fn copy_from(&self, folder: &LogPath, first: Offset) -> io::Result<Option<Segment>> {
+        if first == self.end() {
+            return Ok(None);
+        }
+        let start = self.positions[(first - self.base) as usize];
+        let mut frames = vec![0; (self.size() - start) as usize];
+        self.file.read_exact_at(&mut frames, start)?;
+        let (unfinished, path) = (folder.join(UNFINISHED_COPY), Segment::path(folder, first));
+        let file = File::create(&unfinished)?;
+        file.write_all_at(&frames, frame::HEADER_BYTES as u64)?;
+        confirm(&file, &path, self.end())?;
+        file.sync_all()?;
+        fs::rename(unfinished, &path)?;
+        sync_parent(&path)?;
+        Segment::recover(folder, first).map(Some)
+    }
+
+    pub(super) fn end(&self) -> Offset {
+        self.base + self.positions.len() as u64 - 1
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        self.positions[self.positions.len() - 1]
+    }
+
+    /// Forgets the records from `end` on. They stay in the file.
+    pub(super) fn forget_from(&mut self, end: Offset) {
+        self.positions.truncate((end - self.base) as usize + 1);
+        self.bare.split_off(&end);
+    }
+
+    /// Accounts for one more record in the file.
+    pub(super) fn push(&mut self, record: &[u8]) {
+        self.bare.extend(bare_copy(record).map(|bare| (self.end(), bare)));
+        self.positions.push(self.size() + (frame::HEADER_BYTES + record.len()) as u64);
+    }
+
+    /// The byte range of a batch of records from the start of `wanted`, and the offset after it.
+    pub(super) fn batch(&self, wanted: Range<Offset>) -> (Range<u64>, Offset) {
+        let (from, end) = (wanted.start, wanted.end.min(self.end()));
+        let positions = &self.positions[(from - self.base) as usize..=(end - self.base) as usize];
+        let limit = positions[0] + TUNING.read_batch_bytes as u64;
+        let count = positions.partition_point(|&start| start < limit).min(positions.len() - 1);
+        (positions[0]..positions[count], from + count as u64)
+    }
+}
+
+/// Notes in a segment's header that every record before `end` is synced.
+pub(super) fn confirm(file: &File, path: &LogPath, end: Offset) -> io::Result<()> {
+    let mut header = Vec::with_capacity(frame::HEADER_BYTES);
+    frame::encode(end, &[], &mut header);
+    path.toggle_binding(&mut header);
+    file.write_all_at(&header, 0)
+}

@@ -1,0 +1,135 @@
+//! The embedded log's server: starting it, stopping it, and accepting connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright_link::when_port_is_free;
+use tokio::net::TcpListener;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::folder::{Folder, Kind};
+use super::lone::Lone;
+use super::replica::Replica;
+use super::requests::{Backend, Requests};
+use super::settings::{ServerArgs, Settings};
+use super::stale_copy::StaleCopyAlarm;
+use super::store::Store;
+use crate::LogAddress;
+use crate::tuning::TUNING;
+
+/// Serves until the process is killed, which is safe at any moment.
+pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
+    let settings = args.settings()?;
+    let threads = if settings.replication.is_some() { TUNING.replica.threads } else { 4 };
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    runtime.block_on(async {
+        let mut server = Server::open(&settings, false).await?;
+        loop {
+            tracing::info!(address = %server.address(), dir = %settings.dir.display(), "serving the log");
+            // Only a replica's task ever ends.
+            server.tasks.join_next().await.transpose()?;
+            let is_damaged = server.close().await;
+            server = loop {
+                match Server::open(&settings, is_damaged).await {
+                    Ok(server) => break server,
+                    Err(error) => tracing::error!(%error, "cannot start again yet"),
+                }
+                sleep(TUNING.embedded.heartbeat).await;
+            };
+        }
+    })
+}
+
+/// A running server. Dropping it stops it.
+pub struct Server {
+    address: SocketAddr,
+    tasks: JoinSet<()>,
+    replica: Option<Arc<Replica>>,
+    folder: Arc<Folder>,
+}
+
+impl Server {
+    /// Recovers the lone log in `dir`, or creates one with `shards` shards, and then listens.
+    pub async fn start(listen: &str, dir: &Path, shards: u16) -> io::Result<Server> {
+        Self::open(&Settings::lone(listen, dir, shards), false).await
+    }
+
+    async fn open(settings: &Settings, is_damaged: bool) -> io::Result<Server> {
+        let Settings { links, listen, dir, event_retention, .. } = settings.clone();
+        let settings = settings.clone();
+        let open = move || {
+            let backend = match &settings.replication {
+                None => Backend::Lone(Arc::new(Lone::new(Store::open(&settings, Kind::Lone)?))),
+                Some(it) => Backend::Replica(Arc::new(Replica::open(&settings, it, is_damaged)?)),
+            };
+            Ok((backend, StaleCopyAlarm::open(&settings.dir)?))
+        };
+        let (backend, alarm) = spawn_blocking(open)
+            .await?
+            .map_err(|error| explain(error, format!("cannot open the log in {}", dir.display())))?;
+        let listener = when_port_is_free(&listen, || TcpListener::bind(&listen))
+            .await
+            .map_err(|error| explain(error, format!("cannot listen on {listen}")))?;
+        let (store, replica) = match &backend {
+            Backend::Lone(lone) => (lone.store.clone(), None),
+            Backend::Replica(replica) => (replica.store().clone(), Some(replica.clone())),
+        };
+        let (address, folder) = (listener.local_addr()?, store.folder.clone());
+        let requests = Requests { links, backend, alarm, event_retention, filling: ().into() };
+        let mut tasks = JoinSet::new();
+        tasks.spawn(accept(listener, Arc::new(requests)));
+        tasks.spawn(async move { match store.topics.close_unused().await {} });
+        if let Some(replica) = replica.clone() {
+            tasks.spawn(async move { replica.run().await });
+        }
+        Ok(Server { address, tasks, replica, folder })
+    }
+
+    pub fn address(&self) -> LogAddress {
+        LogAddress::Embedded(self.address.to_string())
+    }
+
+    /// Stops, and waits until the folder and the port are free.
+    pub async fn stop(self) {
+        self.close().await;
+    }
+
+    /// Also returns whether this is a replica that has found itself damaged.
+    async fn close(mut self) -> bool {
+        self.tasks.shutdown().await;
+        let is_damaged = match self.replica.take() {
+            Some(replica) => replica.stop().await,
+            None => false,
+        };
+        // Each thread that writes holds the folder until its last write has finished.
+        while Arc::get_mut(&mut self.folder).is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        is_damaged
+    }
+}
+
+fn explain(error: io::Error, context: String) -> io::Error {
+    io::Error::new(error.kind(), format!("{context}: {error}"))
+}
+
+async fn accept(listener: TcpListener, requests: Arc<Requests>) {
+    let mut connections = JoinSet::new();
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                connections.spawn(requests.clone().serve(socket));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(TUNING.embedded.reconnect_pause).await;
+            }
+        }
+        while connections.try_join_next().is_some() {}
+    }
+}

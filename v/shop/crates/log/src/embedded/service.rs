@@ -1,0 +1,98 @@
+//! What the server asks of the log behind it, which is a lone folder or the leader of three replicas.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+
+use super::stale_copy::Starts;
+use super::wire::Bounds;
+use crate::{Digest, LogError, Offset, Stream};
+
+/// A sequence of records: one of the log's own streams, or a topic of events.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Channel {
+    Stream(Stream),
+    Topic(String),
+}
+
+/// How a reader gets the records that have an [attachment](crate::attachment).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Form {
+    Whole,
+    /// Without it.
+    Bare,
+}
+
+/// Ends with the offset of the first record, once all are durable.
+pub(super) type Appended = BoxFuture<'static, Result<Offset, LogError>>;
+
+/// One run of the log.
+#[async_trait]
+pub(super) trait Service: Send + Sync {
+    fn starts(&self) -> &Starts;
+
+    /// It is cancelled when the run is over.
+    fn end(&self) -> CancellationToken;
+
+    /// Fails if a later run may have begun.
+    async fn confirm(&self) -> Result<(), LogError>;
+
+    /// Waits for room, and queues records that are stored together or not at all. Makes a new topic.
+    async fn append(&self, channel: &Channel, records: Vec<Bytes>) -> Result<Appended, LogError>;
+
+    /// Batches of frames, without end.
+    fn read(
+        self: Arc<Self>,
+        channel: Channel,
+        from: Offset,
+        form: Form,
+    ) -> BoxStream<'static, Result<Bytes, LogError>>;
+
+    async fn bounds(&self, channel: &Channel) -> Result<Option<Bounds>, LogError>;
+
+    async fn trim(&self, channel: &Channel, first: Offset) -> Result<(), LogError>;
+
+    /// See [`Log::roll`](crate::Log::roll).
+    async fn roll(&self, stream: Stream) -> Result<(), LogError>;
+
+    /// Returns once the bytes of trimmed records are on no running server's disk.
+    async fn erase_trimmed(&self) -> Result<(), LogError>;
+
+    async fn topics(&self) -> Result<Vec<String>, LogError>;
+
+    async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError>;
+
+    /// The digest that an earlier release noted for a dropped record. Those had only lone logs.
+    async fn last_dropped(&self, _topic: &str, _: Offset) -> Result<Option<Digest>, LogError> {
+        Ok(None)
+    }
+}
+
+impl Channel {
+    /// A topic's name becomes that of a folder.
+    pub(super) fn topic(name: String) -> Result<Channel, LogError> {
+        let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        let is_name = name.starts_with(|it| it != '.' && it != '-') && name.bytes().all(is_legal);
+        let topic = (is_name && name.len() <= 255).then_some(Channel::Topic(name));
+        topic.ok_or_else(|| LogError::unavailable("that is not a topic's name"))
+    }
+
+    pub(super) fn missing(&self) -> LogError {
+        LogError::unavailable(format!("there is no {self}"))
+    }
+}
+
+impl fmt::Display for Channel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Channel::Stream(stream) => stream.fmt(f),
+            Channel::Topic(name) => write!(f, "topic {name}"),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The embedded log's topics as its clients see them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::TopicRequest;
+use crate::embedded::client::{ask, erase};
+use crate::embedded::folder::Identity;
+use crate::embedded::frame;
+use crate::embedded::wire::{self, Bounds, Incoming, Outgoing, Remote, Request};
+use crate::tuning::TUNING;
+use crate::{LogError, Message, Offset, Start, TopicRecords, Topics};
+
+pub(in crate::embedded) struct TopicClient {
+    server: Remote,
+    identity: Identity,
+    /// By topic, the connection on which it was last published to, and when.
+    idle: Mutex<BTreeMap<String, (Incoming, Outgoing, Instant)>>,
+}
+
+impl TopicClient {
+    pub(in crate::embedded) fn new(server: Remote, identity: Identity) -> Self {
+        Self { server, identity, idle: Mutex::default() }
+    }
+
+    fn request(&self, request: TopicRequest) -> Request {
+        Request::Topics(self.identity, request)
+    }
+}
+
+#[async_trait]
+impl Topics for TopicClient {
+    fn identity(&self) -> u64 {
+        self.identity.nonce
+    }
+
+    async fn incarnation(&self, topic: &str) -> Result<Option<u64>, LogError> {
+        ask(&self.server, &self.request(TopicRequest::Incarnation(topic.into()))).await
+    }
+
+    async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
+        let idle = self.idle.lock().remove(topic).filter(|(incoming, ..)| !incoming.has_ended());
+        let exchange = async {
+            let request = self.request(TopicRequest::Publish(topic.into()));
+            let (mut incoming, mut outgoing) = match idle {
+                Some((incoming, outgoing, _)) => (incoming, outgoing),
+                None => wire::dial(&self.server, &request).await?.0,
+            };
+            outgoing.send(&Vec::from_iter(messages.iter().map(|message| &message.value))).await?;
+            let end = incoming.answer().await?;
+            let mut idle = self.idle.lock();
+            idle.retain(|_, (.., used)| used.elapsed() < TUNING.embedded.idle_publisher);
+            idle.insert(topic.into(), (incoming, outgoing, Instant::now()));
+            Ok(vec![end])
+        };
+        timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?
+    }
+
+    async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
+        let request = self.request(TopicRequest::Bounds(topic.into()));
+        ask::<Option<Bounds>>(&self.server, &request).await.map(Vec::from_iter)
+    }
+
+    async fn confirmed_bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
+        self.bounds(topic).await
+    }
+
+    fn read(
+        &self,
+        topic: &str,
+        from: &[Offset],
+    ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
+        let (server, from) = (self.server.clone(), from[0]);
+        let request = self.request(TopicRequest::Read(topic.into(), from));
+        let connect = async move {
+            let (connection, _) = wire::dial(&server, &request).await?;
+            Ok(stream::try_unfold((connection, from), async |(mut connection, mut next)| {
+                let records = receive(&mut connection.0, &mut next).await?;
+                Ok(Some((records, (connection, next))))
+            }))
+        };
+        stream::once(connect).try_flatten().boxed()
+    }
+
+    async fn first_starts(
+        &self,
+        topic: &str,
+        bounds: &[Range<Offset>],
+    ) -> Result<Vec<Start>, LogError> {
+        let &[Range { start: first @ 1.., .. }] = bounds else {
+            return Ok(vec![(0, None); bounds.len()]);
+        };
+        let request = self.request(TopicRequest::LastDropped(topic.into(), first - 1));
+        Ok(vec![(first, ask(&self.server, &request).await?)])
+    }
+
+    async fn retention(&self, _: &str) -> Result<Option<Duration>, LogError> {
+        ask(&self.server, &self.request(TopicRequest::Retention)).await.map(Some)
+    }
+
+    async fn names(&self) -> Result<Vec<String>, LogError> {
+        ask(&self.server, &self.request(TopicRequest::Names)).await
+    }
+
+    async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError> {
+        ask(&self.server, &self.request(TopicRequest::Trim(topic.into(), firsts[0]))).await
+    }
+
+    async fn await_erasure(&self, _: &str) -> Result<(), LogError> {
+        erase(&self.server, self.identity).await
+    }
+}
+
+async fn receive(incoming: &mut Incoming, next: &mut Offset) -> Result<TopicRecords, LogError> {
+    let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
+    let (mut frames, mut records) = (answer.map_err(LogError::unavailable)??, Vec::new());
+    while !frames.is_empty() {
+        let record = frame::decode(&mut frames).filter(|record| record.offset == *next);
+        let damage = || LogError::Corrupt(format!("event {next} of a topic fails its checksum"));
+        records.push((0, record.ok_or_else(damage)?));
+        *next += 1;
+    }
+    Ok(records)
+}

@@ -1,0 +1,87 @@
+//! Publishes to an ordinary topic, of which it asks no setting. It is no part of the log.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use futures::future::try_join_all;
+use rdkafka::ClientConfig;
+use rdkafka::admin::{AdminOptions, NewTopic, TopicReplication};
+use rdkafka::producer::{FutureProducer, FutureRecord};
+use tokio::time::timeout;
+
+use super::admin;
+use super::background_drop::BackgroundDrop;
+use super::brokers::{self, Brokers};
+use super::settings::LoggingContext;
+use crate::KafkaAddress;
+use crate::tuning::TUNING;
+
+/// It covers the election of a leader with Kafka's default timeouts.
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Sends keys and values to one topic.
+pub struct KafkaForwarder {
+    brokers: Brokers,
+    topic: String,
+    /// It is dropped after any failure, so that nothing overtakes a message that it has given up.
+    producer: Option<BackgroundDrop<FutureProducer<LoggingContext>>>,
+}
+
+impl KafkaForwarder {
+    /// Fails only if the settings are unusable. It does not wait for the brokers.
+    pub fn new(KafkaAddress { brokers, topic, security }: &KafkaAddress) -> anyhow::Result<Self> {
+        let brokers = Brokers::new(brokers, security.as_deref()).map_err(anyhow::Error::msg)?;
+        admin::create(&brokers).map_err(anyhow::Error::msg)?;
+        Ok(Self { brokers, topic: topic.clone(), producer: None })
+    }
+
+    /// Returns once all in-sync replicas have these messages. After a failure some may be stored, but none
+    /// without the earlier ones of its key.
+    pub async fn send(&mut self, messages: &[(String, String)]) -> anyhow::Result<()> {
+        let producer = match self.producer.take() {
+            Some(producer) => producer,
+            None => {
+                self.create_topic().await;
+                let producer = self.config().create_with_context(LoggingContext);
+                BackgroundDrop::new(producer.map_err(|it| anyhow!(brokers::explain(&it)))?)
+            }
+        };
+        let mut deliveries = Vec::new();
+        for (key, value) in messages {
+            let record = FutureRecord::to(&self.topic).key(key).payload(value);
+            let delivery = producer.send_result(record).map_err(|(error, _)| error)?;
+            deliveries.push(async { anyhow::Ok(delivery.await?.map_err(|(error, _)| error)?) });
+        }
+        let Ok(delivered) = timeout(TIMEOUT, try_join_all(deliveries)).await else {
+            let cause = self.brokers.auth_error().await;
+            return Err(anyhow!(cause.unwrap_or("no broker has confirmed the events".into())));
+        };
+        delivered.with_context(|| format!("cannot publish to {}", self.topic))?;
+        self.producer = Some(producer);
+        Ok(())
+    }
+
+    /// With the brokers' defaults. The topic mostly exists, and a client need not have this right.
+    async fn create_topic(&self) {
+        let Ok(admin) = admin::create(&self.brokers) else { return };
+        let topic = NewTopic::new(&self.topic, -1, TopicReplication::Fixed(-1));
+        let options = AdminOptions::new().request_timeout(Some(TUNING.timeout));
+        let outcome = admin.create_topics([&topic], &options).await;
+        tracing::debug!(?outcome, "asked for the topic");
+    }
+
+    fn config(&self) -> ClientConfig {
+        let mut config = self.brokers.config();
+        config
+            .set("client.id", "epochwright")
+            .set("enable.idempotence", "true")
+            .set("enable.gapless.guarantee", "true")
+            .set("message.timeout.ms", "0")
+            .set("compression.type", "lz4")
+            // A key gets the partition that Kafka's own client would choose.
+            .set("partitioner", "murmur2")
+            // A topic may take only small batches. A larger event still goes, alone.
+            .set("batch.size", "65536");
+        config
+    }
+}

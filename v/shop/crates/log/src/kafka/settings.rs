@@ -1,0 +1,139 @@
+//! Every librdkafka setting that we change. journal/log.md has the measurements behind them.
+
+use std::time::Duration;
+
+use rdkafka::admin::AdminOptions;
+use rdkafka::config::RDKafkaLogLevel;
+use rdkafka::error::KafkaError;
+use rdkafka::{ClientConfig, ClientContext};
+
+use super::brokers::Brokers;
+use crate::MAX_RECORD_BYTES;
+use crate::tuning::TUNING;
+
+/// The largest record, plus Kafka's framing.
+pub(super) const MAX_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + (64 << 10);
+
+/// Kafka's own default for the largest batch, which holds any event.
+pub(super) const MAX_EVENT_BATCH_BYTES: usize = 1_000_000;
+
+fn millis(duration: Duration) -> String {
+    duration.as_millis().to_string()
+}
+
+pub(super) fn client(brokers: &Brokers) -> ClientConfig {
+    let mut config = brokers.config();
+    config
+        .set("client.id", "epochwright")
+        .set("allow.auto.create.topics", "false")
+        .set("enable.metrics.push", "false")
+        .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
+        .set("socket.nagle.disable", "true")
+        // Keep a connection to each broker, so that there is always a live one to ask.
+        .set("enable.sparse.connections", "false")
+        // Restarting from the bootstrap addresses, when all brokers seem down, can hang a client.
+        .set("metadata.recovery.strategy", "none")
+        // A frozen broker closes no connection, so only these timeouts can detect it.
+        .set("socket.timeout.ms", millis(TUNING.kafka.request_timeout))
+        .set("socket.connection.setup.timeout.ms", millis(TUNING.kafka.request_timeout))
+        .set("api.version.request.timeout.ms", millis(TUNING.kafka.request_timeout))
+        .set("topic.metadata.refresh.interval.ms", "500")
+        .set("topic.metadata.refresh.fast.interval.ms", millis(TUNING.kafka.retry_pause))
+        .set("retry.backoff.ms", millis(TUNING.kafka.retry_pause))
+        .set("retry.backoff.max.ms", "100")
+        .set("reconnect.backoff.ms", millis(TUNING.kafka.retry_pause))
+        .set("reconnect.backoff.max.ms", "200");
+    config
+}
+
+pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
+    let mut config = client(brokers);
+    config
+        .set("enable.idempotence", "true")
+        .set("acks", "all")
+        .set("compression.type", "lz4")
+        // Records that arrive together then share a request, and so its syncs.
+        .set("linger.ms", "0.5")
+        .set("batch.size", MAX_RECORD_BYTES.to_string())
+        // A broker serves a connection's requests one at a time, so a second one would only queue.
+        .set("max.in.flight.requests.per.connection", "1")
+        .set("request.timeout.ms", millis(TUNING.kafka.request_timeout))
+        // The appender gives up on a whole producer instead of on single records.
+        .set("message.timeout.ms", "0")
+        .set("enable.gapless.guarantee", "true")
+        .set("queue.buffering.max.kbytes", (TUNING.max_pending_bytes >> 10).to_string());
+    config
+}
+
+/// It is handed a list of messages one by one, and should send them in one request.
+pub(super) fn event_producer(brokers: &Brokers) -> ClientConfig {
+    let mut config = producer(brokers);
+    config
+        .set("linger.ms", "1")
+        // Any consumer can then read the topic with its default limits.
+        .set("batch.size", MAX_EVENT_BATCH_BYTES.to_string())
+        .set("queue.buffering.max.messages", "0");
+    config
+}
+
+pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
+    let mut config = client(brokers);
+    config
+        // librdkafka requires a group name, even for a consumer that never joins or commits.
+        .set("group.id", "epochwright")
+        .set("enable.auto.commit", "false")
+        .set("enable.auto.offset.store", "false")
+        .set("auto.offset.reset", "error")
+        .set("isolation.level", "read_uncommitted")
+        .set("check.crcs", "true")
+        // The broker answers as soon as there is a record; this only paces an idle reader.
+        .set("fetch.wait.max.ms", "500")
+        .set("fetch.error.backoff.ms", millis(TUNING.kafka.retry_pause))
+        .set("fetch.queue.backoff.ms", "10")
+        // A reader that is behind holds a full queue and one fetch, whose size is measured
+        // compressed. A larger record is still delivered, alone.
+        .set("max.partition.fetch.bytes", (1 << 20).to_string())
+        .set("queued.max.messages.kbytes", "4096");
+    config
+}
+
+/// Events may compress 250 times, and a fetch is limited by its compressed size. A larger batch is still
+/// delivered, and has at most [`MAX_EVENT_BATCH_BYTES`].
+pub(super) fn event_consumer(brokers: &Brokers, partitions: usize) -> ClientConfig {
+    let mut config = consumer(brokers);
+    config
+        .set("max.partition.fetch.bytes", ((64 << 10) / partitions.clamp(1, 4)).to_string())
+        .set("queued.max.messages.kbytes", "512")
+        .set("queued.min.messages", "4000")
+        .set("fetch.queue.backoff.ms", "5");
+    config
+}
+
+/// The broker delays each fetch for the whole wait, unless a megabyte has arrived.
+pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
+    let mut config = consumer(brokers);
+    config.set("fetch.min.bytes", (1 << 20).to_string()).set("fetch.wait.max.ms", "100");
+    config
+}
+
+pub(super) fn admin_options() -> AdminOptions {
+    AdminOptions::new()
+        .request_timeout(Some(TUNING.timeout / 2))
+        .operation_timeout(Some(TUNING.kafka.request_timeout))
+}
+
+/// Logs librdkafka's messages at debug level. It reports every retry of every client as an error,
+/// and the errors that matter also arrive as the outcome of a call.
+pub(super) struct LoggingContext;
+
+impl ClientContext for LoggingContext {
+    fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
+        tracing::debug!(facility, "{message}");
+    }
+
+    fn error(&self, error: KafkaError, reason: &str) {
+        tracing::debug!(%error, "{reason}");
+    }
+}
+
+impl rdkafka::consumer::ConsumerContext for LoggingContext {}

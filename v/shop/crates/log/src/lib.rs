@@ -1,0 +1,189 @@
+//! The input and control logs, on Kafka or on the embedded server.
+//!
+//! Both implement [`Log`], whose documentation states the guarantees, and one conformance suite
+//! tests both. [`connect`] chooses one by its address. Kafka needs the Cargo feature `kafka`.
+//! Each also keeps the application's events, in [`Topics`]. A [`Move`] takes a cluster from one log to another.
+
+mod address;
+mod attachment;
+pub mod embedded;
+mod feed;
+#[cfg(feature = "kafka")]
+mod kafka;
+mod moving;
+mod replica_status;
+mod topics;
+mod tuning;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream::BoxStream};
+use serde::{Deserialize, Serialize};
+
+pub use address::{AddressError, ConnectError, KafkaAddress, LogAddress, connect, connect_over};
+pub use attachment::{ATTACHMENT_HEADER_BYTES, attach};
+#[cfg(feature = "kafka")]
+pub use kafka::{KafkaCursor, KafkaFollower, KafkaForwarder, KafkaMessage};
+pub use moving::{Meanings, Move};
+pub use replica_status::{ReplicaState, ReplicaStatus};
+pub use topics::{
+    DEFAULT_RETENTION, Digest, MAX_PUBLISH_BYTES, Message, Start, TopicRecords, Topics, digest,
+    is_filler, records_at,
+};
+
+/// The position of a record in its stream. Offsets start at 0 and have no gaps.
+pub type Offset = u64;
+
+/// The largest record that every log accepts.
+pub const MAX_RECORD_BYTES: usize = 8 << 20;
+
+/// How many shards the input of a new log gets.
+const DEFAULT_SHARDS: u16 = 8;
+
+/// One ordered sequence of records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stream {
+    /// Views and cuts.
+    Control,
+    /// Batches of calls.
+    Shard(u16),
+}
+
+impl Stream {
+    /// Every stream of a log with `shards` shards.
+    fn all(shards: u16) -> impl Iterator<Item = Stream> {
+        std::iter::once(Stream::Control).chain((0..shards).map(Stream::Shard))
+    }
+}
+
+impl fmt::Display for Stream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Stream::Control => write!(f, "control"),
+            Stream::Shard(shard) => write!(f, "shard-{shard}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub offset: Offset,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LogError {
+    /// For an append, the outcome is unknown: the record may still appear.
+    #[error("the log is unavailable: {0}")]
+    Unavailable(String),
+    #[error("offset {wanted} was trimmed; the stream now starts at {first}")]
+    Trimmed { wanted: Offset, first: Offset },
+    #[error("the log is damaged: {0}")]
+    Corrupt(String),
+    /// Records cannot be erased, and trying again would not help.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl LogError {
+    fn unavailable(cause: impl fmt::Display) -> LogError {
+        LogError::Unavailable(cause.to_string())
+    }
+}
+
+/// A durable log. A record that was acknowledged, or that any reader saw, is never lost.
+#[async_trait]
+pub trait Log: Send + Sync {
+    /// How many shards the input has.
+    fn shards(&self) -> u16;
+
+    /// Queues `record` at once. The future only reports the outcome, within a few seconds. Appends
+    /// to one stream that succeed are stored in the order of these calls, and none is stored twice.
+    /// Panics if the record is larger than [`MAX_RECORD_BYTES`].
+    fn append(&self, stream: Stream, record: Bytes)
+    -> BoxFuture<'static, Result<Offset, LogError>>;
+
+    /// Connects ahead of the first append to `stream`, which would otherwise take longer.
+    fn expect_appends(&self, _stream: Stream) {}
+
+    /// Follows a stream without end, and waits through outages. The stream ends only after
+    /// `Trimmed` or `Corrupt`. A reader that is not polled buffers a bounded amount.
+    fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>>;
+
+    /// Like `read`, for a reader that can wait 100 ms for each record. It costs the log a few
+    /// requests per second, however many records there are.
+    fn read_slowly(
+        &self,
+        stream: Stream,
+        from: Offset,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        self.read(stream, from)
+    }
+
+    /// Whether a control record may be made by [`attach`]. `read` then leaves out its attachment.
+    fn takes_attachments(&self) -> bool {
+        false
+    }
+
+    /// Like `read` of the control log, with each record's attachment in its place. That may be empty.
+    fn read_attachments(&self, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
+        let emptied = |record| Record { bytes: Bytes::new(), ..record };
+        self.read(Stream::Control, from).map_ok(emptied).boxed()
+    }
+
+    /// Whether all streams are committed in one order. If an append is then slow, another stream is
+    /// no quicker, and a second copy only adds to the load.
+    fn has_one_queue(&self) -> bool {
+        !self.replicas().is_empty()
+    }
+
+    /// The offsets that the stream holds now.
+    async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
+
+    /// Succeeds if the leader of every stream answers.
+    async fn probe(&self) -> Result<(), LogError> {
+        self.bounds(Stream::Control).await.map(drop)
+    }
+
+    /// Deletes exactly the records before `first`, which must not be beyond the end.
+    async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
+
+    /// For a [`Move`] into this log, if it can refuse records that would get the wrong offsets.
+    fn filler(&self) -> Option<embedded::Filler> {
+        None
+    }
+
+    /// What this client knows of each replica, if this is the embedded log and it has any.
+    fn replicas(&self) -> Vec<ReplicaStatus> {
+        Vec::new()
+    }
+
+    /// The topics of events. They cost nothing until they are used.
+    fn topics(&self) -> Arc<dyn Topics>;
+
+    /// Prepares to remove from the log's disks every record that `stream` has now. A trim alone does
+    /// not do that, because it deletes only whole files, and never the newest.
+    ///
+    /// The caller then waits for [`Roll::append_after`], appends a record, has the stream trimmed
+    /// past that record, waits for [`Roll::deleted_after`], and calls [`Log::confirm_deletion`].
+    async fn roll(&self, stream: Stream) -> Result<Roll, LogError>;
+
+    /// Waits for any running replica that is late with its deletions, if this log can tell.
+    async fn confirm_deletion(&self) -> Result<(), LogError> {
+        Ok(())
+    }
+}
+
+/// The two waits of [`Log::roll`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Roll {
+    /// A record that is appended this much later goes into a newer file.
+    pub append_after: Duration,
+    /// Every running replica deletes a file within this time of the trim that freed it.
+    pub deleted_after: Duration,
+}

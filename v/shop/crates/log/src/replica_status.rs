@@ -1,0 +1,36 @@
+//! The state of the embedded log's replicas, for operators.
+
+use serde::{Deserialize, Serialize};
+
+/// One replica, as a client of the log sees it. The numbers are 0 if it is unreachable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub address: String,
+    pub state: ReplicaState,
+    /// It grows with each election.
+    pub term: u64,
+    /// How many appends, trims and other commands it has received since the log was founded.
+    pub entries: u64,
+    /// How much waits for its disk.
+    pub unsynced_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    Leader,
+    Follower,
+    /// It lacks records that the others have.
+    CatchingUp,
+    /// It takes no part until it has compared itself with both others.
+    Waiting,
+    /// Its disk refuses writes, or is damaged.
+    DiskFailing,
+    Unreachable,
+}
+
+impl ReplicaState {
+    pub fn is_healthy(self) -> bool {
+        matches!(self, ReplicaState::Leader | ReplicaState::Follower)
+    }
+}

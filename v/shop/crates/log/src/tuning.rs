@@ -1,0 +1,255 @@
+//! The timeouts and sizes of both logs, each with its reason.
+//!
+//! The settings that are only passed to librdkafka are in `kafka/settings.rs`.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+pub(crate) struct Tuning {
+    /// How long an append, a trim or a query may wait for the log. It outlasts a leader election.
+    pub(crate) timeout: Duration,
+    /// Added to the times after which a log should have started or deleted a file. It covers a slow
+    /// disk, and small differences between brokers' clocks.
+    pub(crate) deletion_margin: Duration,
+    /// Bounds the memory of one client's unacknowledged appends to one stream.
+    pub(crate) max_pending_bytes: usize,
+    /// A fetcher ends a batch at this size. Larger batches would save little, and use more memory.
+    pub(crate) read_batch_bytes: usize,
+    /// How many batches may wait for a reader. It bounds the memory of a reader that is not polled.
+    pub(crate) read_batches_ahead: usize,
+    /// The pause between attempts to connect to a log that is unavailable.
+    pub(crate) connect_pause: Duration,
+    /// How often that wait is logged. A normal start is quicker, and logs nothing.
+    pub(crate) connect_warning_interval: Duration,
+    pub(crate) embedded: EmbeddedTuning,
+    pub(crate) replica: ReplicaTuning,
+    #[cfg(feature = "kafka")]
+    pub(crate) kafka: KafkaTuning,
+}
+
+/// The embedded log.
+pub(crate) struct EmbeddedTuning {
+    /// An idle reader gets an empty batch this often, so that it can tell an idle stream from a
+    /// broken connection.
+    pub(crate) heartbeat: Duration,
+    /// The pause between a client's attempts to reach the server. It adds to the downtime of a
+    /// restart.
+    pub(crate) reconnect_pause: Duration,
+    /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
+    /// number.
+    pub(crate) append_overhead_bytes: usize,
+    /// The level of zstd for records. Higher ones shrink calls little more, and delay them.
+    pub(crate) compression_level: i32,
+    /// A smaller record fits in one packet anyway.
+    pub(crate) min_packed_bytes: usize,
+    /// How many earlier starts of the server its folder remembers.
+    pub(crate) max_starts: usize,
+    /// The most appends in one group commit, and the most unacknowledged appends on one connection.
+    /// One connection can therefore fill a group.
+    pub(crate) max_group: usize,
+    /// A trim frees whole segments, and recovery reads each into memory, so they are small.
+    pub(crate) segment_bytes: u64,
+    /// How often unused topics are closed: every ten minutes, with the default retention.
+    pub(crate) idle_checks_per_retention: u32,
+    /// A connection for publishing to a topic is closed after this long without use.
+    pub(crate) idle_publisher: Duration,
+}
+
+/// The embedded log's replicas. journal/replicated-log.md and journal/log-under-load.md have the measurements.
+pub(crate) struct ReplicaTuning {
+    /// For the network and Raft. An append passes through many small tasks, and with more threads, each
+    /// of those wakes another: four took a quarter more CPU time, and were no quicker.
+    pub(crate) threads: usize,
+    /// How often an idle leader shows its followers that it lives.
+    pub(crate) heartbeat: Duration,
+    /// The least and the most silence after which a follower gives up on its leader.
+    pub(crate) election_timeout: Range<Duration>,
+    /// How quickly that timeout falls back. It outlasts the calm between a busy network's bursts.
+    pub(crate) timeout_half_life: Duration,
+    /// How long before the timeout an election is prepared. It covers two round trips.
+    pub(crate) canvass_ahead: Duration,
+    /// The most uncommitted bytes of shards and topics, which is all that a cut can queue behind.
+    /// With commits of 15 ms, it allows 140 MB/s.
+    pub(crate) bulk_window_bytes: usize,
+    /// How often the pause between failed elections doubles.
+    pub(crate) max_election_doublings: u32,
+    /// A leader does not hand over before it has led this long.
+    pub(crate) min_tenure: Duration,
+    /// How often a replica reports to its clients when there is no election.
+    pub(crate) report_interval: Duration,
+    /// A client that has reached only followers for this long asks one of them to take over.
+    pub(crate) unreachable_leader: Duration,
+    /// How often a client connects to the leader anew, to notice one that only keeps old connections.
+    pub(crate) watch_renewal: Duration,
+    /// A follower that lacks no more entries than this counts as up to date.
+    pub(crate) in_sync_entries: u64,
+    /// Starting a segment of the journal takes four syncs, so they are larger than a stream's.
+    pub(crate) segment_bytes: u64,
+    /// Bounds how many small entries a restart applies again.
+    pub(crate) segment_entries: u64,
+    /// How many full segments the journal keeps. The fewest serve a follower that is a little behind.
+    /// The most give the workers ten seconds at full load to trim records before they are copied.
+    pub(crate) closed_segments: RangeInclusive<usize>,
+    /// A segment is not kept for the sake of this few untrimmed bytes.
+    pub(crate) cheap_copy_bytes: usize,
+    /// How often segments are retired, and trims reach the channels' files.
+    pub(crate) tidy_interval: Duration,
+    /// A retired segment is shortened by this much at a time.
+    pub(crate) deletion_step_bytes: u64,
+    /// The pause after each such step. It is divided among the waiting segments, so deletion keeps up.
+    pub(crate) deletion_pause: Duration,
+    /// How much of the journal is also in memory. Readers that keep up never touch the disk.
+    pub(crate) recent_bytes: usize,
+    /// A replica takes no more entries while this much waits for its disk. At half, a leader hands over.
+    pub(crate) max_unsynced_bytes: usize,
+    /// How many of the leader's requests a follower joins into one.
+    pub(crate) max_merged_requests: usize,
+    /// Bounds one step of copying a snapshot, which may have to open a large topic.
+    pub(crate) catch_up_timeout: Duration,
+    /// Bounds the wait until every running replica has emptied its journal.
+    pub(crate) erasure_timeout: Duration,
+}
+
+/// The Kafka client. journal/log.md has the measurements.
+#[cfg(feature = "kafka")]
+pub(crate) struct KafkaTuning {
+    /// A new topic's `segment.ms`. Kafka deletes only closed segments, so a purge waits this long. Under
+    /// load segments fill much sooner.
+    pub(crate) segment_age: Duration,
+    /// A purge refuses a topic with a longer `segment.ms`, instead of waiting for days.
+    pub(crate) max_segment_age: Duration,
+    /// A broker that takes longer over a request is treated as down.
+    pub(crate) request_timeout: Duration,
+    /// The pause before a retry. It is short, because it adds to the time of a failover.
+    pub(crate) retry_pause: Duration,
+    /// An append that has taken this long is late, and so is the next record of a busy stream.
+    /// Either starts a search for a new leader.
+    pub(crate) late: Duration,
+    /// How often a search asks for the leaders. It adds to the time of a failover.
+    pub(crate) search_interval: Duration,
+    /// How long a search lasts if nothing shows that it is over. It covers a leader election.
+    pub(crate) search_duration: Duration,
+    /// Bounds one request of a search, so that a frozen broker delays it little.
+    pub(crate) metadata_timeout: Duration,
+    /// After this many failed requests in a row, the searching client is replaced.
+    pub(crate) max_search_failures: u32,
+    /// The same for a new client, which has to connect first.
+    pub(crate) max_search_failures_at_start: u32,
+    /// How long an idle reader's thread blocks, and so how soon it notices that its reader was
+    /// dropped.
+    pub(crate) idle_poll: Duration,
+    /// After an outage, a consumer can keep waiting for records that already exist. So after this
+    /// long without a record, another client checks where the stream ends.
+    pub(crate) idle_check_after: Duration,
+    /// Bounds that check. It is short, because records that arrive meanwhile have to wait.
+    pub(crate) idle_check_timeout: Duration,
+    /// Bounds how long the first record of a batch waits while more are gathered.
+    pub(crate) max_batch_records: usize,
+    /// How many different short ends a reader tolerates before it reports lost records. It allows
+    /// for more than three replicas, and for one that was about to confirm a record.
+    pub(crate) max_deposed_leaders: usize,
+    /// How long a reader stays with a follower, after the leader has served a damaged record.
+    pub(crate) follower_for: Duration,
+    /// How long a leader must be out of reach before its partitions are moved. The bundled Kafka
+    /// replaces a dead one sooner. A Kafka that drops followers early gets a shorter wait.
+    pub(crate) unreachable_for: Duration,
+    /// The pause between checks that the brokers can be reached. It can add to that wait.
+    pub(crate) doubt_pause: Duration,
+    /// How many producers of events a process keeps for all its topics. Each has six threads.
+    pub(crate) publishers: usize,
+    /// A producer of events has threads and connections, so it is closed after this long without use.
+    pub(crate) idle_publisher: Duration,
+    /// How much longer than its settings say a broker may take to delete a segment. By default, one that
+    /// has just started deletes none for 30 s.
+    pub(crate) late_deletion: Duration,
+    /// How often a producer whose events are late is told to look for their leaders.
+    pub(crate) publisher_search_interval: Duration,
+    /// After this long without a record, a topic's reader is given an empty batch.
+    pub(crate) topic_idle_poll: Duration,
+    /// A topic's reader gets small batches, since each of a gateway's many readers holds a few.
+    pub(crate) topic_batch_bytes: usize,
+    /// A reader that takes no batch for this long loses its consumer. A new one starts much sooner.
+    pub(crate) slow_topic_reader: Duration,
+    /// How many of a process's readers of topics may catch up at once. Each takes up to 16 MiB.
+    pub(crate) max_readers_behind: usize,
+    /// How long each does so while others wait. Starting its next consumer takes a tenth of that.
+    pub(crate) reader_turn: Duration,
+}
+
+pub(crate) const TUNING: Tuning = Tuning {
+    timeout: Duration::from_secs(5),
+    deletion_margin: Duration::from_secs(2),
+    max_pending_bytes: 64 << 20,
+    read_batch_bytes: 1 << 20,
+    read_batches_ahead: 4,
+    connect_pause: Duration::from_millis(100),
+    connect_warning_interval: Duration::from_secs(5),
+    embedded: EmbeddedTuning {
+        heartbeat: Duration::from_secs(1),
+        reconnect_pause: Duration::from_millis(50),
+        append_overhead_bytes: 256,
+        compression_level: 1,
+        min_packed_bytes: 1024,
+        max_starts: 100,
+        max_group: 4096,
+        segment_bytes: 32 << 20,
+        idle_checks_per_retention: 144,
+        idle_publisher: Duration::from_secs(300),
+    },
+    replica: ReplicaTuning {
+        threads: 1,
+        heartbeat: Duration::from_millis(25),
+        election_timeout: Duration::from_millis(100)..Duration::from_secs(1),
+        timeout_half_life: Duration::from_secs(10),
+        canvass_ahead: Duration::from_millis(30),
+        bulk_window_bytes: 2 << 20,
+        max_election_doublings: 4,
+        min_tenure: Duration::from_secs(5),
+        report_interval: Duration::from_millis(250),
+        unreachable_leader: Duration::from_secs(1),
+        watch_renewal: Duration::from_secs(5),
+        in_sync_entries: 2000,
+        segment_bytes: 96 << 20,
+        segment_entries: 50_000,
+        closed_segments: 1..=12,
+        cheap_copy_bytes: 4 << 20,
+        tidy_interval: Duration::from_millis(200),
+        deletion_step_bytes: 1 << 20,
+        deletion_pause: Duration::from_millis(15),
+        recent_bytes: 32 << 20,
+        max_unsynced_bytes: 256 << 20,
+        max_merged_requests: 64,
+        catch_up_timeout: Duration::from_secs(30),
+        erasure_timeout: Duration::from_secs(30),
+    },
+    #[cfg(feature = "kafka")]
+    kafka: KafkaTuning {
+        segment_age: Duration::from_secs(30),
+        max_segment_age: Duration::from_secs(600),
+        request_timeout: Duration::from_secs(1),
+        retry_pause: Duration::from_millis(20),
+        late: Duration::from_millis(200),
+        search_interval: Duration::from_millis(25),
+        search_duration: Duration::from_secs(3),
+        metadata_timeout: Duration::from_millis(100),
+        max_search_failures: 2,
+        max_search_failures_at_start: 10,
+        idle_poll: Duration::from_millis(500),
+        idle_check_after: Duration::from_secs(2),
+        idle_check_timeout: Duration::from_millis(200),
+        max_batch_records: 1024,
+        max_deposed_leaders: 8,
+        follower_for: Duration::from_secs(30),
+        unreachable_for: Duration::from_secs(3),
+        doubt_pause: Duration::from_millis(500),
+        publishers: 4,
+        idle_publisher: Duration::from_secs(300),
+        late_deletion: Duration::from_secs(60),
+        publisher_search_interval: Duration::from_millis(100),
+        topic_idle_poll: Duration::from_secs(1),
+        topic_batch_bytes: 256 << 10,
+        slow_topic_reader: Duration::from_secs(2),
+        max_readers_behind: 16,
+        reader_turn: Duration::from_millis(500),
+    },
+};

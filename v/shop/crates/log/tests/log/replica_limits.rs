@@ -1,0 +1,77 @@
+//! Three replicas with large records, many topics, and a follower that takes nothing.
+
+use std::fs;
+
+use epochwright_log::{MAX_RECORD_BYTES, Message, Stream, Topics};
+use futures::StreamExt;
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+
+use crate::bad_machine::eventually;
+use crate::conformance::{noise, read};
+use crate::replicas::{Replicas, pid};
+use crate::replicated::append;
+use crate::topics::{message, publish};
+use crate::traffic::Traffic;
+
+#[tokio::test]
+async fn a_frozen_follower_costs_the_others_neither_memory_nor_disk() {
+    let mut replicas = Replicas::start().await;
+    let (log, largest) = (replicas.client().await, noise(MAX_RECORD_BYTES));
+    let ([leader, other, frozen], mut offset) = (replicas.await_health().await, 0);
+    replicas.signal(frozen, SIGSTOP);
+    for _ in 0..64 {
+        offset = append(&replicas, Stream::Shard(0), largest.clone()).await;
+        eventually("a trim", async || log.trim(Stream::Shard(0), offset).await.is_ok()).await;
+    }
+    for number in [leader, other] {
+        let oldest = replicas.folder(number).join(format!("journal/{:020}.segment", 0));
+        eventually("the journal to shrink", async || !oldest.exists()).await;
+        let pid = pid(replicas.servers[number].as_ref().unwrap());
+        let sizes = fs::read_to_string(format!("/proc/{pid}/statm")).unwrap();
+        let resident = sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * 4096;
+        assert!(resident < 48 * MAX_RECORD_BYTES, "a replica has {resident} bytes in memory");
+    }
+    replicas.signal(frozen, SIGCONT);
+    replicas.kill(leader).await;
+    append(&replicas, Stream::Control, "a later record").await;
+    assert!(read(&*log, Stream::Shard(0), offset, 1).await[0].bytes == largest);
+}
+
+/// The leader's messages to followers and readers add to their size.
+#[tokio::test]
+async fn events_that_just_fit_in_a_message_are_replicated_and_read() {
+    let replicas = Replicas::start().await;
+    let mut traffic = Traffic::start(&replicas.address()).await;
+    let event = || Message { value: vec![7; MAX_RECORD_BYTES - 8].into(), ..message(0, 1) };
+    let topics = replicas.client().await.topics();
+    publish(&*topics, "a", &[event(), event()]).await;
+    traffic.await_recovery().await;
+    await_first_event(&*topics, "a", event()).await;
+    traffic.check(&replicas.address()).await;
+}
+
+#[tokio::test]
+async fn replacements_get_all_of_many_topics() {
+    let mut replicas = Replicas::start().await;
+    let topics = replicas.client().await.topics();
+    for number in 0..200 {
+        publish(&*topics, &format!("t{number}"), &[message(number, 1)]).await;
+    }
+    eventually("a snapshot", async || topics.await_erasure("t0").await.is_ok()).await;
+    for number in 0..3 {
+        replicas.lose_disk(number).await;
+        replicas.run(number);
+        replicas.await_health().await;
+    }
+    for number in 0..200 {
+        await_first_event(&*topics, &format!("t{number}"), message(number, 1)).await;
+    }
+}
+
+async fn await_first_event(topics: &dyn Topics, topic: &str, expected: Message) {
+    eventually("the event", async || {
+        let batch = topics.read(topic, &[0]).next().await.unwrap().unwrap_or_default();
+        batch.first().inspect(|(_, event)| assert!(event.bytes == expected.value)).is_some()
+    })
+    .await;
+}

@@ -1,0 +1,106 @@
+//! Processes and folders that claim a replica's number, and have no right to it.
+
+use std::fs;
+use std::time::Duration;
+
+use epochwright_log::Stream;
+use tokio::time::{sleep, timeout};
+
+use crate::conformance::read;
+use crate::free_address;
+use crate::replicas::Replicas;
+use crate::replicated::append;
+use crate::traffic::Traffic;
+
+/// Replaces a follower at its address, and commits a record without the other. Then stops all three.
+/// The replaced folder is still there, with all that it ever acknowledged.
+async fn sell_a_seat_after_a_replacement() -> (Replicas, [usize; 3], u64) {
+    let mut replicas = Replicas::start().await;
+    let [keeper, replaced, lagging] = replicas.await_health().await;
+    let seats = replicas.folder(lagging).join("seats");
+    fs::copy(&seats, seats.with_extension("old")).unwrap();
+    replicas.kill(replaced).await;
+    let (addresses, folder) = (&replicas.addresses, replicas.spare_folder());
+    replicas.servers[replaced] =
+        Some(Replicas::spawn(&addresses[replaced], addresses, replaced, &folder));
+    replicas.await_health().await;
+    replicas.kill(lagging).await;
+    let offset = append(&replicas, Stream::Control, "a sold seat").await;
+    replicas.kill(keeper).await;
+    replicas.kill(replaced).await;
+    (replicas, [keeper, replaced, lagging], offset)
+}
+
+async fn assert_sold(replicas: &Replicas, offset: u64) {
+    let log = replicas.client().await;
+    append(replicas, Stream::Control, "a later record").await;
+    assert_eq!(read(&*log, Stream::Control, offset, 1).await[0].bytes, "a sold seat");
+}
+
+#[tokio::test]
+async fn a_replica_that_goes_back_to_its_former_folder_catches_up_first() {
+    let (mut replicas, [keeper, replaced, lagging], offset) =
+        sell_a_seat_after_a_replacement().await;
+    replicas.run(replaced);
+    replicas.run(lagging);
+    sleep(Duration::from_secs(3)).await;
+    replicas.run(keeper);
+    replicas.await_health().await;
+    assert_sold(&replicas, offset).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_has_forgotten_only_a_replacement_catches_up_first() {
+    let (mut replicas, [keeper, replaced, lagging], offset) =
+        sell_a_seat_after_a_replacement().await;
+    let seats = replicas.folder(lagging).join("seats");
+    fs::rename(seats.with_extension("old"), seats).unwrap();
+    replicas.run(replaced);
+    replicas.run(lagging);
+    sleep(Duration::from_secs(3)).await;
+    replicas.run(keeper);
+    assert_sold(&replicas, offset).await;
+}
+
+/// As when a name is given to a new machine, and the old one comes back.
+#[tokio::test]
+async fn a_replica_that_was_replaced_under_the_same_name_does_not_count() {
+    let (mut replicas, [keeper, replaced, lagging], offset) =
+        sell_a_seat_after_a_replacement().await;
+    let mut former =
+        Replicas::spawn(&free_address(), &replicas.addresses, replaced, &replicas.folder(replaced));
+    replicas.run(lagging);
+    sleep(Duration::from_secs(3)).await;
+    former.kill().await.unwrap();
+    replicas.run(keeper);
+    assert_sold(&replicas, offset).await;
+}
+
+#[tokio::test]
+async fn a_replica_of_another_log_that_is_given_these_addresses_takes_no_seat() {
+    let (mut ours, mut theirs) = (Replicas::start().await, Replicas::start().await);
+    theirs.client().await.roll(Stream::Control).await.unwrap();
+    theirs.kill(0).await;
+    let (traffic, mut mistaken) = (Traffic::start(&ours.address()).await, ours.addresses.clone());
+    mistaken[0] = free_address();
+    let mut stranger = Replicas::spawn(&mistaken[0], &mistaken, 0, &theirs.folder(0));
+    sleep(Duration::from_secs(3)).await;
+    stranger.kill().await.unwrap();
+    ours.kill(1).await;
+    traffic.check(&ours.address()).await;
+}
+
+#[tokio::test]
+async fn a_start_with_the_replicas_in_another_order_is_refused_and_leaves_no_trace() {
+    let mut replicas = Replicas::start().await;
+    let (traffic, mut mistaken) =
+        (Traffic::start(&replicas.address()).await, replicas.addresses.clone());
+    mistaken.swap(0, 1);
+    replicas.kill(0).await;
+    let mut server = Replicas::spawn(&mistaken[1], &mistaken, 1, &replicas.folder(0));
+    let exit = timeout(Duration::from_secs(30), server.wait()).await.expect("a refusal");
+    assert!(!exit.unwrap().success());
+    traffic.check(&replicas.address()).await;
+    replicas.run(0);
+    replicas.await_health().await;
+}

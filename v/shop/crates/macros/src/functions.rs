@@ -1,0 +1,168 @@
+//! `#[functions]`: declares an entity type's methods to the runtime, and writes its typed reference.
+
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote, quote_spanned};
+use syn::ext::IdentExt;
+use syn::spanned::Spanned;
+use syn::{Error, ImplItem, ItemImpl, Type};
+
+use crate::body;
+use crate::signature::{Parameter, Signature, declared_or_not, is_same, last_segment};
+
+pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
+    let mut block: ItemImpl = syn::parse2(item)?;
+    crate::unenforced::refuse_unclear_calls(&block)?;
+    let entity = (*block.self_ty).clone();
+    let (None, Some(segment)) = (&block.trait_, last_segment(&entity)) else {
+        let message = "put `#[functions]` on the plain `impl` block of an `#[entity]` struct";
+        return Err(Error::new_spanned(&entity, message));
+    };
+    let mut signatures = Vec::new();
+    for item in &mut block.items {
+        if let ImplItem::Fn(method) = item {
+            signatures.extend(Signature::take(method)?);
+            body::rewrite(&mut method.block)?;
+        }
+    }
+
+    let reference = format_ident!("{}Ref", segment.ident);
+    let reference_doc = format!("A typed reference to one `{}`.", segment.ident);
+    let declarations = signatures.iter().map(|signature| declaration(&entity, signature));
+    let callers = signatures.iter().enumerate().map(|(i, signature)| caller(&entity, i, signature));
+    Ok(quote! {
+        const _: () = {
+            #[allow(unused_imports)]
+            use ::epochwright::Entity as _;
+
+            #block
+        };
+
+        impl ::epochwright::Functions for #entity {
+            type Ref<R> = #reference<R>;
+
+            #[allow(clippy::arithmetic_side_effects)]
+            const ARITHMETIC: ::epochwright::glue::Arithmetic = ::epochwright::glue::Arithmetic {
+                package: ::core::env!("CARGO_PKG_NAME"),
+                add: |__a, __b| __a + __b,
+            };
+            const DECLARATIONS: &'static [::epochwright::glue::Declaration] = &[#(#declarations),*];
+
+            fn reference<R>(route: R) -> #reference<R> {
+                #reference(route)
+            }
+        }
+
+        #[doc = #reference_doc]
+        #[derive(Clone, Copy)]
+        pub struct #reference<R>(R);
+
+        #[allow(private_bounds, private_interfaces, clippy::too_many_arguments, clippy::wrong_self_convention)]
+        impl<R: ::epochwright::glue::Route> #reference<R> {
+            #(#callers)*
+        }
+    })
+}
+
+/// The function's declaration: from encoded arguments to the method, and from there to an encoded result.
+fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
+    let Signature { ident, internal, read_only, parameters, result, returns_result, .. } =
+        signature;
+    let name = ident.unraw().to_string();
+    let names = Vec::from_iter(parameters.iter().map(Parameter::name));
+    let types = parameters.iter().map(|parameter| declared_or_not(&parameter.owned()));
+    let result_type = declared_or_not(result);
+    let is_same = is_same(result);
+    let describe = describer(signature);
+    let fields = parameters.iter().map(Parameter::parsed_field);
+    let passed = parameters.iter().map(Parameter::passed);
+    let call = quote!(<#entity>::#ident(entity, #(#passed),*));
+    let outcome = if *returns_result { call } else { quote!(::epochwright::Result::Ok(#call)) };
+    let outcome = quote_spanned!(result.span()=> { #outcome });
+    quote! {{
+        #[derive(::epochwright::glue::serde::Deserialize)]
+        #[serde(crate = "::epochwright::glue::serde", deny_unknown_fields)]
+        struct __Arguments<'json> {
+            #(#fields,)*
+            #[serde(skip)]
+            __json: ::core::marker::PhantomData<&'json ()>,
+        }
+
+        fn __parameter_types() -> ::std::vec::Vec<::epochwright::glue::value::Type> {
+            ::std::vec![#(#types),*]
+        }
+
+        static __PROOF: ::std::sync::LazyLock<::epochwright::glue::CallProof> =
+            ::std::sync::LazyLock::new(|| ::epochwright::glue::CallProof::of(__parameter_types(), #result_type));
+
+        ::epochwright::glue::Declaration {
+            name: #name,
+            method: || ::epochwright::action::type_of(<#entity>::#ident),
+            internal: #internal,
+            read_only: #read_only,
+            parameters: &[#(#names),*],
+            describe: #describe,
+            parameter_types: __parameter_types,
+            proof: &__PROOF,
+            check: |json| ::epochwright::glue::parse::<__Arguments<'_>>(json).map(drop),
+            run: |invocation| {
+                ::epochwright::glue::run::<#entity, __Arguments<'_>, #result>(
+                    invocation,
+                    &__PROOF,
+                    #is_same,
+                    #[allow(unused_variables, unused_braces, clippy::unit_arg)]
+                    |entity, arguments| #outcome,
+                )
+            },
+        }
+    }}
+}
+
+/// A closure that gives the method's documentation and its schemas.
+fn describer(Signature { docs, parameters, result, .. }: &Signature) -> TokenStream {
+    let lines = docs.iter().filter_map(|doc| Some(&doc.meta.require_name_value().ok()?.value));
+    let schema =
+        |ty: &Type| quote!((&::epochwright::glue::probe::Probe::<#ty>::NEW).schema(generator));
+    let parameters = parameters.iter().map(|parameter| {
+        let (name, optional) = (parameter.name(), parameter.is_optional());
+        let schema = schema(&parameter.ty);
+        quote!((#name, #schema, #optional))
+    });
+    let result = schema(result);
+    quote! {
+        |generator| {
+            #[allow(unused_imports)]
+            use ::epochwright::glue::probe::{Described as _, Undescribed as _};
+            ::epochwright::glue::signature(&[#(#lines),*], &[#(#parameters),*], #result)
+        }
+    }
+}
+
+/// The typed reference's method of the same name.
+fn caller(entity: &Type, index: usize, signature: &Signature) -> TokenStream {
+    let Signature { docs, ident, parameters, result, .. } = signature;
+    let idents = parameters.iter().map(|parameter| &parameter.ident);
+    let (types, pushes): (Vec<_>, Vec<_>) = parameters.iter().map(Parameter::sent).unzip();
+    let conversions = parameters.iter().map(Parameter::conversion);
+    // Serde has no tuples of over 16 items, and by position nested pairs are the same bytes.
+    let all = idents.clone().rfold(quote!(()), |rest, ident| quote!((&#ident, #rest)));
+    let owned = parameters.iter().map(Parameter::owned);
+    quote! {
+        #(#docs)*
+        pub fn #ident(&self, #(#idents: #types),*) -> R::Reply<#result>
+        where
+            #(R::Arguments: ::epochwright::glue::Carries<#owned>,)*
+            R::Result: ::epochwright::glue::Carries<#result>,
+        {
+            #(#conversions)*
+            let __proof = <#entity as ::epochwright::Functions>::DECLARATIONS[#index].proof;
+            let mut __arguments = ::epochwright::glue::Arguments::new(__proof.arguments);
+            if !(R::packs() && __arguments.pack(&#all)) {
+                #(#pushes)*
+            }
+            match __arguments.finish() {
+                ::core::result::Result::Ok(__bytes) => self.0.call::<#entity, #result>(#index, __bytes),
+                ::core::result::Result::Err(__problem) => self.0.refuse::<#result>(__problem),
+            }
+        }
+    }
+}

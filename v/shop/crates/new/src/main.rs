@@ -1,0 +1,6 @@
+use clap::Parser;
+use epochwright_new::{Language, NewProject};
+
+fn main() -> anyhow::Result<()> {
+    NewProject::parse().create(Language::Rust)
+}

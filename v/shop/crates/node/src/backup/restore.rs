@@ -1,0 +1,164 @@
+//! The `restore` command. It fills an empty store, and then gives an empty log its
+//! [first record](RestorePoint::first_record).
+//!
+//! With `--dir` there is no log yet, so the first `up` does the second half: see
+//! [`epochwright_local::restore`].
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use epochwright_cluster::{ControlLog, ControlRecord, RestorePoint, version_hash};
+use epochwright_engine::Application;
+use epochwright_local::Process;
+use epochwright_local::restore::RestoreTarget;
+use epochwright_log::{Log, LogAddress, Stream};
+use epochwright_snapshot::backup::{Backup, Backups};
+use epochwright_snapshot::{Listed, ObjectStore, Part, Snapshots, StoreAddress, TokioSpawner};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
+
+use super::place::{Place, open_with_retries};
+use super::{Source, block_on, describe, print_position, with_progress};
+use crate::remote::{Addresses, until_available};
+use crate::tuning::TUNING;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    source: Source,
+    /// A new folder, in which `up` will then run the restored cluster
+    #[arg(long, required_unless_present = "log")]
+    dir: Option<PathBuf>,
+    /// An empty log, for nodes that will be started separately, after the restore
+    #[arg(long, requires = "store", conflicts_with = "dir")]
+    log: Option<LogAddress>,
+    /// An empty store for them
+    #[arg(long, requires = "log")]
+    store: Option<StoreAddress>,
+    /// The new cluster's credentials, if its log needs them
+    #[arg(long, env = "EPOCHWRIGHT_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
+}
+
+pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
+    let Args { source, dir, log, store, credentials } = args;
+    block_on(async {
+        let ((backups, backup), began) = (source.open().await?, Instant::now());
+        eprintln!("Restoring {}.", describe(&backup));
+        let next_step = if let Some((log, store)) = log.zip(store) {
+            into_log_and_store(&backups, &backup, &Addresses { log, store, credentials }).await?;
+            "Now start the nodes".to_owned()
+        } else {
+            let dir = dir.expect("it is required without a log");
+            into_folder(&backups, &backup, &dir).await?;
+            format!("Now run `up --dir {}`", dir.display())
+        };
+        eprintln!("The restore took {:.1?}. {next_step}.", began.elapsed());
+        if backup.point.schema.last_version() != Some(version_hash(application.version())) {
+            eprintln!(
+                "Another version of the application stored this state. The workers will check that \
+                 they can read it before they write anything. Unless `up` starts them, they wait \
+                 until you run this version's `upgrade`."
+            );
+        }
+        print_position(&backup);
+        Ok(())
+    })
+}
+
+async fn into_folder(backups: &Backups, backup: &Backup, dir: &Path) -> anyhow::Result<()> {
+    let target = RestoreTarget::prepare(dir, backup.point.placement.owners.len() as u32)?;
+    let Place(store) = Place::folder(&target.store()).map_err(anyhow::Error::msg)?;
+    fill_store(backups, backup, &store, rand::random()).await?;
+    target.mark_filled()
+}
+
+async fn into_log_and_store(
+    backups: &Backups,
+    backup: &Backup,
+    addresses: &Addresses,
+) -> anyhow::Result<()> {
+    let connecting = async {
+        let log = addresses.connect_log().await?;
+        ensure_empty(&*log).await.map(|()| log)
+    };
+    let log = timeout(TUNING.remote.outage_timeout, connecting).await;
+    let log = log.context("the log does not answer")??;
+    let point = fill_store(backups, backup, &addresses.store, log.topics().identity()).await?;
+    let begun = timeout(TUNING.remote.outage_timeout, begin_log(&*log, &point)).await;
+    begun.context("the store is restored, but the log does not answer; run this command again")?
+}
+
+async fn fill_store(
+    backups: &Backups,
+    backup: &Backup,
+    store: &StoreAddress,
+    log: u64,
+) -> anyhow::Result<RestorePoint> {
+    let target = snapshots(open_with_retries(store)?);
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let filled = with_progress(backups, backups.restore(backup, &target, log, now)).await;
+    filled.with_context(|| format!("cannot restore into {store}"))
+}
+
+/// Old input would run again, and old events would be mistaken for the restored cluster's.
+async fn ensure_empty(log: &dyn Log) -> anyhow::Result<()> {
+    const ADVICE: &str =
+        "a restore needs a log that was never used, and never overwrites a cluster";
+    for stream in [Stream::Control].into_iter().chain((0..log.shards()).map(Stream::Shard)) {
+        let end = until_available(|| log.bounds(stream)).await?.end;
+        ensure!(end == 0, "the log's stream `{stream}` has had records; {ADVICE}");
+    }
+    let topics = log.topics();
+    if let Some(topic) = until_available(|| topics.names()).await?.first() {
+        bail!("the log has events of the topic `{topic}`; {ADVICE}");
+    }
+    Ok(())
+}
+
+/// May be repeated, since the log accepts only the first such record.
+async fn begin_log(log: &dyn Log, point: &RestorePoint) -> anyhow::Result<()> {
+    let record = Bytes::from(point.first_record(log.shards()).encode());
+    let ours = until_available(|| log.append(Stream::Control, record.clone())).await?;
+    let (mut control, mut records) = (ControlLog::default(), log.read(Stream::Control, 0));
+    while control.next_offset() <= ours {
+        let record = records.try_next().await?.context("the log has ended")?;
+        control.accept(record.offset, &ControlRecord::decode(&record.bytes)?);
+    }
+    ensure!(
+        control.view().is_some_and(|view| view.secret == point.secret)
+            && control.checkpoint().is_some_and(|it| it.epoch >= point.epoch),
+        "another cluster has begun in the log meanwhile. Stop all its nodes, and restore into a new \
+         log and an empty store"
+    );
+    Ok(())
+}
+
+/// The part of `restore --dir` that is left to `up`, once its log and its store are running.
+pub(crate) fn finish_for_up(worker: &Process, filled: &Path) -> anyhow::Result<()> {
+    block_on(async {
+        let addresses = Addresses::of(worker)?;
+        let store = open_with_retries(&addresses.store)?;
+        if addresses.store.folder() != Some(filled) {
+            let Place(filled) = Place::folder(filled).map_err(anyhow::Error::msg)?;
+            copy_all(&*open_with_retries(&filled)?, &*store).await?;
+        }
+        let point = snapshots(store).restore_point().await?;
+        begin_log(&*addresses.connect_log().await?, &point).await
+    })
+}
+
+async fn copy_all(from: &dyn ObjectStore, to: &dyn ObjectStore) -> anyhow::Result<()> {
+    let copy = async |Listed { name, bytes }| {
+        to.put(&name, from.get(&name, Part::Last(u64::max(bytes, 1))).await?).await
+    };
+    let copies = stream::iter(from.list().await?).map(copy);
+    Ok(copies.buffer_unordered(TUNING.backup.parallel_moves).try_collect().await?)
+}
+
+fn snapshots(store: Arc<dyn ObjectStore>) -> Snapshots {
+    Snapshots::new(store, Arc::new(TokioSpawner), Default::default())
+}

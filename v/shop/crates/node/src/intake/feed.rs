@@ -1,0 +1,152 @@
+//! The `feed` subcommand, which makes a call of each message of a Kafka topic.
+//!
+//! A message's request ID holds the ID that Kafka gave the topic, its partition and its offset. The cursor
+//! file only saves work: it is behind every message that is neither committed nor written down as refused.
+
+use std::path::PathBuf;
+
+use epochwright_engine::Application;
+use epochwright_log::KafkaAddress;
+
+use super::Mapping;
+use crate::client_commands::Cluster;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: feed kafka://a:9092/top-ups --name top-ups --entity wallet \
+                        --function deposit --cursor-file top-ups.cursor")]
+pub(crate) struct Args {
+    /// The topic: kafka://HOST:PORT,.../TOPIC[?security=FILE]
+    from: KafkaAddress,
+    #[command(flatten)]
+    mapping: Mapping,
+    /// Where to keep the place in the topic. If this file is missing, every kept message is read
+    #[arg(long, value_name = "FILE")]
+    cursor_file: PathBuf,
+    /// The file to which refused messages are added [default: the cursor file's name + .refused.ndjson]
+    #[arg(long, value_name = "FILE")]
+    refused: Option<PathBuf>,
+    /// Read a compacted topic, although messages that Kafka drops before they are read never run
+    #[arg(long)]
+    allow_compacted: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[cfg(not(feature = "kafka"))]
+pub(crate) fn run(_: Args, _: &dyn Application) -> anyhow::Result<()> {
+    anyhow::bail!(crate::relay::kafka::NOT_BUILT)
+}
+
+/// Runs until the process is ended, which is safe at any moment.
+#[cfg(feature = "kafka")]
+pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
+    use std::io::{BufWriter, Write};
+
+    use anyhow::Context;
+    use epochwright_log::{KafkaCursor, KafkaFollower};
+
+    use super::sender::{Record, Sender};
+    use crate::relay::cursor_file::CursorFile;
+    use crate::tuning::TUNING;
+
+    let Args { from, mut mapping, cursor_file, refused, allow_compacted, cluster } = args;
+    mapping.find_parameters(application)?;
+    let file = CursorFile::lock(&cursor_file)?;
+    let saved = file.load()?.map(|text| serde_json::from_str::<(String, KafkaCursor)>(&text));
+    let saved = saved
+        .transpose()
+        .with_context(|| format!("{} is no feed's cursor", cursor_file.display()))?;
+    let (name, mut cursor) =
+        saved.unwrap_or_else(|| (mapping.name.clone(), KafkaCursor::default()));
+    anyhow::ensure!(name == mapping.name, "{} belongs to the feed `{name}`", cursor_file.display());
+    let mut follower = KafkaFollower::new(&from, cursor.clone(), allow_compacted)?;
+    let path = refused.unwrap_or_else(|| cursor_file.with_added_extension("refused.ndjson"));
+    let unwritable = || format!("cannot write to {}", path.display());
+    let refusals =
+        std::fs::File::options().append(true).create(true).open(&path).with_context(unwritable)?;
+    epochwright_disk::sync_name(&path).with_context(unwritable)?;
+    let mut refusals = BufWriter::new(refusals);
+
+    super::runtime()?.block_on(async {
+        let client = cluster.client()?;
+        let job = format!("{}feed:{name}", client.id_prefix());
+        let mut sent = cursor.clone();
+        let mut sender = Sender::start(client, move |out| loop {
+            let messages = follower.read(TUNING.intake.chunk_records, TUNING.intake.chunk_bytes)?;
+            let mut records = Vec::from_iter(messages.into_iter().map(|it| record(it, &mapping, &job)));
+            if *follower.cursor() != sent {
+                sent = follower.cursor().clone();
+                let call = Err(super::bad_record("it is no message"));
+                records.push(Record { origin: Item::Cursor(sent.clone()), bytes: 0, is_doubtful: false, call });
+            }
+            if out.blocking_send(Ok(records)).is_err() {
+                return Ok(());
+            }
+        });
+        tracing::info!(%from, "feeding");
+        let mut ticks = tokio::time::interval(TUNING.intake.save_interval);
+        let (mut has_moved, mut refused) = (false, 0u64);
+        loop {
+            tokio::select! {
+                next = sender.next() => {
+                    let (item, verdict) = next?.context("the topic's reader has stopped")?;
+                    has_moved = true;
+                    let message = match item {
+                        Item::Message(message) => message,
+                        Item::Cursor(next) => {
+                            cursor = next;
+                            continue;
+                        }
+                    };
+                    if let Err(problem) = verdict {
+                        let [key, value] = [&message.key, &message.value].map(|it| it.as_deref().map(String::from_utf8_lossy));
+                        let line = serde_json::json!({
+                            "partition": message.partition, "offset": message.offset, "key": key,
+                            "value": value, "code": problem.code, "message": problem.message,
+                        });
+                        // One write, so that the buffer never parts a line.
+                        refusals.write_all(format!("{line}\n").as_bytes()).with_context(unwritable)?;
+                        refused += 1;
+                    }
+                }
+                _ = ticks.tick(), if has_moved => {
+                    if refused > 0 {
+                        refusals.flush().and_then(|()| refusals.get_ref().sync_data()).with_context(unwritable)?;
+                        tracing::warn!(refused, file = %path.display(), "messages were refused");
+                    }
+                    file.save(&serde_json::to_string(&(&name, &cursor))?)?;
+                    tracing::debug!("saved the cursor");
+                    (has_moved, refused) = (false, 0);
+                    ticks.reset();
+                }
+            }
+        }
+    })
+}
+
+/// What passes through the sender, which keeps its order.
+#[cfg(feature = "kafka")]
+enum Item {
+    Message(epochwright_log::KafkaMessage),
+    /// The place behind all earlier items. It also moves past offsets that hold no message.
+    Cursor(epochwright_log::KafkaCursor),
+}
+
+#[cfg(feature = "kafka")]
+fn record(
+    message: epochwright_log::KafkaMessage,
+    mapping: &Mapping,
+    job: &str,
+) -> super::sender::Record<Item> {
+    let epochwright_log::KafkaMessage { topic_id, partition, offset, key, value } = &message;
+    let value = value.as_deref().ok_or_else(|| super::bad_record("it has no value"));
+    let bytes = value.as_ref().map_or(0, |it| it.len()) + key.as_ref().map_or(0, Vec::len);
+    let text_key = key.as_deref().and_then(|it| str::from_utf8(it).ok());
+    // A binary key, such as a small integer's four bytes, may happen to be UTF-8.
+    let text_key = text_key.filter(|it| !it.contains(char::is_control));
+    let call = value.and_then(|value| mapping.read_json(value, text_key)).and_then(|draft| {
+        let lane = key.as_deref().map_or_else(|| draft.lane(), xxhash_rust::xxh3::xxh3_64);
+        Ok((lane, draft.into_call(job, |_| format!("{topic_id:016x}:{partition}:{offset}"))?))
+    });
+    super::sender::Record { origin: Item::Message(message), bytes, is_doubtful: false, call }
+}

@@ -1,0 +1,197 @@
+//! Protects the worker from application code that hangs or crashes.
+//!
+//! The engine thread records which call it is running (`monitor`). If that call runs too long or
+//! takes too much memory, the `watchdog` notices. If it faults, aborts or exits, a handler
+//! (`crash_handlers`) suspends the thread and tells the watchdog. The watchdog appends a crash
+//! report to the control log, and only then restarts the program in the same process. So the next
+//! view already has a quarantine decision. SIGKILL cannot be caught, so the next start finds the
+//! call in a `crash_marker` instead. If the call itself sends that signal, the `exit_trap` shows it.
+//! Each of the other `threads` has a mark that tells whether the application started it.
+//!
+//! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
+
+mod charges;
+mod crash_handlers;
+mod crash_marker;
+mod exit_trap;
+mod monitor;
+mod threads;
+mod watchdog;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+
+use epochwright_cluster::worker::Observation;
+use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
+use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
+use epochwright_log::{Log, Stream};
+pub(crate) use threads::mark_runtime_threads;
+use tokio::runtime::Handle;
+pub(super) use watchdog::{IS_STOPPING, replace_process};
+
+use self::crash_marker::CrashMarker;
+use self::monitor::CallMonitor;
+use super::metrics::Metrics;
+use crate::health::HealthReporter;
+use crate::tuning::TUNING;
+
+#[derive(Clone, Copy, clap::Args)]
+pub(super) struct Limits {
+    /// The CPU time plus sleep after which a call counts as hung. All its runs together may take 8 times this
+    #[arg(long, env = "EPOCHWRIGHT_CALL_TIME", default_value = "2s", value_name = "DURATION")]
+    call_time: humantime::Duration,
+    /// How much the worker's memory may grow during one call
+    #[arg(long, env = "EPOCHWRIGHT_CALL_MEMORY", default_value_t = 1024, value_name = "MIB")]
+    call_memory: u64,
+    /// Run one in this many transactions twice, to detect non-deterministic code; 0 turns this off
+    #[arg(long, env = "EPOCHWRIGHT_REPEAT_ONE_IN", default_value_t = 997, value_name = "RUNS")]
+    repeat_one_in: u32,
+    /// A call whose functions run for longer than this is logged, with its request ID
+    #[arg(long, env = "EPOCHWRIGHT_SLOW_CALL", default_value = "50ms", value_name = "DURATION")]
+    slow_call: humantime::Duration,
+}
+
+/// The call that is running. Only the engine thread writes it, so relaxed stores are enough.
+#[derive(Default)]
+#[repr(C)]
+struct CallSlot {
+    /// The request's hash: the low half, then the high half.
+    request: [AtomicU64; 2],
+    /// The function's ID, or a value out of range if it is unknown.
+    function: AtomicU64,
+    view: AtomicU64,
+    /// 0 between runs. Otherwise the run's number, shifted above two flag bits.
+    run: AtomicU64,
+}
+
+impl CallSlot {
+    fn read(&self) -> Option<(u64, Running)> {
+        let run = Some(self.run.load(Relaxed)).filter(|run| *run != 0)?;
+        let [low, high] = self.request.each_ref().map(|half| u128::from(half.load(Relaxed)));
+        let request = RequestHash(high << 64 | low);
+        let function = self.function.load(Relaxed).try_into().ok().map(FunctionId);
+        Some((
+            run,
+            Running { request, function, suspect: run & 2 != 0, is_isolated_retry: run & 1 != 0 },
+        ))
+    }
+
+    fn enter(&self, number: u64, running: Running) {
+        self.request[0].store(running.request.0 as u64, Relaxed);
+        self.request[1].store((running.request.0 >> 64) as u64, Relaxed);
+        self.function.store(running.function.map_or(u64::MAX, |id| id.0.into()), Relaxed);
+        let standing = u64::from(running.suspect) << 1 | u64::from(running.is_isolated_retry);
+        self.run.store(number << 2 | standing, Relaxed);
+    }
+
+    fn leave(&self) {
+        self.run.store(0, Relaxed);
+    }
+
+    fn crash_report(&self, running: Running, crash_kind: CrashKind, worker: &str) -> CrashReport {
+        let Running { request, function, is_isolated_retry, .. } = running;
+        let view = self.view.load(Relaxed);
+        CrashReport {
+            request,
+            function,
+            crash_kind,
+            is_isolated_retry,
+            worker: worker.into(),
+            view,
+            reach: 0,
+            was_predicted: false,
+        }
+    }
+}
+
+pub(super) struct CallGuard {
+    worker: String,
+    limits: Limits,
+    log: Arc<dyn Log>,
+    runtime: Handle,
+    slot: CallSlot,
+    /// See [`Monitor::reached`].
+    reach: AtomicU32,
+    /// See [`Monitor::predicted`].
+    is_predicted: AtomicBool,
+    charged: charges::Charges,
+    /// The [mark](threads::Mark) of the latest isolated retry.
+    retry_mark: AtomicU64,
+    crash_marker: CrashMarker,
+    crash_marker_epochs: AtomicU32,
+}
+
+impl CallGuard {
+    /// First reports the call, if any, that was running when the previous process was killed.
+    pub(super) async fn new(
+        worker: String,
+        limits: Limits,
+        folder: &Path,
+        log: Arc<dyn Log>,
+    ) -> Arc<Self> {
+        let crash_marker = CrashMarker::open(folder);
+        if let Some((_, running)) = crash_marker.read() {
+            report_crash(&*log, crash_marker.crash_report(running, CrashKind::Killed, &worker))
+                .await;
+            crash_marker.leave();
+        }
+        let (slot, reach, charged, is_predicted, crash_marker_epochs) = Default::default();
+        let runtime = Handle::current();
+        Arc::new(Self {
+            worker,
+            limits,
+            log,
+            runtime,
+            slot,
+            reach,
+            charged,
+            is_predicted,
+            retry_mark: threads::RUNTIME.into(),
+            crash_marker,
+            crash_marker_epochs,
+        })
+    }
+
+    pub(super) fn monitor(self: &Arc<Self>, metrics: Metrics) -> Box<dyn Monitor> {
+        Box::new(CallMonitor::install(Arc::clone(self), metrics))
+    }
+
+    /// Must be called on the engine's thread.
+    pub(super) fn start(self: &Arc<Self>, health: HealthReporter) -> anyhow::Result<()> {
+        crash_handlers::set(Arc::clone(self))?;
+        watchdog::start(Arc::clone(self), health)
+    }
+
+    /// Must be called on the engine's thread, before it starts threads for the runtime.
+    pub(super) fn end_calls(&self) {
+        threads::mark(threads::RUNTIME);
+    }
+
+    pub(super) fn observe(&self, observation: &Observation) {
+        match observation {
+            Observation::View(view) => {
+                self.slot.view.store(view.number, Relaxed);
+                self.crash_marker.view.store(view.number, Relaxed);
+                self.crash_marker_epochs.store(TUNING.guard.crash_marker_epochs, Relaxed);
+            }
+            Observation::Epoch { .. } => {
+                self.crash_marker_epochs
+                    .store(self.crash_marker_epochs.load(Relaxed).saturating_sub(1), Relaxed);
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn report_crash(log: &dyn Log, crash_report: CrashReport) {
+    let record = ControlRecord::CrashReport(crash_report.clone()).encode();
+    while log.append(Stream::Control, record.clone().into()).await.is_err() {
+        tokio::time::sleep(TUNING.guard.report_retry_pause).await;
+    }
+    let CrashReport { request, crash_kind, is_isolated_retry, was_predicted, view, .. } =
+        crash_report;
+    let request = format_args!("{:016x}", request.0 as u64);
+    tracing::warn!(%request, was_predicted, ?crash_kind, is_isolated_retry, view, "reported the call that this worker was running");
+}

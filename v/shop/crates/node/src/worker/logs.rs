@@ -1,0 +1,285 @@
+//! A worker's log operations: reads, appends and trims.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_cluster::worker::{Event, PieceAppend, Settings};
+use epochwright_cluster::{ControlLog, Timing, ViewNumber};
+use epochwright_engine::{Epoch, EventChunk, EventRecord, Topic};
+use epochwright_log::{Log, LogError, Message, Record, Stream};
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::BoxStream;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::early_reader::EarlyReader;
+use super::gateways::Gateways;
+use super::inbox::{Inbox, Task};
+use super::timing::{self, ORIGIN};
+use crate::topics::keeper;
+use crate::tuning::TUNING;
+
+pub(super) struct Logs {
+    log: Arc<dyn Log>,
+    inbox: Inbox,
+    gateways: Gateways,
+    retry_pause: Duration,
+    control: Option<Task>,
+    /// The reader of each shard, and whether it is paused.
+    shards: BTreeMap<u16, (Task, watch::Sender<bool>)>,
+    early: BTreeMap<u16, EarlyReader>,
+    output_readers: Vec<Task>,
+    publishing: BTreeMap<Topic, Task>,
+    trim: Option<Task>,
+    /// The task that watches the topics, its copy of the control state, and when that was made.
+    keeper: Option<(Task, watch::Sender<ControlLog>, Duration)>,
+}
+
+impl Logs {
+    pub(super) fn new(
+        log: Arc<dyn Log>,
+        inbox: Inbox,
+        gateways: Gateways,
+        settings: &Settings,
+    ) -> Self {
+        let retry_pause = settings.retry_pause;
+        let (control, shards, early, output_readers, trim) = Default::default();
+        Self {
+            log,
+            inbox,
+            gateways,
+            retry_pause,
+            control,
+            shards,
+            early,
+            output_readers,
+            publishing: BTreeMap::new(),
+            trim,
+            keeper: None,
+        }
+    }
+
+    pub(super) fn open_control(&mut self) {
+        let (log, retry_pause) = (Arc::clone(&self.log), self.retry_pause);
+        self.control = Some(self.inbox.spawn(|inbox| async move {
+            let bounds = match bounds(&*log, Stream::Control, retry_pause).await {
+                Ok(bounds) => bounds,
+                Err(error) => return inbox.tell(control_ending(error)).await,
+            };
+            let records = log.read(Stream::Control, bounds.start);
+            inbox.tell(Event::ControlOpened { bounds }).await;
+            follow_control(records, inbox).await;
+        }));
+    }
+
+    pub(super) fn read_control(&mut self, from: u64, slowly: bool) {
+        let log = Arc::clone(&self.log);
+        self.control = Some(self.inbox.spawn(|inbox| async move {
+            let read = if slowly { Log::read_slowly } else { Log::read };
+            follow_control(read(&*log, Stream::Control, from), inbox).await;
+        }));
+    }
+
+    pub(super) fn expect_cuts(&self) {
+        let log = Arc::clone(&self.log);
+        self.inbox.runtime().spawn_blocking(move || log.expect_appends(Stream::Control));
+    }
+
+    pub(super) fn append(&self, view: ViewNumber, attempt: u32, cut: Option<Epoch>, record: Bytes) {
+        let _runtime = self.inbox.runtime().enter();
+        let outcome = self.log.append(Stream::Control, record);
+        let gateways = self.gateways.clone();
+        self.inbox.detach(|inbox| async move {
+            if let Err(error) = outcome.await {
+                tracing::debug!(%error, "a cut may not have been appended");
+                inbox.tell(Event::AppendFailed { view, attempt }).await;
+            } else if let Some(epoch) = cut {
+                gateways
+                    .broadcast(timing::frame(Timing::CutAppended { epoch, at: ORIGIN.elapsed() }));
+            }
+        });
+    }
+
+    pub(super) fn append_piece(&self, append: PieceAppend, record: Bytes) {
+        let log = Arc::clone(&self.log);
+        self.inbox.detach(|inbox| async move {
+            let offset = log.append(Stream::Shard(append.shard), record).await.ok();
+            inbox.tell(Event::PieceAppended { append, offset }).await;
+        });
+    }
+
+    pub(super) fn publish(
+        &mut self,
+        view: ViewNumber,
+        topic: Topic,
+        chunks: Vec<EventChunk>,
+        time: Duration,
+    ) {
+        let (topics, mut pause, name) = (self.log.topics(), self.retry_pause, topic.clone());
+        topics.set_time(time);
+        let task = self.inbox.spawn(|inbox| async move {
+            let messages = Vec::from_iter(chunks.iter().flat_map(|chunk| {
+                chunk.records().map(|EventRecord { key, json }| Message {
+                    group: chunk.partition,
+                    key: chunk.bytes.slice_ref(key),
+                    value: chunk.bytes.slice_ref(json),
+                })
+            }));
+            let ends = loop {
+                match topics.publish(&topic, &messages).await {
+                    Ok(ends) => break ends,
+                    Err(error) if pause == TUNING.network.max_publish_pause => {
+                        tracing::warn!(%topic, %error, "cannot publish events; trying again");
+                    }
+                    Err(error) => tracing::debug!(%topic, %error, "cannot publish events yet"),
+                }
+                sleep(pause).await;
+                pause = TUNING.network.max_publish_pause.min(pause * 3 / 2);
+            };
+            inbox.tell(Event::Published { view, topic, ends }).await;
+        });
+        self.publishing.retain(|_, task| !task.is_finished());
+        self.publishing.insert(name, task);
+    }
+
+    pub(super) fn read_pieces(&mut self, view: ViewNumber, shard: u16, offsets: Range<u64>) {
+        self.read_outputs(
+            move |log| log.read(Stream::Shard(shard), offsets.start).take(offsets.count()).boxed(),
+            move |Record { offset, bytes }| Event::PieceRead { view, shard, offset, bytes },
+            move |detail| Event::InputLost { view, shard, detail },
+        );
+    }
+
+    pub(super) fn read_attachments(&mut self, view: ViewNumber, offsets: Range<u64>) {
+        self.read_outputs(
+            move |log| log.read_attachments(offsets.start).take(offsets.count()).boxed(),
+            move |Record { offset, bytes }| Event::AttachmentRead { view, offset, bytes },
+            move |detail| Event::AttachmentLost { view, detail },
+        );
+    }
+
+    fn read_outputs(
+        &mut self,
+        open: impl FnOnce(&dyn Log) -> BoxStream<'static, Result<Record, LogError>> + Send + 'static,
+        read: impl Fn(Record) -> Event + Send + 'static,
+        lost: impl FnOnce(String) -> Event + Send + 'static,
+    ) {
+        let log = Arc::clone(&self.log);
+        self.output_readers.push(self.inbox.spawn(|inbox| async move {
+            let mut records = open(&*log);
+            while let Some(record) = records.next().await {
+                match record {
+                    Ok(record) => inbox.tell_record(record.bytes.len(), read(record)).await,
+                    Err(error) => return inbox.tell(lost(error.to_string())).await,
+                }
+            }
+        }));
+    }
+
+    pub(super) fn expect_shards(&mut self, shards: Vec<(u16, u64)>) {
+        let _runtime = self.inbox.runtime().enter();
+        let open = |shard, from| EarlyReader::keep(self.log.read(Stream::Shard(shard), from));
+        self.early = shards.into_iter().map(|(shard, from)| (shard, open(shard, from))).collect();
+    }
+
+    pub(super) fn read_shard(&mut self, view: ViewNumber, shard: u16, from: u64) {
+        let (log, (pause, mut paused)) = (Arc::clone(&self.log), watch::channel(false));
+        let early = self.early.remove(&shard).map(|early| early.skip_to(from));
+        let reader = self.inbox.spawn(|inbox| async move {
+            let early = OptionFuture::from(early).await.flatten();
+            let mut records = early.unwrap_or_else(|| log.read(Stream::Shard(shard), from));
+            while paused.wait_for(|paused| !paused).await.is_ok() {
+                match records.next().await.expect("a reader ends only after an error") {
+                    Ok(Record { offset, bytes }) => {
+                        let (length, read_at) = (bytes.len(), ORIGIN.elapsed());
+                        let input = Event::Input { view, shard, offset, bytes, read_at };
+                        inbox.tell_record(length, input).await;
+                    }
+                    Err(error) => {
+                        let detail = error.to_string();
+                        return inbox.tell(Event::InputLost { view, shard, detail }).await;
+                    }
+                }
+            }
+        });
+        self.shards.insert(shard, (reader, pause));
+    }
+
+    pub(super) fn pause_shard(&self, shard: u16, paused: bool) {
+        self.shards[&shard].1.send_replace(paused);
+    }
+
+    pub(super) fn close_shards(&mut self) {
+        self.shards.clear();
+        self.output_readers.clear();
+        self.publishing.clear();
+    }
+
+    /// Runs the [`keeper`] for as long as there is a `control`.
+    pub(super) fn keep_topics(&mut self, control: Option<&ControlLog>, now: Duration) {
+        match (control, &mut self.keeper) {
+            (None, keeper) => *keeper = None,
+            (Some(control), Some((_, copy, copied))) => {
+                if now >= *copied + TUNING.topics.copy_interval
+                    && copy.borrow().last_hash() != control.last_hash()
+                {
+                    *copied = now;
+                    copy.send_replace(control.clone());
+                }
+            }
+            (Some(control), keeper) => {
+                let (log, (copy, copies)) =
+                    (Arc::clone(&self.log), watch::channel(control.clone()));
+                *keeper = Some((self.inbox.spawn(|_| keeper::run(log, copies)), copy, now));
+            }
+        }
+    }
+
+    /// Starts a trim, unless the previous one is still running.
+    pub(super) fn trim(&mut self, control: u64, shards: Vec<u64>) {
+        if self.trim.as_ref().is_some_and(|trim| !trim.is_finished()) {
+            return;
+        }
+        let log = Arc::clone(&self.log);
+        let pause = TUNING.network.trim_spread / (shards.len() as u32 + 1);
+        let firsts = (0..).map(Stream::Shard).zip(shards).chain([(Stream::Control, control)]);
+        self.trim = Some(self.inbox.spawn(|_| async move {
+            for (stream, first) in firsts {
+                if let Err(error) = log.trim(stream, first).await {
+                    tracing::warn!(%stream, %error, "cannot trim the log; will try again later");
+                }
+                sleep(pause).await;
+            }
+        }));
+    }
+}
+
+/// Returns a stream's bounds, retrying until the log is available.
+async fn bounds(log: &dyn Log, stream: Stream, pause: Duration) -> Result<Range<u64>, LogError> {
+    loop {
+        match log.bounds(stream).await {
+            Err(LogError::Unavailable(_)) => sleep(pause).await,
+            answer => return answer,
+        }
+    }
+}
+
+async fn follow_control(mut records: BoxStream<'static, Result<Record, LogError>>, inbox: Inbox) {
+    loop {
+        match records.next().await.expect("a reader ends only after an error") {
+            Ok(Record { offset, bytes }) => inbox.tell(Event::Control { offset, bytes }).await,
+            Err(error) => return inbox.tell(control_ending(error)).await,
+        }
+    }
+}
+
+fn control_ending(error: LogError) -> Event {
+    match error {
+        LogError::Trimmed { .. } => Event::ControlTrimmed,
+        damage => Event::ControlDamaged(damage.to_string()),
+    }
+}

@@ -1,0 +1,250 @@
+//! The worker process. It carries out the effects of [`Worker`], and makes no decisions itself.
+//!
+//! - The *engine thread* runs the state machine. It serves the peers' links itself, without
+//!   blocking, so that a step needs no hand-off between threads. It blocks only in its poll.
+//! - The *main thread* does the other fast IO: the logs, the listener, replies, feeds and metrics.
+//! - The *store threads* load, save and compact, so that this work delays no reply.
+//! - The [`HealthReporter`], the [`CallReporter`] and the [`CallGuard`]'s watchdog each have their own
+//!   thread.
+
+mod args;
+mod call_reports;
+mod driver;
+mod early_reader;
+mod feeds;
+mod frames;
+mod function_counts;
+mod function_metrics;
+mod gateways;
+mod guard;
+mod inbox;
+mod interrupts;
+mod listener;
+mod logs;
+mod mapped_file;
+mod memory;
+mod metrics;
+mod peers;
+mod previews;
+mod reads;
+mod reply_relay;
+mod status;
+mod step_delay;
+mod storage;
+pub(crate) mod timing;
+mod witness;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use epochwright_cluster::worker::{Event, Halt, Identity, Worker};
+use epochwright_cluster::{ControlRecord, Member, Service, UpgradeRefusal, version_hash};
+use epochwright_engine::{Application, Engine};
+use epochwright_gateway::{Access, serve_metrics};
+use epochwright_link::when_port_is_free;
+use epochwright_log::Stream;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::time::timeout;
+
+pub(crate) use self::args::WorkerArgs;
+use self::call_reports::CallReporter;
+use self::driver::Driver;
+use self::feeds::Feeds;
+use self::gateways::Gateways;
+use self::guard::CallGuard;
+pub(crate) use self::guard::mark_runtime_threads;
+use self::listener::Handlers;
+use self::logs::Logs;
+use self::metrics::Metrics;
+use self::peers::{Connector, Peers};
+use self::status::StatusRecorder;
+use self::step_delay::StepDelay;
+use self::storage::Storage;
+use self::timing::{EpochTimer, StepStragglers};
+use self::witness::WitnessFile;
+use crate::health::HealthReporter;
+use crate::heap::release_own_pages;
+use crate::tuning::TUNING;
+
+/// Returns if the worker has to stop, or has handed its partitions over after a SIGTERM.
+pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow::Result<()> {
+    let quick =
+        Builder::new_current_thread().on_thread_park(release_own_pages).enable_all().build()?;
+    let store = Builder::new_multi_thread()
+        .worker_threads(TUNING.store.threads)
+        .max_blocking_threads(TUNING.store.blocking_threads)
+        .thread_keep_alive(TUNING.store.idle_thread_lifetime)
+        .on_thread_park(release_own_pages)
+        .thread_name("store")
+        .thread_stack_size(Engine::DECODER_STACK_BYTES)
+        .enable_all()
+        .build()?;
+    let stopped = quick.block_on(serve(args, application, store.handle()));
+    store.shutdown_background();
+    quick.shutdown_background();
+    stopped
+}
+
+async fn serve(
+    args: WorkerArgs,
+    application: Arc<dyn Application>,
+    store_threads: &Handle,
+) -> anyhow::Result<()> {
+    args.memory.check()?;
+    let mut settings = args.settings();
+    let links = args.security.links_listening_on(&args.listen)?;
+    let store = epochwright_snapshot::open(&args.store)?;
+    let listener = bind(&args.listen).await?;
+    let address = args.advertised(listener.local_addr()?)?;
+    let version = version_hash(application.version());
+    tracing::info!("version {} (build {version:016x})", application.version());
+    let me = Member {
+        name: args.name,
+        incarnation: rand::random(),
+        address,
+        machine: args.machine,
+        zone: args.zone.filter(|zone| !zone.is_empty()),
+        version,
+    };
+    tracing::info!(
+        name = me.name,
+        address = me.address,
+        machine = me.machine(),
+        zone = me.zone,
+        "listening"
+    );
+
+    let metrics = Metrics::default();
+    let status_recorder = StatusRecorder::new(application.clone());
+    if let Some(address) = &args.metrics_listen {
+        let (listener, metrics) = (bind(address).await?, metrics.clone());
+        let tokens = args.tokens.read(args.security.credentials().as_ref())?;
+        let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
+        let (status, incarnation) = (status_recorder.clone(), me.incarnation);
+        let is_ready = move || status.is_serving(incarnation);
+        let functions = status_recorder.functions.clone();
+        let render = move || metrics.render(&functions.totals());
+        tokio::spawn(serve_metrics(listener, access, render, is_ready));
+    }
+    let poll = mio::Poll::new()?;
+    let (inbox, arrivals) = inbox::open(poll.registry())?;
+    let health = HealthReporter::start(me.clone(), links.clone(), args.coordinators)?;
+    let gateways = Gateways::start();
+    tokio::spawn(gateways.clone().report_to(health.clone()));
+    let feeds = Feeds::new(links.clone(), inbox.clone(), &settings);
+    let connector = Connector::new(me.clone(), links.clone());
+    let handlers = Handlers {
+        incarnation: me.incarnation,
+        links: links.clone(),
+        connector: connector.clone(),
+        inbox: inbox.clone(),
+        gateways: gateways.clone(),
+        health: health.clone(),
+        status_recorder: status_recorder.clone(),
+        feed: feeds.own(),
+    };
+    tokio::spawn(listener::accept(listener, handlers));
+
+    let log = epochwright_log::connect_over(&links, &args.log).await?;
+    if log.takes_attachments() {
+        // The other half is for the cut's plan and its late input.
+        settings.attached_output_bytes = settings.record_bytes / 2;
+    }
+    let guard =
+        CallGuard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
+    let shortage = memory::MemoryShortage::new(args.memory.limit());
+    let (limit, told, measured) = (args.memory.limit(), inbox.clone(), metrics.clone());
+    std::thread::Builder::new()
+        .name("memory".into())
+        .spawn(move || memory::watch(limit, told, measured))?;
+    tokio::spawn(memory::tell_gateways(health.clone(), gateways.clone()));
+    let storage = Storage::new(
+        store,
+        Arc::clone(&application),
+        inbox.on(store_threads),
+        &settings,
+        metrics.clone(),
+    );
+    let probed = Arc::clone(&log);
+    health.watch(Service::Log, move || {
+        let log = Arc::clone(&probed);
+        async move { log.probe().await.is_ok() }
+    });
+    let probed = epochwright_snapshot::open(&args.store)?;
+    health.test_store_with(storage.write_test(Arc::clone(&probed)));
+    health.watch(Service::Store, storage.probe(probed));
+
+    let mut silent_peers = health.silent_peers();
+    inbox.detach(|inbox| async move {
+        loop {
+            match silent_peers.recv().await {
+                Ok(peer) => inbox.tell(Event::PeerSilent(peer)).await,
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return,
+            }
+        }
+    });
+
+    let mut terminations = signal(SignalKind::terminate())?;
+    inbox.detach(|inbox| async move {
+        terminations.recv().await;
+        guard::IS_STOPPING.store(true, std::sync::atomic::Ordering::Relaxed);
+        tracing::info!("stopping once other workers have taken over; SIGINT stops at once");
+        inbox.tell(Event::ShutdownRequested).await;
+    });
+
+    let identity = Identity {
+        member: me.clone(),
+        application_version: application.version().into(),
+        shards: log.shards(),
+        seed: rand::random(),
+    };
+    let call_reporter = CallReporter::start(&*application, metrics.clone())?;
+    let engine = Engine::new(application, guard.monitor(metrics.clone()));
+    let driver = Driver {
+        peers: Peers::new(connector, poll.registry().try_clone()?, inbox.clone())?,
+        spin: args.spin,
+        step_delay: args
+            .step_delay
+            .map(|mean| StepDelay::start(mean, inbox.clone()))
+            .transpose()?,
+        logs: Logs::new(Arc::clone(&log), inbox, gateways.clone(), &settings),
+        worker: Worker::new(identity, settings, engine, health.progress()),
+        witness: WitnessFile::open(&args.data_dir),
+        storage,
+        feeds,
+        gateways,
+        metrics,
+        call_reporter,
+        status_recorder,
+        health,
+        guard,
+        timer: EpochTimer::default(),
+        stragglers: StepStragglers::default(),
+        shortage,
+    };
+    let (stop, stopped) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name("engine".into()).stack_size(Engine::STACK_BYTES).spawn(
+        move || {
+            interrupts::avoid();
+            crate::heap::keep_freed_blocks();
+            stop.send(driver.run(poll, arrivals))
+        },
+    )?;
+    let stopped = stopped.await.context("the engine's thread panicked")?;
+    let halt = stopped.as_ref().err().and_then(anyhow::Error::downcast_ref::<Halt>);
+    if let Some(halt) = halt.filter(|halt| halt.is_refusal()) {
+        let refusal = ControlRecord::UpgradeRefusal(UpgradeRefusal::new(version, halt.to_string()));
+        let appended = log.append(Stream::Control, refusal.encode().into());
+        drop(timeout(TUNING.upgrade.refusal_timeout, appended).await);
+    }
+    stopped
+}
+
+async fn bind(address: &str) -> anyhow::Result<TcpListener> {
+    let bound = when_port_is_free(address, || TcpListener::bind(address)).await;
+    bound.with_context(|| format!("cannot listen on {address}"))
+}

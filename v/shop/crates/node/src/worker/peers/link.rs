@@ -1,0 +1,237 @@
+//! One link to a peer: messages in, and messages out, over its connection or its shared memory.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
+use epochwright_engine::Malformed;
+use epochwright_link::SharedLink;
+
+use super::Connection;
+use crate::tuning::TUNING;
+
+/// A hub's frame holds the message batches of many workers, so its length may not fit in 32 bits.
+const LENGTH_BYTES: usize = size_of::<u64>();
+/// The byte after the length gives the kind of message.
+const FRAME: u8 = 0;
+const NOTE: u8 = 1;
+
+pub(super) struct Link {
+    connection: Connection,
+    inbound: Inbound,
+    /// Holds at most two copies of two steps' frames, unless views change while the peer reads
+    /// nothing.
+    outbound: Outbound,
+}
+
+impl Link {
+    pub(super) fn new(connection: Connection) -> Self {
+        Self { connection, inbound: Inbound::default(), outbound: Outbound::default() }
+    }
+
+    pub(super) fn shared(&self) -> Option<&SharedLink> {
+        self.connection.shared.as_ref()
+    }
+
+    /// The bytes of an incomplete message.
+    pub(super) fn partly_received(&self) -> usize {
+        self.inbound.0.len()
+    }
+
+    pub(super) fn send(&mut self, frame: &PeerFrame) -> io::Result<()> {
+        let is_queued = !self.outbound.pieces.is_empty();
+        self.outbound.push(frame);
+        if is_queued {
+            return self.flush();
+        }
+        self.write()?;
+        self.shared().inspect(|shared| shared.announce(frame.hop as u8));
+        Ok(())
+    }
+
+    pub(super) fn tell(&mut self, note: &PeerMessage) -> io::Result<()> {
+        self.outbound.push_note(note);
+        self.flush()
+    }
+
+    /// Reads and writes what it can. `ending` says that the poll has signalled the connection's end. A
+    /// message from shared memory comes with its age, since it may have waited there for others.
+    pub(super) fn serve(
+        &mut self,
+        scratch: &mut [u8],
+        ending: bool,
+        mut deliver: impl FnMut(Event, Option<Duration>),
+    ) -> io::Result<()> {
+        let Connection { socket, shared } = &mut self.connection;
+        if let Some(shared) = shared {
+            let age = shared.age();
+            self.inbound.receive(shared, scratch, false, |event| deliver(event, Some(age)))?;
+            if ending {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+        } else {
+            self.inbound.receive(socket, scratch, ending, |event| deliver(event, None))?;
+        }
+        self.flush()
+    }
+
+    /// Writes what is queued, and wakes the peer for it.
+    fn flush(&mut self) -> io::Result<()> {
+        let has_queue = !self.outbound.pieces.is_empty();
+        self.write()?;
+        self.shared().filter(|_| has_queue).inspect(|shared| shared.wake());
+        Ok(())
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let written = match &mut self.connection.shared {
+            Some(shared) => self.outbound.write_to(shared),
+            None => self.outbound.write_to(&mut self.connection.socket),
+        };
+        match written {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            written => written,
+        }
+    }
+}
+
+/// The bytes waiting to be written. Small message batches are copied, so that a frame needs one
+/// write. Large ones are shared.
+#[derive(Default)]
+struct Outbound {
+    pieces: VecDeque<Bytes>,
+    /// The bytes that follow the pieces.
+    tail: BytesMut,
+    head: Vec<u8>,
+}
+
+impl Outbound {
+    fn push(&mut self, frame: &PeerFrame) {
+        self.head.clear();
+        self.head.push(FRAME);
+        frame.encode_head(&mut self.head);
+        let message_batches =
+            || frame.message_batches.iter().map(|message_batch| &message_batch.bytes);
+        let length = self.head.len() + message_batches().map(Bytes::len).sum::<usize>();
+        self.tail.extend_from_slice(&(length as u64).to_be_bytes());
+        self.tail.extend_from_slice(&self.head);
+        for message_batch in message_batches() {
+            if self.tail.len() + message_batch.len() <= TUNING.network.buffer_bytes {
+                self.tail.extend_from_slice(message_batch);
+            } else {
+                self.pieces.extend([self.tail.split().freeze(), message_batch.clone()]);
+            }
+        }
+        self.pieces.push_back(self.tail.split().freeze());
+    }
+
+    fn push_note(&mut self, note: &PeerMessage) {
+        let body = note.encode();
+        let length = (1 + body.len() as u64).to_be_bytes();
+        self.pieces.push_back([&length[..], &[NOTE], &body].concat().into());
+    }
+
+    fn write_to(&mut self, socket: &mut impl Write) -> io::Result<()> {
+        while let Some(piece) = self.pieces.front_mut() {
+            while !piece.is_empty() {
+                piece.advance(socket.write(piece)?);
+            }
+            self.pieces.pop_front();
+        }
+        socket.flush()
+    }
+}
+
+fn decode(message: &Bytes) -> Result<Event, Malformed> {
+    match message.first() {
+        Some(&FRAME) => PeerFrame::decode(&message.slice(1..)).map(Event::Frame),
+        Some(&NOTE) => PeerMessage::decode(&message[1..]).map(Event::PeerMessage),
+        _ => Err(Malformed("message from a peer")),
+    }
+}
+
+/// The bytes of a message that is not complete yet.
+#[derive(Default)]
+struct Inbound(BytesMut);
+
+impl Inbound {
+    fn receive(
+        &mut self,
+        source: &mut impl Read,
+        scratch: &mut [u8],
+        ending: bool,
+        mut deliver: impl FnMut(Event),
+    ) -> io::Result<()> {
+        loop {
+            let count = match source.read(scratch) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(count) => count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            self.0.extend_from_slice(&scratch[..count]);
+            while let Some(length) = self.0.first_chunk().map(|l| u64::from_be_bytes(*l) as usize)
+                && self.0.len() - LENGTH_BYTES >= length
+            {
+                self.0.advance(LENGTH_BYTES);
+                let frame = self.0.split_to(length).freeze();
+                if length > 4 * TUNING.network.buffer_bytes {
+                    // Reallocate the buffer, or the link would keep the memory of its largest
+                    // frame.
+                    self.0 = self.0[..].into();
+                }
+                deliver(decode(&frame).map_err(io::Error::other)?);
+            }
+            // A short read means that the socket is empty, so stopping here saves a system call for
+            // every frame. But if the poll has already signalled the end of the stream, it will not
+            // do so again.
+            if count < scratch.len() && !ending {
+                return Ok(());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_cluster::MessageBatch;
+
+    use super::*;
+
+    fn frame_of(message_batches: impl IntoIterator<Item = Bytes>) -> PeerFrame {
+        let mut blank = (1..).map(|length| PeerFrame::decode(&vec![0; length].into()));
+        let message_batches = message_batches
+            .into_iter()
+            .map(|bytes| MessageBatch { from: 0, to: 1, bytes })
+            .collect();
+        PeerFrame { message_batches, ..blank.find_map(Result::ok).unwrap() }
+    }
+
+    #[test]
+    fn copied_and_shared_message_batches_keep_their_order() {
+        let lengths = [
+            3,
+            TUNING.network.buffer_bytes + 1,
+            TUNING.network.buffer_bytes / 2,
+            TUNING.network.buffer_bytes / 2,
+            5,
+        ];
+        let frame = frame_of((0..).zip(lengths).map(|(byte, length)| vec![byte; length].into()));
+        let (mut outbound, mut wire) = (Outbound::default(), Vec::new());
+        outbound.push(&frame);
+        outbound.write_to(&mut wire).unwrap();
+        assert!(PeerFrame::decode(&Bytes::from(wire).slice(LENGTH_BYTES + 1..)) == Ok(frame));
+    }
+
+    #[test]
+    fn a_frame_of_five_gibibytes_is_sent_without_a_copy() {
+        let mut outbound = Outbound::default();
+        outbound.push(&frame_of(vec![Bytes::from(vec![0; 64 << 20]); 80]));
+        let length = outbound.pieces[0].clone().get_u64() as usize;
+        assert!(length > 5 << 30);
+        assert_eq!(outbound.pieces.iter().map(Bytes::len).sum::<usize>(), LENGTH_BYTES + length);
+        assert_eq!(outbound.pieces[1].as_ptr(), outbound.pieces[3].as_ptr());
+    }
+}

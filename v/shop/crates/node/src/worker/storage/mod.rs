@@ -1,0 +1,377 @@
+//! A worker's operations on the snapshot store: loads, saves, cold reply lookups, large values,
+//! compaction, scrubbing and clean-up.
+
+mod backlog;
+mod pacer;
+mod retry;
+mod saver;
+
+use std::sync::Arc;
+
+use epochwright_cluster::worker::{Event, LoadTicket, Settings, Snapshot};
+use epochwright_cluster::{
+    Checkpoint, ProgressCounter, TUNING as CLUSTER_TUNING, View, ViewNumber,
+};
+use epochwright_engine::{
+    Absent, Application, Changes, Partition, PartitionId, ReplyLookup, SchemaHistory, Secret,
+    WorkerIndex,
+};
+use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::{Notify, OnceCell, mpsc, watch};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::pacer::Pacer;
+use self::retry::Retry;
+use self::saver::Saver;
+use super::inbox::{Inbox, Task};
+use super::metrics::Metrics;
+use crate::paced_store::PacedStore;
+use crate::tuning::TUNING;
+use crate::upgrade::check_of;
+
+const TEST_OBJECT: &str = "write-test";
+
+pub(super) struct Storage {
+    application: Arc<dyn Application>,
+    snapshots: VerifiedSnapshots,
+    inbox: Inbox,
+    retry: Retry,
+    compaction_rate: f64,
+    metrics: Metrics,
+    /// The saver of the current view, and its queue.
+    saver: Option<(Task, mpsc::Sender<Snapshot>)>,
+    /// Tells the saver that it has work.
+    needed: Arc<Notify>,
+    /// The engine bounds the number of open lookups.
+    lookups: Option<mpsc::UnboundedSender<ReplyLookup>>,
+    /// The worker bounds the number of open fetches.
+    fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
+    loads: Vec<Task>,
+    /// Tells the clean-up task which checkpoints to keep.
+    clean: Option<watch::Sender<(Checkpoint, Vec<Checkpoint>)>>,
+    audit: Option<Task>,
+}
+
+impl Storage {
+    pub(super) fn new(
+        store: Arc<dyn ObjectStore>,
+        application: Arc<dyn Application>,
+        inbox: Inbox,
+        settings: &Settings,
+        metrics: Metrics,
+    ) -> Self {
+        let mut sizes = epochwright_snapshot::Tuning::default();
+        let slices = settings.load_bytes / sizes.slice_bytes as usize;
+        sizes.parallel_groups = (slices / TUNING.store.parallel_load_parts).max(1);
+        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), sizes);
+        let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
+        let retry = Retry(settings.retry_pause);
+        let (saver, lookups, fetches, loads, clean) = Default::default();
+        Self {
+            application,
+            snapshots,
+            inbox,
+            retry,
+            compaction_rate: settings.compaction_rate,
+            metrics,
+            saver,
+            needed: Arc::default(),
+            lookups,
+            fetches,
+            loads,
+            clean,
+            audit: None,
+        }
+    }
+
+    /// Returns a probe that checks whether the store answers at all. `store` must be a separate
+    /// client, because reads that are stuck on one replica can fill the main client's queue.
+    pub(super) fn probe(
+        &self,
+        store: Arc<dyn ObjectStore>,
+    ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
+        let runtime = self.inbox.runtime().clone();
+        move || {
+            let store = Arc::clone(&store);
+            let asking = runtime.spawn(async move {
+                !store.get("probe", Part::Last(1)).await.is_err_and(|error| error.is_transient())
+            });
+            asking.map(|answered| answered.unwrap_or(false)).boxed()
+        }
+    }
+
+    /// Returns a test that writes an object of some size and reads its end back. The names are few, so
+    /// nothing has to be cleaned up.
+    ///
+    /// A store takes the writes of one object in turn, and in a stall all workers test at once. With one
+    /// name, the tests of a large cluster would queue up until the store answered nothing else.
+    pub(super) fn write_test(
+        &self,
+        store: Arc<dyn ObjectStore>,
+    ) -> impl Fn(u64) -> BoxFuture<'static, bool> + Clone + Send + use<> {
+        let (inbox, own) = (self.inbox.clone(), rand::random::<u8>());
+        move |bytes| {
+            let (store, end) = (Arc::clone(&store), CLUSTER_TUNING.detection.test_bytes);
+            let is_large = bytes as usize > end;
+            let name =
+                if is_large { TEST_OBJECT.into() } else { format!("{TEST_OBJECT}-{own:02x}") };
+            let testing = AbortOnDropHandle::new(inbox.runtime().spawn(async move {
+                store.put(&name, vec![0; end.max(bytes as usize)].into()).await.is_ok()
+                    && store.get(&name, Part::Last(end as u64)).await.is_ok()
+            }));
+            testing.map(|passed| passed.unwrap_or(false)).boxed()
+        }
+    }
+
+    /// Claims the store, unless a member before this one does so in time. For the same reason as in
+    /// [`write_test`](Self::write_test), they must not all write at once.
+    pub(super) fn claim(&mut self, secret: Secret, me: WorkerIndex) {
+        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
+        self.inbox.detach(|inbox| async move {
+            await_claim(&snapshots, secret, me).await;
+            let claimed = retry.until_available(|| snapshots.claim(secret)).await;
+            inbox.tell(Event::Claimed(claimed.map(|()| secret).map_err(|e| e.to_string()))).await;
+        });
+    }
+
+    pub(super) fn inspect(&self, secret: Secret) {
+        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
+        self.inbox.detach(|inbox| async move {
+            let newest = retry.until_available(|| snapshots.newest_epoch(secret)).await;
+            inbox.tell(Event::Inspected(newest.map_err(|error| error.to_string()))).await;
+        });
+    }
+
+    pub(super) fn audit(&mut self, view: ViewNumber, checkpoint: Checkpoint) {
+        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
+        let metrics = self.metrics.clone();
+        self.audit = Some(self.inbox.spawn(|inbox| async move {
+            let loss = retry.until_available(|| snapshots.find_loss(&checkpoint)).await;
+            let loss = loss.expect("damage is reported as a loss");
+            if loss.is_some() {
+                metrics.found_damage();
+            }
+            inbox.tell(Event::Audited { view, checkpoint: checkpoint.epoch, loss }).await;
+        }));
+    }
+
+    pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
+        let (queue, queued) = mpsc::channel(1);
+        let (lookups, asked) = mpsc::unbounded_channel();
+        let (fetches, wanted) = mpsc::unbounded_channel();
+        (self.lookups, self.fetches, self.needed) = (Some(lookups), Some(fetches), Arc::default());
+        let needed = Arc::clone(&self.needed);
+        let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
+        let (retry, compaction_rate) = (self.retry, self.compaction_rate);
+        let saver = self.inbox.spawn(|inbox| async move {
+            let pacer = Pacer::new(me, view.placement.workers, compaction_rate);
+            let saver = Saver { view, pacer, retry, metrics, inbox };
+            let serving = async {
+                let snapshots = retry.until_available(|| snapshots.get(&saver.view)).await?;
+                // Resume only when needed. Resuming reads manifests, which would delay the loads
+                // that all workers wait for.
+                needed.notified().await;
+                let resume = || snapshots.resume(&saver.view, me, from.as_ref());
+                let writer = retry.until_available(resume).await?;
+                let fetching = saver.fetch(&writer, wanted).map(Ok);
+                tokio::try_join!(
+                    saver.run(&writer, queued),
+                    saver.look_up_replies(&writer, asked).map(Ok),
+                    saver.scrub(&writer).map(Ok),
+                    fetching
+                )
+            };
+            if let Err(damage) = serving.await {
+                let (view, detail) = (saver.view.number, damage.to_string());
+                saver.inbox.tell(Event::SnapshotsDamaged { view, detail }).await;
+            }
+        });
+        self.saver = Some((saver, queue));
+    }
+
+    pub(super) fn save(&self, snapshot: Snapshot) {
+        let (_, queue) = self.saver.as_ref().expect("a view opens its snapshots before it saves");
+        // The queue is closed if the saver found corruption, which the worker is about to be told.
+        let is_full = matches!(queue.try_send(snapshot), Err(mpsc::error::TrySendError::Full(_)));
+        assert!(!is_full, "two checkpoints in flight");
+        self.needed.notify_one();
+    }
+
+    pub(super) fn look_up_replies(&self, lookups: Vec<ReplyLookup>) {
+        let queue = self.lookups.as_ref().expect("a view opens its snapshots before it runs");
+        lookups.into_iter().for_each(|lookup| drop(queue.send(lookup)));
+        self.needed.notify_one();
+    }
+
+    pub(super) fn fetch(&self, wanted: Absent, with_neighbours: bool) {
+        let queue = self.fetches.as_ref().expect("a view opens its snapshots before it runs");
+        drop(queue.send((wanted, with_neighbours)));
+        self.needed.notify_one();
+    }
+
+    pub(super) fn close(&mut self) {
+        (self.saver, self.lookups, self.fetches) = (None, None, None);
+        (self.audit, self.clean) = (None, None);
+    }
+
+    pub(super) fn load(
+        &mut self,
+        ticket: LoadTicket,
+        from: Checkpoint,
+        partitions: Vec<PartitionId>,
+        schema: Option<&SchemaHistory>,
+        rate: Option<f64>,
+        counter: ProgressCounter,
+    ) {
+        let check = schema.map(|schema| check_of(&self.application, schema));
+        let (mut snapshots, retry) = (self.snapshots.clone(), self.retry);
+        if let Some(rate) = rate {
+            snapshots.snapshots = snapshots.snapshots.through(|store| PacedStore::new(store, rate));
+        }
+        self.loads.retain(|load| !load.is_finished());
+        self.loads.push(self.inbox.spawn(|inbox| async move {
+            let parts = partitions.chunks(TUNING.store.load_part_partitions).map(<[_]>::to_vec);
+            let load = async |part: Vec<PartitionId>| {
+                let [loading, checking] = [(); 2].map(|()| LoadProgress::new(&counter));
+                let snapshots = retry.until_available(|| snapshots.get(&from.view)).await?;
+                if let Some(check) = &check {
+                    let attempt =
+                        || async { checking.attempt(snapshots).check(&from, &part, check).await };
+                    retry.until_available(attempt).await?;
+                }
+                let attempt =
+                    || async { loading.attempt(snapshots).load_without_values(&from, &part).await };
+                retry.until_available(attempt).await
+            };
+            let tell = async |part| {
+                let event = match load(part).await {
+                    Ok(partitions) => Event::Loaded { ticket, partitions },
+                    Err(Error::Unreadable(unreadable)) => Event::Unreadable(unreadable),
+                    Err(damage) => Event::LoadFailed { ticket, detail: damage.to_string() },
+                };
+                inbox.tell(event).await;
+            };
+            let parts = stream::iter(Vec::from_iter(parts));
+            parts.for_each_concurrent(TUNING.store.parallel_load_parts, &tell).await;
+        }));
+    }
+
+    pub(super) fn cancel_loads(&mut self) {
+        self.loads.clear();
+    }
+
+    pub(super) fn check_changes(
+        &self,
+        all: Vec<Changes>,
+        schema: &SchemaHistory,
+        progress: ProgressCounter,
+    ) {
+        let (snapshots, check) =
+            (self.snapshots.snapshots.clone(), check_of(&self.application, schema));
+        self.inbox.detach(|inbox| async move {
+            for changes in all {
+                let snapshots = LoadProgress::new(&progress).attempt(&snapshots);
+                if let Err(unreadable) = snapshots.check_changes(changes, &check).await {
+                    return inbox.tell(Event::Unreadable(unreadable)).await;
+                }
+            }
+            inbox.tell(Event::Checked).await;
+        });
+    }
+
+    pub(super) fn discard(&self, partitions: Vec<Partition>) {
+        self.inbox.runtime().spawn_blocking(|| drop(partitions));
+    }
+
+    /// Starts a clean-up, unless the previous one is still running. It is repeated until the next call
+    /// or the end of the view, since a delayed upload may bring back what a purge has removed.
+    pub(super) fn clean(&mut self, oldest_kept: Checkpoint, pinned: Vec<Checkpoint>) {
+        let (request, mut requests) = match &self.clean {
+            Some(request) => return drop(request.send_replace((oldest_kept, pinned))),
+            None => watch::channel((oldest_kept, pinned)),
+        };
+        let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
+        self.inbox.detach(|_| async move {
+            loop {
+                let (oldest_kept, pinned) = requests.borrow().clone();
+                let cleaning = async {
+                    snapshots
+                        .get(&oldest_kept.view)
+                        .await?
+                        .clean_except(&oldest_kept, &pinned)
+                        .await
+                };
+                match cleaning.await {
+                    Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot clean the store; will try again later")
+                    }
+                }
+                requests.mark_unchanged();
+                if let Ok(Err(_)) = timeout(TUNING.store.max_clean_gap, requests.changed()).await {
+                    return;
+                }
+            }
+        });
+        self.clean = Some(request);
+    }
+}
+
+/// Returns when the store has a claim, or when it is this member's turn to make one.
+async fn await_claim(snapshots: &Snapshots, secret: Secret, me: WorkerIndex) {
+    let watching = async {
+        let mut pause = TUNING.store.claim_turn / 4;
+        loop {
+            sleep(pause).await;
+            match snapshots.check_claim(secret).await {
+                Err(error) if error.is_transient() || matches!(error, Error::Missing { .. }) => {}
+                _ => return,
+            }
+            pause *= 2;
+        }
+    };
+    let _ = timeout(TUNING.store.claim_turn * u32::from(me), watching).await;
+}
+
+/// Gives access to the snapshots only after verifying that the store belongs to this cluster.
+#[derive(Clone)]
+struct VerifiedSnapshots {
+    snapshots: Snapshots,
+    checked: Arc<OnceCell<Secret>>,
+}
+
+impl VerifiedSnapshots {
+    async fn get(&self, view: &View) -> Result<&Snapshots, Error> {
+        let ours = view.secret;
+        let check = || async { self.snapshots.check_claim(ours).await.map(|()| ours) };
+        match *self.checked.get_or_try_init(check).await? {
+            theirs if theirs == ours => Ok(&self.snapshots),
+            theirs => Err(Error::Foreign { ours, theirs }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_claims_the_store_only_if_those_before_it_have_not() {
+        let store = Arc::new(epochwright_snapshot::MemoryStore::default());
+        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), Default::default());
+        let (secret, turn) = (Secret::new(1), TUNING.store.claim_turn);
+        let wait_of = async |me| {
+            let began = Instant::now();
+            await_claim(&snapshots, secret, me).await;
+            began.elapsed()
+        };
+        assert_eq!([wait_of(0).await, wait_of(95).await], [std::time::Duration::ZERO, turn * 95]);
+        snapshots.claim(secret).await.unwrap();
+        assert!(wait_of(95).await < turn);
+    }
+}

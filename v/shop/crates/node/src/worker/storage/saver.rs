@@ -1,0 +1,242 @@
+//! Stores one view's snapshots, compacts them and scrubs them. It also looks up cold replies and large values in
+//! them.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use epochwright_cluster::worker::{Event, Snapshot};
+use epochwright_cluster::{View, ViewNumber};
+use epochwright_engine::{Absent, Epoch, Found, ReplyLookup};
+use epochwright_snapshot::{Compaction, Error, Writer};
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout_at};
+
+use super::backlog::Backlog;
+use super::pacer::Pacer;
+use super::retry::Retry;
+use crate::tuning::TUNING;
+use crate::worker::inbox::Inbox;
+use crate::worker::metrics::Metrics;
+
+pub(super) struct Saver {
+    pub(super) view: View,
+    pub(super) pacer: Pacer,
+    pub(super) retry: Retry,
+    pub(super) metrics: Metrics,
+    pub(super) inbox: Inbox,
+}
+
+impl Saver {
+    /// Damage fails only the IDs whose search meets it. Stopping would not help, since any other
+    /// worker would meet it too.
+    pub(super) async fn look_up_replies(
+        &self,
+        writer: &Writer,
+        mut asked: mpsc::UnboundedReceiver<ReplyLookup>,
+    ) {
+        let batches =
+            stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(TUNING.store.lookup_batch);
+        let logged = Mutex::new(BTreeSet::new());
+        let seek = async |batch: Vec<ReplyLookup>| {
+            let mut parts = vec![batch];
+            while let Some(mut part) = parts.pop() {
+                let found = self.retry.until_available(|| writer.look_up_replies(part.clone()));
+                let answers = match found.await {
+                    Ok(answers) => answers,
+                    Err(_) if part.len() > 1 => {
+                        parts.extend([part.split_off(part.len() / 2), part]);
+                        continue;
+                    }
+                    Err(damage) => {
+                        if logged.lock().insert(damage.to_string()) {
+                            tracing::error!(
+                                "an old ID gets `retry`, for want of its reply: {damage}"
+                            );
+                        }
+                        self.metrics.found_damage();
+                        part[0].is_damaged = true;
+                        part
+                    }
+                };
+                self.inbox.tell(Event::RepliesLookedUp { view: self.view.number, answers }).await;
+            }
+        };
+        batches.for_each_concurrent(TUNING.store.parallel_lookup_batches, &seek).await;
+    }
+
+    /// Fetches large values. Each request names a value, and whether to fetch its neighbours too.
+    pub(super) async fn fetch(
+        &self,
+        writer: &Writer,
+        mut asked: mpsc::UnboundedReceiver<(Absent, bool)>,
+    ) {
+        let fetch = async |(wanted, with_neighbours): (Absent, bool)| {
+            let began = Instant::now();
+            let found =
+                self.retry.until_available(|| writer.fetch_value(&wanted, with_neighbours)).await;
+            let bytes = found.iter().flatten().map(Found::bytes).sum();
+            self.metrics.fetched(bytes, began.elapsed());
+            let (view, found) = (self.view.number, found.map_err(|damage| damage.to_string()));
+            self.inbox.tell(Event::Fetched { view, key: wanted.key, found }).await;
+        };
+        stream::poll_fn(|cx| asked.poll_recv(cx)).for_each_concurrent(None, &fetch).await;
+    }
+
+    /// Checks this worker's segments round after round, at its share of the cluster's pace.
+    pub(super) async fn scrub(&self, writer: &Writer) {
+        let (tuning, workers) = (&TUNING.store, u32::from(self.view.placement.workers));
+        let (mut scrub, mut told) = (writer.scrub(rand::random::<u32>() as usize), None);
+        let (mut next_step, mut next_round) = (Instant::now(), Instant::now());
+        loop {
+            if next_step <= Instant::now() {
+                let step = scrub.step().await.unwrap_or_default();
+                let reading = Duration::from_secs_f64(step.bytes as f64 / tuning.scrub_rate);
+                next_step = Instant::now() + reading.max(tuning.scrub_request_gap) * workers;
+                if step.ends_round {
+                    next_step = next_step.max(next_round);
+                    next_round = next_step + self.pacer.by_age(tuning.scrub_round_gap);
+                }
+                if step.met_damage {
+                    self.metrics.found_damage();
+                }
+            }
+            let loss = scrub.loss();
+            let stacks = loss.iter().flat_map(|loss| &loss.stacks);
+            let stacks =
+                Vec::from_iter(stacks.map(|it| (it.partition, it.kind, it.object.clone())));
+            let news = loss.as_ref().map(|loss| (loss.stops_recovery, stacks));
+            if news != told {
+                told = news;
+                let (view, stored) = (self.view.number, writer.stored_epoch());
+                self.inbox.tell(Event::Scrubbed { view, stored, loss }).await;
+            }
+            // Calls may be waiting to hear that a checkpoint has ended the loss.
+            let pause = next_step.saturating_duration_since(Instant::now());
+            sleep(if told.is_some() { pause.min(self.retry.0) } else { pause }).await;
+        }
+    }
+
+    pub(super) async fn run(
+        &self,
+        writer: &Writer,
+        mut queued: mpsc::Receiver<Snapshot>,
+    ) -> Result<(), Error> {
+        let mut compactions = JoinSet::new();
+        let (backlog, mut changes) = watch::channel(Backlog::default());
+        let (mut is_first, mut has_stopped_input) = (true, false);
+        loop {
+            tokio::select! {
+                snapshot = queued.recv() => {
+                    let Some(snapshot) = snapshot else { return Ok(()) };
+                    let (epoch, began) = (snapshot.epoch(), Instant::now());
+                    writer.purge(snapshot.purge_through());
+                    let live_bytes = snapshot.live_bytes();
+                    let (leeway, changes) = (snapshot.leeway(), snapshot.into_changes());
+                    let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
+                    sleep(self.pacer.before_encoding(bytes, leeway)).await;
+                    let staged = writer.stage(epoch, changes).await;
+                    sleep(self.pacer.before_checkpoint(staged.bytes())).await;
+                    let sent = Instant::now();
+                    self.retry.until_available(|| staged.store()).await?;
+                    self.pacer.after_checkpoint(sent.elapsed());
+                    if !self.pacer.is_limited() {
+                        let (bytes, stored) = (staged.bytes() as u64, writer.state_bytes());
+                        backlog.send_modify(|it| it.add(bytes, stored, live_bytes));
+                    }
+                    if began.elapsed() > TUNING.store.late_checkpoint {
+                        let (bytes, encoding, storing) = (staged.bytes(), sent - began, sent.elapsed());
+                        tracing::info!(epoch, bytes, ?encoding, ?storing, "stored a checkpoint late");
+                    }
+                    self.metrics.saved(staged.bytes() as u64, began.elapsed());
+                    if std::mem::take(&mut is_first) {
+                        self.await_first_worker(writer, epoch).await?;
+                    }
+                    self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
+                }
+                Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked"),
+                _ = changes.wait_for(|it| it.stops_input() != has_stopped_input).map(drop) => {}
+            }
+            while self.pacer.allows_merging()
+                && let Some(compaction) = writer.compaction()
+            {
+                let (pacer, metrics) = (self.pacer.for_job(&compaction), self.metrics.clone());
+                let told = (writer.clone(), self.view.number, self.inbox.clone());
+                let backlog = backlog.clone();
+                compactions.spawn(compact(compaction, pacer, backlog, self.retry, metrics, told));
+            }
+            if compactions.is_empty() {
+                backlog.send_modify(Backlog::clear);
+            }
+            let (view, is_behind) = (self.view.number, backlog.borrow().stops_input());
+            if is_behind != std::mem::replace(&mut has_stopped_input, is_behind) {
+                self.inbox.tell(Event::CompactionBehind { view, is_behind }).await;
+            }
+        }
+    }
+
+    /// Keeps a checkpoint from being announced if its parts are in different stores.
+    async fn await_first_worker(&self, writer: &Writer, epoch: Epoch) -> Result<(), Error> {
+        let began = Instant::now();
+        while !self.retry.until_available(|| writer.sees_first_worker(epoch)).await? {
+            let (waited, limit) = (began.elapsed(), TUNING.store.first_worker_wait);
+            if waited > limit {
+                self.inbox.tell(Event::FirstSnapshotUnseen { view: self.view.number }).await;
+            }
+            sleep((waited / 4).min(limit / 4)).await;
+        }
+        Ok(())
+    }
+}
+
+/// Damage does not stop the worker. Its memory may hold the only good copy, and its heir would meet
+/// the same object. The worker is told, and saves that copy again.
+async fn compact(
+    mut job: Compaction,
+    pacer: Pacer,
+    backlog: watch::Sender<Backlog>,
+    retry: Retry,
+    metrics: Metrics,
+    (writer, view, inbox): (Writer, ViewNumber, Inbox),
+) {
+    let pacer =
+        |job: &Compaction| if job.delays_purge() { pacer.for_purge() } else { pacer.clone() };
+    rest(&backlog, || pacer(&job).before_merging(job.step_bytes())).await;
+    let mut is_failing = false;
+    loop {
+        let step = job.step().await;
+        let was_failing = std::mem::replace(&mut is_failing, step.is_err());
+        backlog.send_modify(|it| {
+            it.failing_jobs = it.failing_jobs + usize::from(is_failing) - usize::from(was_failing);
+        });
+        match step {
+            Ok(None) => return,
+            Ok(Some(bytes)) => {
+                metrics.compacted(bytes);
+                let stored = writer.state_bytes();
+                backlog.send_modify(|it| it.remove(bytes, stored));
+                rest(&backlog, || pacer(&job).after_merging(bytes, job.dead_bytes())).await;
+            }
+            Err(error) if error.is_transient() => sleep(retry.0).await,
+            Err(damage) => {
+                tracing::error!("compaction is skipping an object until it is put back: {damage}");
+                metrics.found_damage();
+                inbox
+                    .tell(Event::StacksDamaged { view, stacks: writer.stacks_hit_by(&damage) })
+                    .await;
+                job.skip();
+                sleep(TUNING.store.damage_pause).await;
+                backlog.send_modify(Backlog::clear);
+            }
+        }
+    }
+}
+
+/// Waits for a compaction's next slot, unless there is a backlog. A slot that is asked for is taken.
+async fn rest(backlog: &watch::Sender<Backlog>, slot: impl FnOnce() -> tokio::time::Instant) {
+    if backlog.borrow().is_empty() {
+        let _ = timeout_at(slot(), backlog.subscribe().wait_for(|it| !it.is_empty())).await;
+    }
+}

@@ -1,0 +1,195 @@
+//! Times each epoch for the gateways, and records which peer each step waited for.
+//!
+//! This work is done once for each record, step or frame, never for each call.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use epochwright_cluster::worker::{Observation, PeerFrame};
+use epochwright_cluster::{EpochTimes, Hop, Member, StepId, Timing, TimingFrame};
+use epochwright_engine::{Epoch, GatewayId, WorkerIndex};
+
+use super::gateways::Gateways;
+use crate::tuning::TUNING;
+
+/// The zero point of the monotonic clock that all of a worker's threads share.
+pub(crate) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+pub(super) fn frame(timing: Timing<Duration>) -> Bytes {
+    TimingFrame { sent: ORIGIN.elapsed(), timing }.encode().into()
+}
+
+#[derive(Default)]
+pub(super) struct EpochTimer {
+    /// The records of the epoch that is about to begin.
+    taken: BTreeMap<GatewayId, Vec<(u64, Duration)>>,
+    /// The times of recent epochs, oldest first.
+    epochs: VecDeque<EpochTimes<Duration>>,
+}
+
+impl EpochTimer {
+    pub(super) fn record(&mut self, observation: &Observation, gateways: &Gateways) {
+        match (observation, self.epochs.back_mut()) {
+            (&Observation::Taken { gateway, first_ticket, read_at }, _) => {
+                self.taken.entry(gateway).or_default().push((first_ticket, read_at));
+            }
+            (&Observation::Began { epoch, at }, _) => {
+                let taken = std::mem::take(&mut self.taken).into_iter();
+                gateways.send(
+                    taken.map(|(to, records)| (to, frame(Timing::Taken { epoch, at, records }))),
+                );
+                self.epochs.drain(..self.epochs.len().saturating_sub(TUNING.stats.timed_epochs));
+                let steps = Vec::new();
+                let times = EpochTimes { epoch, began: at, steps, applied: at, confirmed: at };
+                self.epochs.push_back(times);
+            }
+            (&Observation::Step { at, .. }, Some(times)) => {
+                times.steps.push(at);
+                times.applied = at;
+            }
+            (Observation::Epoch { .. }, Some(times)) => times.applied = ORIGIN.elapsed(),
+            _ => {}
+        }
+    }
+
+    /// The timing frame to send before the replies of `epoch`, which has just been confirmed.
+    pub(super) fn confirmed(&self, epoch: Epoch) -> Option<Bytes> {
+        let times = self.epochs.iter().rfind(|times| times.epoch == epoch)?.clone();
+        Some(frame(Timing::Replies(EpochTimes { confirmed: ORIGIN.elapsed(), ..times })))
+    }
+}
+
+/// Finds each step's straggler: the peer whose frame arrived last, and after this worker had sent
+/// its own. Only the hop that crosses the network counts. So where workers share machines, only
+/// hubs are seen, and a hub represents its machine.
+#[derive(Default)]
+pub(super) struct StepStragglers {
+    members: Vec<Member>,
+    open: BTreeMap<StepId, LastFrame>,
+    /// The sum of each peer's margins, and since when.
+    waits: BTreeMap<WorkerIndex, Duration>,
+    waits_since: Duration,
+}
+
+struct LastFrame {
+    /// The sender, or `None` for this worker's own frame.
+    from: Option<WorkerIndex>,
+    at: Duration,
+    /// The time since the previous frame, if there is one.
+    margin: Option<Duration>,
+}
+
+pub(super) struct Straggler<'a> {
+    pub(super) step: u32,
+    pub(super) peer: &'a str,
+    /// How much sooner the step would have ended here without that peer.
+    pub(super) margin: Duration,
+}
+
+impl StepStragglers {
+    pub(super) fn received(&mut self, frame: &PeerFrame, now: Duration) {
+        if frame.hop == Hop::Row {
+            self.waits.entry(frame.from).or_default();
+            self.note(frame.step, Some(frame.from), now);
+        }
+    }
+
+    /// The shares of the time since the last call, as in [`Load::waits`](epochwright_cluster::Load::waits).
+    pub(super) fn take_waits(&mut self, now: Duration) -> Vec<(u64, f32)> {
+        let elapsed = now - std::mem::replace(&mut self.waits_since, now);
+        let waits = std::mem::take(&mut self.waits).into_iter().filter_map(|(peer, waited)| {
+            let share = waited.div_duration_f32(elapsed).min(1.0);
+            Some((self.members.get(usize::from(peer))?.incarnation, share))
+        });
+        waits.collect()
+    }
+
+    pub(super) fn sent(&mut self, frame: &PeerFrame) {
+        if frame.hop == Hop::Row {
+            self.note(frame.step, None, ORIGIN.elapsed());
+        }
+    }
+
+    fn note(&mut self, step: StepId, from: Option<WorkerIndex>, at: Duration) {
+        let last = match self.open.get(&step) {
+            None => LastFrame { from, at, margin: None },
+            // Frames in shared memory are read together, and not in the order in which they came.
+            Some(last) if at < last.at => LastFrame {
+                margin: Some(last.margin.unwrap_or(Duration::MAX).min(last.at - at)),
+                ..*last
+            },
+            Some(last) => LastFrame { from, at, margin: Some(at - last.at) },
+        };
+        self.open.insert(step, last);
+        if self.open.len() > TUNING.stats.open_steps {
+            self.open.pop_first();
+        }
+    }
+
+    /// Returns the straggler when a step ends. There is none if the step's last frames were read
+    /// together.
+    pub(super) fn record(&mut self, observation: &Observation) -> Option<Straggler<'_>> {
+        match observation {
+            Observation::View(view) => {
+                self.members.clone_from(&view.members);
+                self.waits.clear();
+                None
+            }
+            Observation::Step { step, .. } => {
+                let last = self.open.remove(step)?;
+                let margin = last.margin.filter(|margin| !margin.is_zero())?;
+                *self.waits.entry(last.from?).or_default() += margin;
+                let peer = &self.members.get(usize::from(last.from?))?.name;
+                Some(Straggler { step: step.step, peer, margin })
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn straggler(frames: &[(Option<WorkerIndex>, u64)]) -> Option<(String, u128)> {
+        let member = |n| Member {
+            name: format!("w{n}"),
+            incarnation: n,
+            address: String::new(),
+            ..Member::default()
+        };
+        let members = (0..3).map(member).collect();
+        let (mut stragglers, step) =
+            (StepStragglers { members, ..Default::default() }, StepId::default());
+        for &(from, millis) in frames {
+            stragglers.note(step, from, Duration::from_millis(millis));
+        }
+        let straggler = stragglers.record(&Observation::Step { step, at: Duration::ZERO })?;
+        Some((straggler.peer.into(), straggler.margin.as_millis()))
+    }
+
+    #[test]
+    fn waits_are_shares_of_the_time_since_they_were_last_taken() {
+        let members = (7..9).map(|incarnation| Member { incarnation, ..Member::default() });
+        let mut stragglers = StepStragglers { members: members.collect(), ..Default::default() };
+        let (step, ms) = (StepId::default(), Duration::from_millis);
+        stragglers.take_waits(ms(100));
+        stragglers.note(step, None, ms(110));
+        stragglers.note(step, Some(1), ms(135));
+        stragglers.record(&Observation::Step { step, at: Duration::ZERO });
+        assert_eq!(stragglers.take_waits(ms(200)), [(8, 0.25)]);
+        assert_eq!(stragglers.take_waits(ms(300)), []);
+    }
+
+    #[test]
+    fn a_peer_is_blamed_only_for_the_wait_that_it_alone_caused() {
+        assert_eq!(straggler(&[(None, 1), (Some(2), 3), (Some(1), 10)]), Some(("w1".into(), 7)));
+        assert_eq!(straggler(&[(Some(2), 3), (None, 8), (Some(1), 10)]), Some(("w1".into(), 2)));
+        assert_eq!(straggler(&[(Some(2), 3), (Some(1), 4), (None, 10)]), None);
+        assert_eq!(straggler(&[(None, 1), (Some(2), 3), (Some(1), 3)]), None);
+        assert_eq!(straggler(&[(None, 4), (Some(1), 10), (Some(2), 7)]), Some(("w1".into(), 3)));
+        assert_eq!(straggler(&[(None, 9), (Some(1), 3), (Some(2), 7)]), None);
+    }
+}

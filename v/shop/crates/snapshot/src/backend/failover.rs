@@ -1,0 +1,482 @@
+//! Spreads requests over several gateways to one store, and avoids dead or frozen gateways.
+//!
+//! A frozen gateway looks just like a slow store, so a late request is hedged instead of cancelled:
+//! the next gateway gets it too, and the first answer wins. That is safe because every operation is
+//! idempotent. A gateway that failed or was overtaken is tried last for a while.
+//!
+//! Data is given up if its object is missing. So that answer counts only once the other gateways have
+//! agreed, have failed, or are late.
+//!
+//! The hedge delay adapts to the store's recent latency. Otherwise a busy store would get every
+//! request once for each gateway, and would stay busy. A gateway that has not answered since it was
+//! avoided gets no such allowance, because one in a lost zone stays silent for long.
+//!
+//! A burst of large requests overloads the store before any answer shows that. So lateness is no reason to
+//! copy a large request. Its gateway must also be silent to a tiny request that another one answers.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::tuning::BACKEND;
+use crate::{Error, Listed, ObjectStore, Part};
+
+/// The most that a page of 1,000 names takes, for its hedge delay.
+const PAGE_BYTES: u64 = 1 << 20;
+
+/// No object has this name, so asking for it costs the store next to nothing.
+const PING: &str = "ping";
+
+pub(super) struct Failover {
+    gateways: Vec<Gateway>,
+    turn: AtomicUsize,
+    reads: Semaphore,
+    /// The factor applied to the hedge delay. It is at least 1, and allows twice the recent
+    /// latency.
+    slowness: Mutex<f64>,
+}
+
+/// Lists a store one request at a time.
+#[async_trait]
+pub(super) trait ListPages: Send + Sync {
+    /// Returns a page, and the token of the next one. Any gateway accepts that token.
+    async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error>;
+}
+
+/// The two ways to use one gateway.
+pub(super) type Endpoint = (Arc<dyn ObjectStore>, Arc<dyn ListPages>);
+
+struct Gateway {
+    store: Arc<dyn ObjectStore>,
+    pages: Arc<dyn ListPages>,
+    /// It is set until the gateway's first answer after that time.
+    avoid_until: Mutex<Option<Instant>>,
+}
+
+impl Gateway {
+    fn is_healthy(&self) -> bool {
+        *self.avoid_until.lock() <= Some(Instant::now())
+    }
+
+    fn is_trusted(&self) -> bool {
+        self.avoid_until.lock().is_none()
+    }
+
+    /// Returns whether the store has answered through it.
+    async fn ping(&self) -> bool {
+        !self.store.get(PING, Part::Last(1)).await.is_err_and(|error| error.is_transient())
+    }
+
+    /// Ends once it has left a ping unanswered, while one of the `others` has answered a later one.
+    async fn falls_silent(&self, others: &[&Gateway]) {
+        loop {
+            let overtaken = async {
+                for other in others.iter().cycle() {
+                    sleep(BACKEND.hedge_delay).await;
+                    if timeout(BACKEND.silence, other.ping()).await == Ok(true) {
+                        break;
+                    }
+                }
+                sleep(BACKEND.silence).await;
+            };
+            // A lost machine can leave a transfer hanging while new connections to it fail at once.
+            let answered = async {
+                while !self.ping().await {
+                    sleep(BACKEND.hedge_delay).await;
+                }
+            };
+            if let Either::Right(_) = select(pin!(answered), pin!(overtaken)).await {
+                return;
+            }
+            sleep(BACKEND.silence).await;
+        }
+    }
+
+    fn avoid(&self) {
+        *self.avoid_until.lock() = Some(Instant::now() + BACKEND.avoid_for);
+    }
+
+    fn answered(&self) {
+        self.avoid_until.lock().take_if(|until| *until <= Instant::now());
+    }
+}
+
+impl Failover {
+    pub(super) fn new(endpoints: Vec<Endpoint>) -> Self {
+        let gateway = |(store, pages)| Gateway { store, pages, avoid_until: Mutex::default() };
+        Self {
+            gateways: endpoints.into_iter().map(gateway).collect(),
+            turn: AtomicUsize::new(0),
+            reads: Semaphore::new(BACKEND.parallel_reads),
+            slowness: Mutex::new(1.0),
+        }
+    }
+
+    /// The order in which to try the gateways. Healthy ones take turns to be first, and the one
+    /// that failed most recently is last.
+    fn gateway_order(&self) -> Vec<&Gateway> {
+        let now = Instant::now();
+        let mut gateway_order: Vec<_> = self.gateways.iter().collect();
+        gateway_order.rotate_left(self.turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len());
+        gateway_order.sort_by_cached_key(|gateway| Some(now).max(*gateway.avoid_until.lock()));
+        gateway_order
+    }
+
+    /// Records an answer that took `lateness` times its base hedge delay.
+    fn answered(&self, lateness: f64) {
+        let mut slowness = self.slowness.lock();
+        *slowness = (*slowness * BACKEND.slowness_decay)
+            .max(2.0 * lateness)
+            .clamp(1.0, BACKEND.timeout_factor.into());
+    }
+
+    /// A denial can only lower the hedge delay, so that a slow one does not also wait longer for the rest.
+    fn denied(&self, lateness: f64) {
+        let usual = *self.slowness.lock() / 2.0;
+        self.answered(lateness.min(usual));
+    }
+
+    async fn hedged_request<'a, T>(
+        &'a self,
+        bytes: u64,
+        request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let hedge_delay =
+            BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
+        let gateway_order = self.gateway_order();
+        let mut attempts = FuturesUnordered::new();
+        let (mut asked, mut last_sent) = (0, Instant::now());
+        let (mut missing, mut denials) = (None, Vec::new());
+        loop {
+            // Two denials are not worth a wait for a gateway that has just failed.
+            let next = gateway_order.get(asked).filter(|it| denials.len() < 2 || it.is_healthy());
+            if let Some(gateway) = next {
+                let sent = Instant::now();
+                attempts.push(request(gateway).map(move |answer| (asked, sent, answer)));
+                (asked, last_sent) = (asked + 1, sent);
+            }
+            let all_asked = next.is_none() || asked == gateway_order.len();
+            let began = Instant::now();
+            let patience = |is_trusted| {
+                if is_trusted { hedge_delay.mul_f64(*self.slowness.lock()) } else { hedge_delay }
+            };
+            let deadline = || match (&missing, all_asked) {
+                (_, false) => began + patience(gateway_order[asked - 1].is_trusted()),
+                (None, true) => began + hedge_delay.mul_f64(BACKEND.timeout_factor.into()),
+                (Some(_), true) => {
+                    let awaited = || {
+                        (0..asked).filter(|at| !denials.contains(at)).map(|at| gateway_order[at])
+                    };
+                    if denials.len() < 2 && awaited().any(Gateway::is_healthy) {
+                        last_sent + patience(true).max(hedge_delay * BACKEND.doubt_factor)
+                    } else {
+                        last_sent
+                            + patience(denials.len() < 2 || awaited().any(Gateway::is_trusted))
+                    }
+                }
+            };
+            // What other requests find out meanwhile moves the deadline.
+            let outcome = loop {
+                let next_look = deadline().min(Instant::now() + BACKEND.hedge_delay);
+                match timeout_at(next_look, attempts.next()).await {
+                    Err(_) if Instant::now() < deadline() => {}
+                    Err(late) if bytes > BACKEND.small_bytes && !all_asked && missing.is_none() => {
+                        let silent = gateway_order[asked - 1].falls_silent(&gateway_order[asked..]);
+                        let limit = began + hedge_delay * BACKEND.busy_factor * asked as u32;
+                        match select(attempts.next(), pin!(timeout_at(limit, silent))).await {
+                            Either::Left((answer, _)) => break Ok(answer),
+                            Either::Right(_) => break Err(late),
+                        }
+                    }
+                    outcome => break outcome,
+                }
+            };
+            match outcome {
+                Ok(Some((place, _, Err(error)))) if error.is_transient() => {
+                    tracing::debug!(%error, "a gateway of the store failed");
+                    gateway_order[place].avoid();
+                    if all_asked && attempts.is_empty() {
+                        return Err(missing.unwrap_or(error));
+                    }
+                }
+                Ok(Some((place, sent, Err(error @ Error::Missing { .. })))) => {
+                    self.denied(sent.elapsed().div_duration_f64(hedge_delay));
+                    gateway_order[place].answered();
+                    missing = Some(error);
+                    denials.push(place);
+                }
+                Ok(Some((place, sent, answer))) => {
+                    self.answered(sent.elapsed().div_duration_f64(hedge_delay));
+                    gateway_order[place].answered();
+                    gateway_order[..place].iter().for_each(|overtaken| overtaken.avoid());
+                    return answer;
+                }
+                _ if all_asked => {
+                    let Some(missing) = missing else {
+                        return Err(Error::unavailable(format!(
+                            "no answer in {:.0?}",
+                            began.elapsed()
+                        )));
+                    };
+                    let late = (0..asked).filter(|place| !denials.contains(place));
+                    late.for_each(|place| gateway_order[place].avoid());
+                    return Err(missing);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Failover {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.hedged_request(bytes.len() as u64, |it| it.store.put(name, bytes.clone())).await
+    }
+
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        let _permit = self.reads.acquire().await.expect("the semaphore is never closed");
+        let range = part.within(u64::MAX);
+        self.hedged_request(range.end - range.start, |it| it.store.get(name, part.clone())).await
+    }
+
+    async fn list(&self) -> Result<Vec<Listed>, Error> {
+        // Each page is hedged by itself. A whole listing can take minutes, so it would always look
+        // late, and every gateway would be asked for all of it.
+        let (mut listed, mut token) = (Vec::new(), None::<String>);
+        loop {
+            let asking = self.hedged_request(PAGE_BYTES, |it| it.pages.page(token.as_deref()));
+            let (page, next) = asking.await?;
+            listed.extend(page);
+            if next.is_none() {
+                return Ok(listed);
+            }
+            token = next;
+        }
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Error> {
+        self.hedged_request(0, |it| it.store.delete(name)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    /// A gateway to a shared store. It answers after its delay, or fails if it has none.
+    struct Fake(Arc<MemoryStore>, Option<Duration>);
+
+    const SOUND: Option<Duration> = Some(Duration::ZERO);
+    const FROZEN: Option<Duration> = Some(Duration::from_secs(1 << 20));
+    const DEAD: Option<Duration> = None;
+
+    impl Fake {
+        async fn reach(&self) -> Result<&MemoryStore, Error> {
+            tokio::time::sleep(self.1.ok_or(Error::unavailable("refused"))?).await;
+            Ok(&self.0)
+        }
+    }
+
+    #[async_trait]
+    impl ObjectStore for Fake {
+        async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+            self.reach().await?.put(name, bytes).await
+        }
+
+        async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+            self.reach().await?.get(name, part).await
+        }
+
+        async fn list(&self) -> Result<Vec<Listed>, Error> {
+            self.reach().await?.list().await
+        }
+
+        async fn delete(&self, name: &str) -> Result<(), Error> {
+            self.reach().await?.delete(name).await
+        }
+    }
+
+    fn failover(delays: &[Option<Duration>]) -> Failover {
+        let store = Arc::<MemoryStore>::default();
+        let fakes = delays.iter().map(|delay| Arc::new(Fake(store.clone(), *delay)));
+        Failover::new(fakes.map(|fake| (fake.clone() as _, fake as _)).collect())
+    }
+
+    /// Each page has one object.
+    #[async_trait]
+    impl ListPages for Fake {
+        async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error> {
+            let mut rest = self.reach().await?.list().await?;
+            rest.retain(|object| Some(&object.name[..]) > token);
+            let first = rest.into_iter().min();
+            let token = first.as_ref().map(|object| object.name.clone());
+            Ok((first.into_iter().collect(), token))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_may_take_minutes_and_outlasts_a_frozen_gateway() {
+        let store = failover(&[Some(Duration::from_millis(200)), FROZEN]);
+        for n in 0..600 {
+            store.put(&n.to_string(), Bytes::new()).await.unwrap();
+        }
+        let start = Instant::now();
+        assert_eq!(store.list().await.unwrap().len(), 600);
+        assert!((120..130).contains(&start.elapsed().as_secs()), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frozen_gateway_delays_one_request_and_a_dead_one_none() {
+        let store = failover(&[FROZEN, DEAD, SOUND]);
+        let start = Instant::now();
+        for _ in 0..10 {
+            store.put("a", Bytes::new()).await.unwrap();
+        }
+        assert_eq!(start.elapsed(), BACKEND.hedge_delay);
+    }
+
+    /// Each of 96 clients sends 70 MB to a store whose open uploads share `rate` bytes a second.
+    /// Returns the number of uploads, and the seconds until all clients are done.
+    async fn burst(rate: usize, latency: Duration) -> (usize, u64) {
+        const BYTES: usize = 70_000_000;
+        let (open, uploads, start) = (Arc::new(()), AtomicUsize::new(0), Instant::now());
+        let upload = || async {
+            uploads.fetch_add(1, Ordering::Relaxed);
+            let (share, mut sent) = (Arc::clone(&open), 0);
+            while sent < BYTES {
+                sleep(Duration::from_millis(100)).await;
+                sent += rate / 10 / (Arc::strong_count(&share) - 1);
+            }
+            Ok(())
+        };
+        let client = async |_| {
+            let store = failover(&[Some(latency); 12]);
+            while store.hedged_request(BYTES as u64, |_| upload().boxed()).await.is_err() {
+                assert!(start.elapsed().as_secs() < 3600, "not done after {uploads:?} uploads");
+            }
+        };
+        futures::future::join_all((0..96).map(&client)).await;
+        (uploads.load(Ordering::Relaxed), start.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_of_limited_bandwidth_gets_each_large_object_once() {
+        let mut outcomes = Vec::new();
+        for (rate, latency) in [(1000, 0), (500, 0), (250, 3), (120, 0)] {
+            outcomes.push(burst(rate * 1_000_000, Duration::from_secs(latency)).await);
+        }
+        assert_eq!(outcomes, [(96, 6), (96, 13), (96, 26), (96, 56)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_object_gets_past_frozen_gateways() {
+        let (store, start) = (failover(&[FROZEN, FROZEN, DEAD, SOUND]), Instant::now());
+        store.put("a", vec![0; 8_000_000].into()).await.unwrap();
+        assert!(start.elapsed() < Duration::from_secs(6), "{:?}", start.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_object_gets_past_a_gateway_that_answers_only_small_requests() {
+        let (store, start) = (failover(&[SOUND; 2]), Instant::now());
+        let request = store.hedged_request(8_000_000, |gateway| {
+            let hangs = std::ptr::eq(gateway, &store.gateways[0]);
+            sleep(if hangs { FROZEN } else { SOUND }.unwrap()).map(Ok).boxed()
+        });
+        request.await.unwrap();
+        assert_eq!(start.elapsed().as_secs(), 12);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_object_gets_past_a_gateway_that_is_lost_during_its_transfer() {
+        let (store, start) = (failover(&[DEAD, SOUND]), Instant::now());
+        // The open connection hangs, and new ones fail.
+        let request = store.hedged_request(70_000_000, |gateway| {
+            let hangs = std::ptr::eq(gateway, &store.gateways[0]);
+            sleep(if hangs { FROZEN } else { SOUND }.unwrap()).map(Ok).boxed()
+        });
+        request.await.unwrap();
+        assert_eq!(start.elapsed().as_secs(), 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_answer_is_still_taken() {
+        let slow = BACKEND.hedge_delay * 10;
+        let store = failover(&[Some(slow), DEAD, FROZEN]);
+        let start = Instant::now();
+        let missing = Error::Missing { object: "a".to_owned() };
+        assert_eq!(store.get("a", Part::Last(1)).await, Err(missing));
+        assert_eq!(start.elapsed(), slow);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_is_missing_only_if_no_gateway_that_answers_has_it() {
+        let whole = Arc::<MemoryStore>::default();
+        whole.put("a", "1".into()).await.unwrap();
+        let fakes = [
+            Fake(Arc::default(), SOUND),
+            Fake(whole.clone(), DEAD),
+            Fake(whole.clone(), FROZEN),
+            Fake(whole, Some(BACKEND.hedge_delay * 3)),
+        ];
+        let store =
+            Failover::new(fakes.map(Arc::new).map(|it| (it.clone() as _, it as _)).to_vec());
+        for _ in 0..10 {
+            assert_eq!(store.get("a", Part::Last(1)).await.unwrap(), "1");
+            let (start, missing) = (Instant::now(), Error::Missing { object: "b".to_owned() });
+            assert_eq!(store.get("b", Part::Last(1)).await, Err(missing));
+            assert!(start.elapsed() < 20 * BACKEND.hedge_delay, "{:?}", start.elapsed());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_slow_all_over_is_soon_asked_only_once() {
+        let store = failover(&[Some(BACKEND.hedge_delay * 10); 3]);
+        let asked = AtomicUsize::new(0);
+        for _ in 0..10 {
+            let request = store.hedged_request(0, |store| {
+                asked.fetch_add(1, Ordering::Relaxed);
+                store.store.delete("a")
+            });
+            request.await.unwrap();
+        }
+        assert_eq!(asked.into_inner(), 3 + 9);
+    }
+
+    /// The rest of the store stalls too, until it has noticed the loss.
+    #[tokio::test(start_paused = true)]
+    async fn the_gateways_of_a_lost_zone_delay_no_request_for_long() {
+        for name in ["missing", "present"] {
+            let store = failover(&[SOUND, SOUND, FROZEN, SOUND, SOUND, FROZEN]);
+            store.put("present", "1".into()).await.unwrap();
+            store.answered(Duration::from_secs(4).div_duration_f64(BACKEND.hedge_delay));
+            let probe = async |number: u32| {
+                tokio::time::sleep(number * Duration::from_millis(500)).await;
+                let start = Instant::now();
+                assert_eq!(store.get(name, Part::Last(1)).await.is_ok(), name == "present");
+                start.elapsed()
+            };
+            let took = futures::future::join_all((0..120).map(&probe)).await;
+            let late = took[20..].iter().filter(|it| it.as_secs() > 0).count();
+            assert_eq!(late, 0, "{name}: {took:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn with_no_gateway_left_the_store_is_unavailable() {
+        for delays in [&[DEAD][..], &[FROZEN], &[DEAD, FROZEN], &[FROZEN, DEAD, DEAD]] {
+            assert!(failover(delays).get("a", Part::Last(1)).await.unwrap_err().is_transient());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The real stores: a folder, and with the Cargo feature `s3` any S3 service.
+//! Only this module has clocks and threads.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod adapter;
+mod address;
+#[cfg(feature = "s3")]
+mod failover;
+mod folder;
+#[cfg(feature = "s3")]
+mod s3;
+#[cfg(feature = "s3")]
+mod s3_answers;
+#[cfg(feature = "s3")]
+mod s3_keys;
+#[cfg(feature = "s3")]
+mod s3_pace;
+#[cfg(feature = "s3")]
+mod s3_versions;
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+pub use address::StoreAddress;
+
+use crate::{Error, ObjectStore, Spawner};
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot open the snapshot store {address}: {reason}")]
+pub struct OpenError {
+    address: StoreAddress,
+    reason: String,
+}
+
+/// Opens a store. This does not use the network, so it succeeds while the service is down.
+pub fn open(address: &StoreAddress) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let opened = match &address.0 {
+        address::Place::Folder(path) => folder::open(path).map_err(|error| error.to_string()),
+        #[cfg(feature = "s3")]
+        address::Place::Bucket(bucket) => s3::open(bucket),
+        #[cfg(not(feature = "s3"))]
+        address::Place::Bucket(_) => Err("this program was built without the feature `s3`; \
+            add it to the features of `epochwright` in Cargo.toml"
+            .to_owned()),
+    };
+    opened.map_err(|reason| OpenError { address: address.clone(), reason })
+}
+
+/// Removes what a bucket with versioning keeps of deleted objects. Returns the number of versions.
+#[cfg_attr(not(feature = "s3"), allow(clippy::unused_async))]
+pub async fn remove_old_versions(address: &StoreAddress) -> Result<usize, Error> {
+    match &address.0 {
+        address::Place::Folder(_) => Ok(0),
+        #[cfg(feature = "s3")]
+        address::Place::Bucket(bucket) => s3::remove_old_versions(bucket).await,
+        #[cfg(not(feature = "s3"))]
+        address::Place::Bucket(_) => Err(Error::unavailable("the feature `s3` is missing")),
+    }
+}
+
+/// Runs the work on the blocking pool of the tokio runtime that asks for it.
+#[derive(Clone, Copy, Debug)]
+pub struct TokioSpawner;
+
+impl Spawner for TokioSpawner {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+        // Limit the threads, because each one that allocates keeps megabytes long after a load has
+        // finished.
+        static TURNS: Semaphore = Semaphore::const_new(8);
+        tokio::spawn(async {
+            let _turn = TURNS.acquire().await;
+            tokio::task::spawn_blocking(work).await
+        });
+    }
+}

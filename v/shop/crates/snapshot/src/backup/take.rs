@@ -1,0 +1,216 @@
+//! Takes a backup.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use epochwright_cluster::{Checkpoint, RestorePoint};
+use epochwright_engine::{PartitionId, kind};
+use parking_lot::Mutex;
+
+use super::follow::{FOLLOWED, Trust, mark};
+use super::index::stored_name;
+use super::{Backup, BackupError, BackupName, Backups, backup_names, error};
+use crate::manifest::{Contents, Manifest};
+use crate::name::ObjectName;
+use crate::{Error, Snapshots, claim};
+
+impl Backups {
+    /// Copies a checkpoint, which must stay pinned meanwhile. `point` is that checkpoint's, and
+    /// `nonce` is random. Returns the backup, and how many bytes were new.
+    pub async fn take(
+        &self,
+        source: &Snapshots,
+        checkpoint: &Checkpoint,
+        point: RestorePoint,
+        nonce: u32,
+    ) -> Result<(Backup, u64), BackupError> {
+        self.take_trusting(Trust::Nothing, source, checkpoint, point, nonce).await
+    }
+
+    /// The same for a [follower](super::follow), which cannot read every file each time.
+    pub async fn take_trusting(
+        &self,
+        mut trust: Trust<'_>,
+        source: &Snapshots,
+        checkpoint: &Checkpoint,
+        point: RestorePoint,
+        nonce: u32,
+    ) -> Result<(Backup, u64), BackupError> {
+        assert_eq!(checkpoint.epoch, point.epoch, "the point is the checkpoint's");
+        if let Trust::Previous(previous) = trust
+            && (previous.point.secret != point.secret || !self.take_mark(previous).await?)
+        {
+            trust = Trust::Sizes;
+        }
+        let mut partial = match trust {
+            Trust::Previous(Backup { name, .. }) => {
+                BackupName { number: name.number + 1, epoch: point.epoch, nonce, ..name.partial() }
+            }
+            _ => self.next_name(&point, nonce).await?,
+        };
+        let partitions = Vec::from_iter(0..point.placement.owners.len() as PartitionId);
+        let mut manifest = source.inherit(checkpoint, &partitions).await?;
+        // Unfinished calls are dropped. A timer among them still has its entry, and is due again.
+        manifest.partitions.values_mut().for_each(|stacks| drop(stacks.remove(&kind::DEFERRED)));
+        manifest.forget_unused_objects();
+        let mut examined = BTreeSet::new();
+        loop {
+            let backup = Backup { name: partial.completed(), point: point.clone(), manifest };
+            let damaged = match self.store_backup(source, &backup, trust).await {
+                Err(BackupError::Store(Error::Corrupt { object, problem })) => {
+                    ObjectName::parse(&object)
+                        .filter(|name| examined.insert(*name))
+                        .ok_or(Error::Corrupt { object, problem })?
+                }
+                stored => return stored.map(|new_bytes| (backup, new_bytes)),
+            };
+            manifest = backup.manifest;
+            self.accept_dead_damage(source, &mut manifest, damaged).await?;
+            self.delete(&partial.to_string()).await?;
+            partial.nonce = partial.nonce.wrapping_add(1);
+        }
+    }
+
+    /// Gives a damaged object the checksum that it has now, if all that is live in it is intact.
+    async fn accept_dead_damage(
+        &self,
+        source: &Snapshots,
+        manifest: &mut Manifest,
+        object: ObjectName,
+    ) -> Result<(), Error> {
+        let (name, expected) = (object.to_string(), manifest.objects[&object]);
+        let bytes = self.read_bytes(&*source.store, &name, expected.bytes).await?;
+        let found = Contents::of(&bytes);
+        if found.bytes != expected.bytes {
+            return Err(Error::corrupt(name, "it is truncated"));
+        }
+        for segment in manifest.segments().filter(|segment| segment.object == object) {
+            segment.check_all_but_entries(&bytes)?;
+        }
+        let stacks = manifest.stacks().map(|(_, stack)| stack);
+        let stacks = stacks.filter(|stack| stack.iter().any(|segment| segment.object == object));
+        for mut batch in source.batches(stacks.collect(), self.tuning.slice_bytes).await? {
+            // The bytes that are checked must be those that the new checksum covers.
+            let pieces = batch.iter_mut().flat_map(|slice| &mut slice.pieces);
+            for piece in pieces.filter(|piece| piece.extent.object == object) {
+                piece.bytes =
+                    bytes.slice(piece.extent.offset as usize..piece.extent.end() as usize);
+            }
+            source.fill(batch).await?.iter().try_for_each(|slice| slice.merge(|_| Ok(())))?;
+        }
+        tracing::warn!("{name} failed its checksum, but all that is live in it is intact");
+        manifest.objects.insert(object, found);
+        Ok(())
+    }
+
+    /// Returns how many bytes were new.
+    async fn store_backup(
+        &self,
+        source: &Snapshots,
+        backup: &Backup,
+        trust: Trust<'_>,
+    ) -> Result<u64, BackupError> {
+        // From here on, a prune keeps the objects that this backup needs.
+        let (partial, index) = (backup.name.partial(), backup.encode());
+        self.put(&partial.to_string(), index.clone()).await?;
+        let unlisted = match trust {
+            Trust::Previous(previous) => self.copy_after(previous, source, backup).await?,
+            _ => None,
+        };
+        let new_bytes = match unlisted {
+            Some(new_bytes) => new_bytes,
+            None => self.copy_objects(source, backup, trust).await?,
+        };
+        self.put(&backup.name.to_string(), index).await?;
+
+        // A prune deletes an index before it looks for unused objects. So if the partial index is still
+        // there, any prune that deletes it will find the complete one.
+        let overtaken = Err(BackupError::Overtaken(partial));
+        let outcome = if unlisted.is_some() {
+            if self.has(&partial.to_string()).await? { Ok(()) } else { overtaken }
+        } else {
+            let sizes = self.sizes().await?;
+            let is_kept = sizes.contains_key(&partial.to_string());
+            if is_kept { backup.check_sizes(&sizes) } else { overtaken }
+        };
+        self.delete(&if outcome.is_ok() { partial } else { backup.name }.to_string()).await?;
+        outcome?;
+        self.put(&backup.name.receipt(), Default::default()).await?;
+        if !matches!(trust, Trust::Nothing) {
+            self.put(&mark(backup.name), Bytes::from_static(b"\n")).await?;
+        }
+        Ok(new_bytes)
+    }
+
+    async fn next_name(&self, point: &RestorePoint, nonce: u32) -> Result<BackupName, BackupError> {
+        let (sizes, cluster) =
+            (self.sizes_listed_twice().await?, BackupName::cluster_of(point.secret));
+        if sizes.contains_key(claim::OBJECT) {
+            return Err(BackupError::IsStore { object: claim::OBJECT.into() });
+        }
+        let earlier = backup_names(&sizes);
+        if let Some(foreign) = earlier.iter().find(|name| name.cluster != cluster) {
+            return Err(BackupError::OtherCluster(*foreign));
+        }
+        let is_mark =
+            |file: &&String| file.strip_prefix(FOLLOWED).and_then(BackupName::parse).is_some();
+        for mark in sizes.keys().filter(is_mark) {
+            self.delete(mark).await?;
+        }
+        let number = earlier.last().map_or(1, |last| last.number + 1);
+        Ok(BackupName { number, epoch: point.epoch, cluster, nonce, is_complete: false })
+    }
+
+    async fn copy_objects(
+        &self,
+        source: &Snapshots,
+        backup: &Backup,
+        trust: Trust<'_>,
+    ) -> Result<u64, BackupError> {
+        let (sizes, new_bytes) = (self.sizes_listed_twice().await?, Mutex::new(0));
+        self.check_notices(backup, &sizes).await?;
+        let copy = async |object, contents| {
+            let name = stored_name(object, contents);
+            if sizes.get(&name) == Some(&contents.bytes) {
+                if !matches!(trust, Trust::Nothing) {
+                    return Ok(());
+                }
+                match self.read_object(&*self.store, &name, contents).await {
+                    Ok(_) => return Ok(()),
+                    Err(error) => {
+                        let damage = error::damage(error)?;
+                        tracing::warn!("{damage}, so it is copied again");
+                    }
+                }
+            }
+            *new_bytes.lock() += contents.bytes;
+            self.copy_object(source, object, contents).await
+        };
+        self.for_each_object(backup.objects(), copy).await?;
+        Ok(new_bytes.into_inner())
+    }
+
+    pub(super) async fn copy_object(
+        &self,
+        source: &Snapshots,
+        object: ObjectName,
+        contents: Contents,
+    ) -> Result<(), BackupError> {
+        let bytes = match self.read_object(&*source.store, &object.to_string(), contents).await {
+            Err(damage @ Error::Corrupt { .. }) => {
+                let data = source.repaired_data(object, contents).await?.ok_or(damage)?;
+                Bytes::from(data).split_to(contents.bytes as usize)
+            }
+            bytes => bytes?,
+        };
+        self.put(&stored_name(object, contents), bytes).await
+    }
+
+    pub(super) async fn put(&self, name: &str, bytes: Bytes) -> Result<(), BackupError> {
+        self.store.put(name, bytes).await.map_err(BackupError::unavailable)
+    }
+
+    pub(super) async fn delete(&self, name: &str) -> Result<(), BackupError> {
+        self.store.delete(name).await.map_err(BackupError::unavailable)
+    }
+}

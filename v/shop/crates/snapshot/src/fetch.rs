@@ -1,0 +1,94 @@
+//! Reads many extents in few requests.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::block::Framing;
+use crate::name::ObjectName;
+use crate::{Error, Part, Snapshots};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Extent {
+    pub object: ObjectName,
+    pub offset: u64,
+    pub bytes: u64,
+}
+
+impl Extent {
+    pub(crate) fn end(&self) -> u64 {
+        self.offset + self.bytes
+    }
+
+    pub(crate) fn contains(&self, inner: Extent) -> bool {
+        self.object == inner.object && self.offset <= inner.offset && inner.end() <= self.end()
+    }
+
+    /// Whether `bytes`, which were read from this extent, are all its blocks and pass their checksums.
+    pub(crate) fn is_intact(&self, bytes: &[u8]) -> bool {
+        Framing::new(self.object).intact_bytes(bytes, self.offset) == self.bytes
+    }
+
+    /// Returns the part of `bytes` that `inner` covers. `bytes` must have been read from this
+    /// extent.
+    pub(crate) fn cut(&self, bytes: &Bytes, inner: Extent) -> Bytes {
+        bytes.slice((inner.offset - self.offset) as usize..(inner.end() - self.offset) as usize)
+    }
+}
+
+impl Snapshots {
+    /// Returns the bytes of each extent. Those that lie close together share a request.
+    pub(crate) async fn fetch(&self, extents: &[Extent]) -> Result<Vec<Bytes>, Error> {
+        self.fetch_across(extents, self.tuning.small_bytes()).await
+    }
+
+    pub(crate) async fn fetch_across(
+        &self,
+        extents: &[Extent],
+        widest_gap: u64,
+    ) -> Result<Vec<Bytes>, Error> {
+        let spans = cover(extents, widest_gap, self.tuning.slice_bytes / 4);
+        let requests = stream::iter(spans.clone()).map(|span| self.get(span));
+        let bodies: Vec<Bytes> =
+            requests.buffered(self.tuning.parallel_requests).try_collect().await?;
+        let cut = |extent: &Extent| {
+            let place = (extent.object, extent.offset);
+            let span = spans.partition_point(|span| (span.object, span.offset) <= place) - 1;
+            spans[span].cut(&bodies[span], *extent)
+        };
+        Ok(extents.iter().map(cut).collect())
+    }
+
+    /// Reads whole blocks, and repairs them if need be. What is beyond repair is returned as it is,
+    /// because the caller may not need that block.
+    pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes, Error> {
+        let part = Part::Range(extent.offset..extent.end());
+        let mut bytes = self.store.get(&extent.object.to_string(), part).await?;
+        if !extent.is_intact(&bytes) {
+            self.suspects.lock().insert(extent.object);
+            if let Some(parity) = self.parity(extent.object).await? {
+                bytes = self.read_repaired(&parity, extent.offset..extent.end()).await?.into();
+            }
+        }
+        if bytes.len() as u64 != extent.bytes {
+            return Err(Error::corrupt(extent.object, "it is truncated"));
+        }
+        Ok(bytes)
+    }
+}
+
+/// Returns sorted, disjoint spans such that each extent lies inside one. A span stops growing at
+/// `enough` bytes, so that a big read uses several connections.
+pub(crate) fn cover(extents: &[Extent], widest_gap: u64, enough: u64) -> Vec<Extent> {
+    let mut spans = extents.to_vec();
+    spans.sort_unstable();
+    spans.dedup_by(|next, span| {
+        let overlaps = next.offset < span.end();
+        let near = next.offset <= span.end() + widest_gap && span.bytes < enough;
+        let joins = next.object == span.object && (overlaps || near);
+        if joins {
+            span.bytes = span.bytes.max(next.end() - span.offset);
+        }
+        joins
+    });
+    spans
+}

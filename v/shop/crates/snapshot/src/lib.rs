@@ -1,0 +1,112 @@
+//! Segments, checkpoints and compaction on an object store.
+//!
+//! To this crate, a partition is a map from byte keys to byte values. A key's first byte is its
+//! *kind*. Each kind of each partition is stored as a *stack* of sorted, immutable *segments*,
+//! oldest first, as in an LSM tree. If two segments have the same key, the newer entry wins.
+//!
+//! At a checkpoint each worker stores one object. It holds a new segment for every stack that
+//! changed, and a *manifest* of all the segments that now make up the worker's partitions. The
+//! object's name follows from the view, the epoch and the worker, so a reader needs only the
+//! [`Checkpoint`] that the control log announces. In the background, each worker merges its
+//! segments into new objects, which take effect when a later manifest names them.
+//!
+//! A load leaves replies in the store and reads only the hashes of their IDs. The owner looks a
+//! reply up when it is needed (`reply_lookup`). Replies whose IDs have expired are dropped
+//! (`expiry`). Large values also stay in the store, until [`Writer::fetch_value`] reads them.
+//!
+//! Invariants:
+//!
+//! - A name is never given to two different objects. So a PUT can be repeated, and an evicted
+//!   worker can only add garbage.
+//! - A manifest names only its own object and objects that were stored before it.
+//! - A manifest names only objects that the previous manifest named, and new objects. After a view
+//!   change, the previous manifest is the one in the newest announced checkpoint. So an object that
+//!   an announced checkpoint has dropped is never needed again, which is all that clean-up relies
+//!   on.
+//! - Every byte that is used has passed a checksum that also covers its object's name and its
+//!   offset. A missing or corrupt object is an error, never an empty partition. A read first tries
+//!   to repair damage with the object's `parity`, and each worker's `scrub` looks for it.
+//!
+//! Clocks, threads, retries and pacing are left to the caller, so that a simulator can run this
+//! crate on one thread. Only the `backend` module, which opens real stores, needs tokio.
+
+mod audit;
+mod backend;
+pub mod backup;
+mod block;
+mod check;
+mod claim;
+mod clean;
+mod compaction;
+mod compression;
+mod error;
+mod expiry;
+mod fetch;
+mod load;
+mod manifest;
+mod memory;
+mod merge;
+mod name;
+mod parity;
+mod policy;
+mod progress;
+mod purge;
+mod reply_lookup;
+mod scrub;
+mod segment;
+mod select;
+mod slice;
+mod spawner;
+mod store;
+mod tuning;
+mod value_index;
+mod values;
+mod vouch;
+mod writer;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+#[cfg(doc)]
+use epochwright_cluster::Checkpoint;
+use parking_lot::Mutex;
+
+pub use audit::{StoredEntry, decode_object};
+pub use backend::{OpenError, StoreAddress, TokioSpawner, open, remove_old_versions};
+pub use check::Check;
+pub use clean::Cleaned;
+pub use compaction::Compaction;
+pub use error::Error;
+pub use load::Sink;
+pub use memory::MemoryStore;
+pub use progress::LoadProgress;
+pub use purge::ReplacedObjects;
+pub use scrub::{Scrub, Scrubbed};
+pub use select::CheckpointReader;
+pub use spawner::{InlineSpawner, Spawner};
+pub use store::{Listed, ObjectStore, Part};
+pub use tuning::Tuning;
+pub use writer::{Staged, Writer};
+
+/// One cluster's snapshots: [`load`](Self::load) partitions from them, [`resume`](Self::resume)
+/// writing them in a new view, and [`clean`](Self::clean) up behind them.
+#[derive(Clone)]
+pub struct Snapshots {
+    store: Arc<dyn ObjectStore>,
+    spawner: Arc<dyn Spawner>,
+    tuning: Tuning,
+    value_indexes: value_index::ValueIndexes,
+    /// The objects in which a read has met damage, and which a [`Scrub`] checks first.
+    suspects: Arc<Mutex<BTreeSet<name::ObjectName>>>,
+}
+
+impl Snapshots {
+    pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
+        Self { store, spawner, tuning, value_indexes: Default::default(), suspects: Arc::default() }
+    }
+
+    /// The same snapshots, through a wrapper around their store.
+    pub fn through<S: ObjectStore>(&self, wrap: impl FnOnce(Arc<dyn ObjectStore>) -> S) -> Self {
+        Self { store: Arc::new(wrap(Arc::clone(&self.store))), ..self.clone() }
+    }
+}

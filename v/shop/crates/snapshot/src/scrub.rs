@@ -1,0 +1,200 @@
+//! Reads one worker's segments again and again, so that damage is found before a recovery meets it.
+//!
+//! A damaged object is stored again if its [parity](crate::parity) can repair it. That writes the same
+//! bytes under the same name. Otherwise its segments are reported as a [`Loss`], until the worker has
+//! saved them again from memory or the object is put back. Missing objects are left to the audit.
+//!
+//! A round over a large state takes hours. So every second object is a *suspect*, if there is one: an
+//! object in which any read has met damage.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochwright_cluster::worker::Loss;
+use epochwright_engine::{Epoch, kind};
+
+use crate::block::{Framing, length_of_block};
+use crate::fetch::{Extent, cover};
+use crate::name::ObjectName;
+use crate::segment::Segment;
+use crate::{Error, Part, Writer, parity};
+
+pub struct Scrub {
+    writer: Writer,
+    /// Chooses where a round begins, so that short views do not all check the same objects.
+    seed: usize,
+    /// The objects that this round has yet to check.
+    waiting: Vec<ObjectName>,
+    /// What is left to read of the present object.
+    spans: Vec<Extent>,
+    is_suspects_turn: bool,
+    last_suspect: Option<ObjectName>,
+    /// The extents that are beyond repair.
+    damaged: BTreeMap<ObjectName, BTreeSet<Extent>>,
+}
+
+/// What one step of a scrub has done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scrubbed {
+    /// About how much it has read.
+    pub bytes: u64,
+    pub met_damage: bool,
+    pub ends_round: bool,
+}
+
+impl Writer {
+    pub fn scrub(&self, seed: usize) -> Scrub {
+        let (waiting, spans, is_suspects_turn, last_suspect, damaged) = Default::default();
+        Scrub {
+            writer: self.clone(),
+            seed,
+            waiting,
+            spans,
+            is_suspects_turn,
+            last_suspect,
+            damaged,
+        }
+    }
+
+    /// The epoch of the last checkpoint that this writer has stored, or 0.
+    pub fn stored_epoch(&self) -> Epoch {
+        self.state.lock().stored.unwrap_or(0)
+    }
+
+    fn extents_in(&self, object: ObjectName) -> Vec<Extent> {
+        let manifest = &self.state.lock().manifest;
+        let segments = manifest.segments().filter(|segment| segment.object == object);
+        segments.flat_map(|it| [it.whole(), it.hashes()]).filter(|it| it.bytes > 0).collect()
+    }
+}
+
+impl Scrub {
+    /// Makes one request, unless it meets damage. Every error is transient.
+    pub async fn step(&mut self) -> Result<Scrubbed, Error> {
+        if self.spans.is_empty() {
+            self.begin_object();
+        }
+        let Some(&Extent { object, .. }) = self.spans.last() else {
+            return Ok(Scrubbed { ends_round: true, ..Scrubbed::default() });
+        };
+        let (bytes, met_damage) = match self.check_some(object).await {
+            Err(error) if error.is_transient() => return Err(error),
+            Err(_) => {
+                self.spans.clear();
+                (0, false)
+            }
+            Ok(checked) => checked,
+        };
+        if self.damaged.contains_key(&object) {
+            self.writer.snapshots.suspects.lock().insert(object);
+        }
+        Ok(Scrubbed {
+            bytes,
+            met_damage,
+            ends_round: self.spans.is_empty() && self.waiting.is_empty(),
+        })
+    }
+
+    /// What is beyond repair, among the segments that the next checkpoint would name.
+    pub fn loss(&mut self) -> Option<Loss> {
+        let manifest = &self.writer.state.lock().manifest;
+        self.damaged.retain(|object, _| manifest.objects.contains_key(object));
+        self.damaged.first_key_value()?;
+        let is_damaged =
+            |it: Extent| self.damaged.get(&it.object).is_some_and(|all| all.contains(&it));
+        let stacks = manifest.stacks_with(|it| is_damaged(it.whole()) || is_damaged(it.hashes()));
+        // A load reads no large values, and of replies only the hashes.
+        let needed =
+            manifest.stacks().filter(|(id, _)| id.kind != kind::FIELD).find_map(|(id, stack)| {
+                let read = if kind::is_reply(id.kind) { Segment::hashes } else { Segment::whole };
+                stack.iter().find(|it| is_damaged(read(it))).map(|it| it.object.to_string())
+            });
+        let object = needed.as_ref().unwrap_or(&stacks.first()?.object);
+        let detail = format!("the snapshot object {object} is damaged beyond repair");
+        Some(Loss { detail, stops_recovery: needed.is_some(), stacks })
+    }
+
+    fn begin_object(&mut self) {
+        let snapshots = &self.writer.snapshots;
+        if self.waiting.is_empty() {
+            self.waiting = self.writer.state.lock().manifest.objects.keys().copied().collect();
+            let first = self.seed.checked_rem(self.waiting.len()).unwrap_or(0);
+            self.waiting.rotate_left(first);
+        }
+        self.is_suspects_turn ^= true;
+        let mut suspects = snapshots.suspects.lock();
+        while self.spans.is_empty() {
+            let later = suspects.iter().find(|it| Some(**it) > self.last_suspect);
+            let next = later.or(suspects.first());
+            let suspect = next.copied().filter(|it| self.is_suspects_turn && suspects.remove(it));
+            self.last_suspect = suspect.or(self.last_suspect);
+            let Some(object) = suspect.or_else(|| self.waiting.pop()) else { return };
+            let extents = self.writer.extents_in(object);
+            self.spans = cover(&extents, snapshots.tuning.small_bytes(), u64::MAX);
+        }
+    }
+
+    /// Returns about how many bytes it has read, and whether it has met damage.
+    async fn check_some(&mut self, object: ObjectName) -> Result<(u64, bool), Error> {
+        let span = self.spans.last_mut().expect("an object has begun");
+        let snapshots = &self.writer.snapshots;
+        let read = async |bytes: u64| {
+            let part = Part::Range(span.offset..span.offset + bytes.min(span.bytes));
+            snapshots.store.get(&object.to_string(), part).await
+        };
+        let mut bytes = read(snapshots.tuning.scrub_bytes()).await?;
+        if let Some(longer) = length_of_block(&bytes).filter(|it| *it > bytes.len() as u64) {
+            bytes = read(longer).await?;
+        }
+        let intact = Framing::new(object).intact_bytes(&bytes, span.offset);
+        if intact == 0 {
+            let read = self.repair(object).await?;
+            self.spans.clear();
+            return Ok((read, true));
+        }
+        (span.offset, span.bytes) = (span.offset + intact, span.bytes - intact);
+        self.spans.pop_if(|span| span.bytes == 0);
+        if self.spans.is_empty() {
+            self.damaged.remove(&object);
+        }
+        Ok((bytes.len() as u64, false))
+    }
+
+    /// Stores the object again, or notes what is beyond repair. Returns the object's size.
+    async fn repair(&mut self, object: ObjectName) -> Result<u64, Error> {
+        let snapshots = &self.writer.snapshots;
+        let contents = || self.writer.state.lock().manifest.objects.get(&object).copied();
+        let Some(found) = contents() else { return Ok(0) };
+        let mut damaged = BTreeSet::new();
+        if let Some(data) = snapshots.repaired_data(object, found).await? {
+            let tuning = snapshots.tuning;
+            let protect = move || parity::protect(object, data, found.bytes, &tuning);
+            let bytes = snapshots.spawner.run(protect).await;
+            // If compaction has dropped it meanwhile, clean-up may have deleted it.
+            if contents().is_some() {
+                snapshots.store.put(&object.to_string(), bytes).await?;
+                tracing::warn!("the snapshot object {object} was damaged, and has been repaired");
+            }
+        } else {
+            let extents = self.writer.extents_in(object);
+            for span in
+                cover(&extents, snapshots.tuning.small_bytes(), snapshots.tuning.merged_bytes())
+            {
+                let bytes = match snapshots.get(span).await {
+                    Err(Error::Corrupt { .. }) => None,
+                    bytes => Some(bytes?),
+                };
+                damaged.extend(extents.iter().filter(|it| {
+                    span.contains(**it)
+                        && bytes.as_ref().is_none_or(|bytes| !it.is_intact(&span.cut(bytes, **it)))
+                }));
+            }
+        }
+        if damaged.is_empty() {
+            self.damaged.remove(&object);
+            snapshots.suspects.lock().remove(&object);
+        } else {
+            self.damaged.insert(object, damaged);
+        }
+        Ok(found.bytes)
+    }
+}

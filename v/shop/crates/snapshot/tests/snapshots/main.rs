@@ -1,0 +1,15 @@
+//! Checkpoints, compaction and clean-up, on one thread with no runtime.
+
+mod backup;
+mod bounds;
+mod cluster;
+mod damage;
+mod expiry;
+mod identity;
+mod model;
+mod purge;
+mod repair;
+mod reply_lookup;
+mod save_again;
+mod unreliable;
+mod values;

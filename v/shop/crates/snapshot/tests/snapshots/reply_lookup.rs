@@ -1,0 +1,88 @@
+//! Old replies stay in the store, and are found there.
+
+use epochwright_engine::{Partition, Placement, ReplyLookup, Reservation};
+use epochwright_snapshot::Tuning;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::cluster::{Cluster, retry};
+use crate::unreliable::Traffic;
+
+const ROUNDS: usize = 300;
+const EACH_ROUND: usize = 100;
+
+/// In no useful order.
+fn id(number: usize) -> Vec<u8> {
+    crc_fast::crc32_iso_hdlc(&number.to_le_bytes()).to_string().into_bytes()
+}
+
+/// Random, so that compression cannot hide a read of it.
+fn reply(number: usize) -> Vec<u8> {
+    SmallRng::seed_from_u64(number as u64).random::<[u8; 80]>().into()
+}
+
+fn filled(tuning: Tuning) -> Cluster {
+    let mut cluster = Cluster::new(tuning, Placement::even(2, 2));
+    for round in 0..ROUNDS {
+        for n in round * EACH_ROUND..(round + 1) * EACH_ROUND {
+            cluster.write(n % 2, [b"r", &id(n)[..]].concat(), Some(reply(n)));
+        }
+        cluster.checkpoint();
+        cluster.compact();
+        cluster.clean();
+    }
+    cluster.change_view(Placement::even(2, 1));
+    *cluster.store.traffic.lock() = Traffic::default();
+    cluster
+}
+
+#[test]
+fn every_reply_is_found_and_no_other() {
+    let cluster = filled(Tuning { block_bytes: 1024, slice_bytes: 64 << 10, ..Tuning::default() });
+    let numbers = Vec::from_iter(0..ROUNDS * EACH_ROUND + 500);
+    for batch in numbers.chunks(500).chain(numbers.chunks(1).step_by(97)) {
+        let ask = |&n: &usize| ReplyLookup {
+            partition: n as u32 % 2,
+            id: id(n),
+            ..ReplyLookup::default()
+        };
+        let found =
+            retry(|| cluster.writers[0].look_up_replies(batch.iter().map(ask).collect())).unwrap();
+        for (&n, found) in batch.iter().zip(found) {
+            assert_eq!(found.reply, (n < ROUNDS * EACH_ROUND).then(|| reply(n)));
+        }
+    }
+}
+
+#[test]
+fn large_replies_are_read_only_while_memory_is_available() {
+    const LIMIT: usize = 200_000;
+    let large = |n: usize| (0..500).flat_map(|part| reply(n * 500 + part)).collect::<Vec<u8>>();
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
+    (0..100).for_each(|n| cluster.write(0, [b"r", &id(n)[..]].concat(), Some(large(n))));
+    cluster.checkpoint();
+
+    let (room, mut open) = (Reservation::with_limit(LIMIT), Vec::from_iter(0..100));
+    let ask = |&n: &usize| ReplyLookup { id: id(n), room: room.clone(), ..ReplyLookup::default() };
+    while !open.is_empty() {
+        *cluster.store.traffic.lock() = Traffic::default();
+        let found =
+            retry(|| cluster.writers[0].look_up_replies(open.iter().map(ask).collect())).unwrap();
+        assert!(cluster.store.traffic.lock().read < 3 * LIMIT as u64);
+        let (deferred, answered): (Vec<_>, Vec<_>) =
+            open.iter().zip(found).partition(|(_, it)| it.is_deferred);
+        assert!((1..=6).contains(&answered.len()), "{} were answered", answered.len());
+        assert!(answered.iter().all(|(n, it)| it.reply == Some(large(**n))));
+        open = deferred.into_iter().map(|(n, _)| *n).collect();
+    }
+}
+
+#[test]
+fn a_load_reads_hashes_and_leaves_the_replies() {
+    let cluster = filled(Tuning { slice_bytes: 256 << 10, ..Tuning::default() });
+    let checkpoint = cluster.announced.last().unwrap();
+    let loaded = retry(|| cluster.snapshots.load::<Partition>(checkpoint, &[0, 1])).unwrap();
+    assert_eq!(loaded.iter().map(Partition::old_ids).sum::<usize>(), ROUNDS * EACH_ROUND);
+    assert!(loaded.iter().all(|partition| partition.reply_bytes() == 0));
+    assert!(cluster.store.traffic.lock().read < cluster.live_bytes() / 10);
+}

@@ -1,0 +1,145 @@
+//! Large fields: what they cost a purchase, and that they survive everything byte for byte.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use epochwright_engine::testing::SeededRng;
+use epochwright_infra::Cluster;
+use serde_json::json;
+
+use crate::client::{Client, eventually};
+use crate::start;
+
+const WALLETS: u64 = 2000;
+const PROFILE_BYTES: usize = 30_000;
+/// Wallets in one batch.
+const BATCH: usize = 50;
+
+/// The profile that each wallet should have, by its seed.
+struct Wallets {
+    seeds: BTreeMap<u64, u64>,
+    calls: u64,
+}
+
+fn profile(seed: u64) -> String {
+    let mut rng = SeededRng(seed << 32);
+    (0..PROFILE_BYTES / 16).map(|_| format!("{:016x}", rng.roll())).collect()
+}
+
+impl Wallets {
+    /// Calls one function on each wallet, and returns the results.
+    fn call(
+        &mut self,
+        cluster: &Cluster,
+        wallets: &[u64],
+        function: &str,
+        arguments: impl Fn(u64) -> serde_json::Value,
+    ) -> Vec<serde_json::Value> {
+        let (client, mut results) = (Client::of(cluster, 0), Vec::new());
+        for batch in wallets.chunks(BATCH) {
+            let lines = batch.iter().map(|&wallet| {
+                self.calls += 1;
+                let (id, key, args) =
+                    (self.calls.to_string(), wallet.to_string(), arguments(wallet));
+                let call = json!({
+                    "id": id, "entity": "wallet", "key": key, "function": function, "args": args
+                });
+                format!("{call}\n")
+            });
+            let mut replies = client.batch(&lines.collect::<String>());
+            replies.sort_by_key(|reply| reply["id"].as_str().unwrap().parse::<u64>().unwrap());
+            assert!(replies.iter().all(|reply| reply["outcome"] == "committed"), "{replies:?}");
+            results.extend(replies.into_iter().map(|mut reply| reply["result"].take()));
+        }
+        results
+    }
+
+    /// Gives every `step`th wallet the profile of this round.
+    fn write(&mut self, cluster: &Cluster, step: usize, round: u64) {
+        let wallets = Vec::from_iter((0..WALLETS).step_by(step));
+        let seed = |wallet| round * WALLETS + wallet;
+        self.call(cluster, &wallets, "set_profile", |it| json!({ "profile": profile(seed(it)) }));
+        self.seeds.extend(wallets.iter().map(|&wallet| (wallet, seed(wallet))));
+    }
+
+    fn verify(&mut self, cluster: &Cluster) {
+        let wallets = Vec::from_iter(0..WALLETS);
+        let results = self.call(cluster, &wallets, "profile", |_| json!({}));
+        for (result, (wallet, &seed)) in results.iter().zip(&self.seeds) {
+            assert!(result["profile"] == profile(seed), "wallet {wallet} has another profile");
+        }
+        assert_eq!(results.len(), self.seeds.len());
+    }
+}
+
+/// The size of each object in the store whose name has this ending.
+fn objects(cluster: &Cluster, ending: &str) -> BTreeMap<String, u64> {
+    let entries = fs::read_dir(cluster.dir().join("store")).unwrap().flatten();
+    let sized = entries.filter_map(|entry| {
+        Some((entry.file_name().into_string().ok()?, entry.metadata().ok()?.len()))
+    });
+    sized.filter(|(name, _)| name.ends_with(ending)).collect()
+}
+
+/// Waits until all that has committed is in a checkpoint.
+fn await_checkpoint(cluster: &Cluster) {
+    let client = Client::of(cluster, 0);
+    let id = format!("marker-{}", client.get("/v1/status").body["epoch"]);
+    let epoch = client.call(&id, "wallet/marker/deposit", r#"{"amount": 1}"#).position()[0] as u64;
+    let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64();
+    eventually("a checkpoint", || checkpoint().filter(|&checkpoint| checkpoint >= epoch));
+}
+
+#[test]
+#[ignore = "slow: 60 MB of profiles, rewritten and read many times"]
+fn profiles_read_back_after_failures_compaction_moves_and_a_restart() {
+    let options = ["--workers", "3", "--partitions", "8", "--no-restart"];
+    let (_dir, mut cluster) = start(&options);
+    let mut wallets = Wallets { seeds: BTreeMap::new(), calls: 0 };
+    wallets.write(&cluster, 1, 0);
+    await_checkpoint(&cluster);
+    let loaded = objects(&cluster, ".checkpoint");
+
+    // The new owners accept writes at once, including to profiles that they are still loading.
+    cluster.kill("worker-0").unwrap();
+    wallets.write(&cluster, 97, 0);
+    wallets.write(&cluster, 61, 1);
+    cluster.kill("worker-1").unwrap();
+    wallets.verify(&cluster);
+
+    // Later objects may hold only the replies to those reads, which no rewrite makes garbage.
+    let still_stored = objects(&cluster, "").into_iter().filter(|it| loaded.contains_key(&it.0));
+    let first = still_stored.max_by_key(|(_, bytes)| *bytes).unwrap().0;
+    assert!(loaded[&first] > 1 << 20, "the first profiles were merged before they were rewritten");
+    let mut round = 1;
+    eventually("the biggest object to be merged away", || {
+        round += 1;
+        wallets.write(&cluster, 3, round);
+        (!objects(&cluster, "").contains_key(&first)).then_some(())
+    });
+    assert!(cluster.scale(4).unwrap().wait().unwrap().success());
+    cluster.reread().unwrap();
+    wallets.verify(&cluster);
+
+    wallets.write(&cluster, 7, round + 1);
+    cluster.kill_everything().unwrap();
+    cluster.start_again(&options).unwrap();
+    wallets.verify(&cluster);
+}
+
+#[test]
+fn a_deposit_does_not_store_the_profile_beside_it() {
+    let (_dir, cluster) = start(&["--workers", "1", "--partitions", "1"]);
+    let mut wallets = Wallets { seeds: BTreeMap::new(), calls: 0 };
+    wallets.write(&cluster, 20, 0);
+    await_checkpoint(&cluster);
+    let before = objects(&cluster, ".checkpoint");
+
+    let all = Vec::from_iter(wallets.seeds.keys().copied());
+    wallets.call(&cluster, &all, "deposit", |_| json!({ "amount": 1 }));
+    await_checkpoint(&cluster);
+    let new = objects(&cluster, ".checkpoint").into_iter().filter(|it| !before.contains_key(&it.0));
+    let stored: u64 = new.map(|(_, bytes)| bytes).sum();
+    let deposits = all.len() as u64;
+    assert!((20 * deposits..300 * deposits).contains(&stored), "{stored} bytes were stored");
+}

@@ -1,0 +1,220 @@
+//! A cluster with credentials, and nodes that have none.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use epochwright_cluster::Handshake;
+use epochwright_infra::Cluster;
+use epochwright_local::{Program, Role, wait_until};
+use larkspur_bench::{Options, Transport, Workload};
+use reqwest::blocking::Client;
+use reqwest::tls::TlsInfo;
+use reqwest::{Certificate, Method};
+
+use crate::{LARKSPUR, TOOLS, start};
+
+fn run(words: &str) -> Output {
+    let is_launcher = words.starts_with("kafka ") || words.starts_with("ceph ");
+    let mut command = Command::new(if is_launcher { TOOLS } else { *LARKSPUR });
+    command.args(words.split(' ')).env_remove("EPOCHWRIGHT_INSECURE").output().unwrap()
+}
+
+fn succeeds(words: &str) -> bool {
+    run(words).status.success()
+}
+
+fn fails_with(words: &str, complaint: &str) {
+    let output = run(words);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(complaint), "{words}: {said}");
+}
+
+/// Asserts that `secret` is not in the process list, in `cluster.json` or in any log.
+fn assert_nowhere(cluster: &Cluster, secret: &str) {
+    let nodes = cluster.manifest().processes.iter();
+    let files = nodes.flat_map(|node| {
+        [
+            format!("/proc/{}/cmdline", cluster.pid(&node.name).unwrap()).into(),
+            node.log_file.clone(),
+        ]
+    });
+    for file in files.chain(["cluster.json", "up.log"].map(|name| cluster.dir().join(name))) {
+        assert!(!fs::read_to_string(&file).unwrap().contains(secret), "{}", file.display());
+    }
+}
+
+#[test]
+fn no_node_listens_beyond_loopback_by_accident() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, log) = (dir.path().display(), "--log embedded://127.0.0.1:1");
+    let worker = format!("worker --name w {log} --store {dir} --data-dir {dir} --coordinators a:1");
+    for node in [
+        format!("log --listen 0.0.0.0:0 --dir {dir}"),
+        format!("coordinator --listen 0.0.0.0:0 {log}"),
+        format!("gateway --listen 0.0.0.0:0 {log}"),
+        format!("{worker} --listen 0.0.0.0:0 --advertise w:1"),
+        format!("{worker} --listen 127.0.0.1:0 --metrics-listen 0.0.0.0:0"),
+        format!("kafka --node-id 0 --peers 0.0.0.0:2,0.0.0.0:4,0.0.0.0:6 --dir {dir}"),
+        format!("ceph mon --listen 0.0.0.0:2 --monitors 0.0.0.0:2 --dir {dir}"),
+    ] {
+        fails_with(&node, "--insecure");
+    }
+}
+
+#[test]
+fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
+    let keys = tempfile::tempdir().unwrap();
+    let (ours, theirs) = (keys.path().join("ours"), keys.path().join("theirs"));
+    for folder in [&ours, &theirs] {
+        assert!(succeeds(&format!("credentials --dir {}", folder.display())));
+    }
+    let folder = ours.to_str().unwrap();
+    let (_dir, mut cluster) = start(&["--workers", "3", "--no-restart", "--credentials", folder]);
+    sell(&cluster, &ours, Transport::Batch);
+
+    let on = format!("--dir {}", cluster.dir().display());
+    let [caller, admin] =
+        ["call", "admin"].map(|name| format!("{on} --token-file {folder}/{name}.token"));
+    assert!(succeeds(&format!("call wallet ada deposit amount=5 {caller}")));
+    fails_with(&format!("call wallet ada get {on}"), "unauthorized");
+    fails_with(&format!("status {caller}"), "forbidden");
+    fails_with(
+        &format!("status {admin} --timeout 3s --ca {}/ca.pem", theirs.display()),
+        "certificate",
+    );
+
+    // Without credentials, a worker would answer this with its statistics.
+    let handshake = Handshake::WorkerStats.encode();
+    let handshake = [&(handshake.len() as u32).to_be_bytes()[..], &handshake].concat();
+    for node in &cluster.manifest().processes {
+        let listen = node.command.iter().skip_while(|word| *word != "--listen").nth(1).unwrap();
+        let (mut socket, mut answer) = (TcpStream::connect(listen).unwrap(), Vec::new());
+        socket.write_all(&handshake).unwrap();
+        socket.read_to_end(&mut answer).unwrap();
+        assert_eq!(answer[..3], [21, 3, 3], "{} must answer with a TLS alert", node.name);
+    }
+
+    // Each command brings its node back, credentials included, and `up` can still see the workers.
+    for name in ["worker-0", "log-0", "gateway-0"] {
+        cluster.kill(name).unwrap();
+        cluster.revive(name).unwrap();
+    }
+    assert!(cluster.scale(4).unwrap().wait().unwrap().success());
+    assert_eq!(cluster.reread().unwrap().with_role(Role::Worker).count(), 4);
+    assert!(
+        String::from_utf8(run(&format!("status {admin}")).stdout).unwrap().contains("worker-3")
+    );
+    assert!(succeeds(&format!("upgrade --check {on}")));
+    sell(&cluster, &ours, Transport::Http2);
+
+    for name in ["call.token", "admin.token", "node.key", "gateway.key"] {
+        let secret = fs::read_to_string(ours.join(name)).unwrap();
+        assert_nowhere(&cluster, secret.lines().find(|line| !line.starts_with('-')).unwrap());
+    }
+}
+
+#[test]
+fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
+    let keys = tempfile::tempdir().unwrap();
+    let folder = keys.path().to_str().unwrap();
+    fails_with(&format!("token list --credentials {folder}"), "ca.pem");
+    assert!(succeeds(&format!("credentials --dir {folder}")));
+    let (_dir, cluster) = start(&["--workers", "2", "--gateways", "1", "--credentials", folder]);
+    let dir = cluster.dir().display();
+    let add = |name: &str, limits: &str| {
+        let token = run(&format!("token add {name} {limits} --credentials {folder}")).stdout;
+        fs::write(keys.path().join(name), token).unwrap();
+        format!("--dir {dir} --token-file {folder}/{name}")
+    };
+    let soon = |is_done: &dyn Fn() -> bool| assert!(wait_until(Duration::from_secs(30), is_done));
+    let shop = add("shop", "--functions wallet.*,seat.get --id-prefix shop-");
+    let next = add("next", "--functions wallet.deposit --topics tickets");
+    let watcher = add("watcher", "--admin");
+    soon(&|| succeeds(&format!("status {watcher}")));
+
+    let deposit = "call wallet ada deposit amount=5";
+    assert!(succeeds(&format!("call seat s get {shop}")));
+    assert!(succeeds(&format!("call wallet ada get --read {shop}")));
+    assert!(succeeds(&format!("{deposit} --id shop-1 {shop}")));
+    assert!(succeeds(&format!("{deposit} --id until:4000000000:shop-2 {shop}")));
+    assert!(succeeds(&format!("request shop-1 {shop}")));
+    for refused in [
+        format!("call seat s purchase fan=ada {shop}"),
+        format!("call promoter p get --read {shop}"),
+        format!("{deposit} --id other-1 {shop}"),
+        format!("{deposit} --id until:4000000000:other-shop- {shop}"),
+        format!("{deposit} --id until:soon:shop-3 {shop}"),
+        format!("request other-1 {shop}"),
+        format!("request shop-1 {next}"),
+        format!("status {shop}"),
+        format!("{deposit} {watcher}"),
+    ] {
+        fails_with(&refused, "forbidden");
+    }
+
+    let authority = Certificate::from_pem(&fs::read(keys.path().join("ca.pem")).unwrap()).unwrap();
+    let http = Client::builder().tls_certs_only([authority]).no_proxy().tls_info(true);
+    let http = http.pool_max_idle_per_host(0).build().unwrap();
+    let send = |token: &str, method, path: &str| {
+        let token = fs::read_to_string(keys.path().join(token)).unwrap();
+        let url = format!("{}{path}", cluster.manifest().gateways[0]);
+        http.request(method, url).bearer_auth(token.trim()).send().unwrap()
+    };
+    let reply = send("shop", Method::POST, "/v1/call/seat/s/get").text().unwrap();
+    assert!(reply.contains(r#""id":"shop-"#) && reply.contains("committed"), "{reply}");
+    assert_eq!(send("shop", Method::GET, "/v1/events/tickets").status(), 403);
+    assert_eq!(send("next", Method::GET, "/v1/topics/lapses").status(), 403);
+    assert_eq!(send("watcher", Method::GET, "/v1/entities/wallet").status(), 403);
+    let mut stream = send("next", Method::GET, "/v1/events/tickets?heartbeat=true");
+    assert_eq!(stream.status(), 200);
+
+    // IDs are one namespace, so a retry under another token gets the first reply.
+    assert_eq!(
+        run(&format!("{deposit} --id shop-1 {next}")).stdout.trim_ascii(),
+        br#"{"balance":5}"#
+    );
+
+    assert!(succeeds(&format!("token revoke next --credentials {folder}")));
+    soon(&|| send("next", Method::GET, "/v1/topics/tickets").status() == 401);
+    let revoked_at = Instant::now();
+    while stream.read(&mut [0]).is_ok_and(|count| count > 0) {
+        assert!(revoked_at.elapsed() < Duration::from_secs(30), "the stream outlived its token");
+    }
+
+    let certificate = || {
+        let response = send("shop", Method::GET, "/healthz");
+        response.extensions().get::<TlsInfo>().unwrap().peer_certificate().unwrap().to_vec()
+    };
+    let old = certificate();
+    assert!(succeeds(&format!("credentials --renew --dir {folder}")));
+    soon(&|| certificate() != old);
+    assert!(succeeds(&format!("{deposit} {shop}")));
+    assert_nowhere(&cluster, fs::read_to_string(keys.path().join("shop")).unwrap().trim());
+}
+
+fn sell(cluster: &Cluster, credentials: &Path, transport: Transport) {
+    let mut options = Options::new(Vec::new());
+    options.dir = Some(cluster.dir().into());
+    options.token_file = Some(credentials.join("call.token"));
+    (options.rate, options.duration, options.transport) = (300, Duration::from_secs(1), transport);
+    let watch = |_: &_| std::ops::ControlFlow::Continue(());
+    let report = larkspur_bench::run(Workload::Sale, &options, watch).unwrap();
+    assert!(report.passed() && report.committed.count > 0, "{report}");
+}
+
+#[test]
+fn a_token_from_the_environment_outlives_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let arguments = vec!["EPOCHWRIGHT_TOKEN=sesame".into(), (*LARKSPUR).into()];
+    let program = Program { path: "env".into(), arguments };
+    let mut cluster =
+        Cluster::start(program, dir.path(), &["--gateways", "1", "--no-restart"]).unwrap();
+    cluster.kill("gateway-0").unwrap();
+    cluster.revive("gateway-0").unwrap();
+    fails_with(&format!("status --timeout 60s --dir {}", dir.path().display()), "unauthorized");
+    assert_nowhere(&cluster, "sesame");
+}

@@ -1,0 +1,172 @@
+//! A zone is lost in mid-sale, with its replica of the log and its coordinator, while the store hangs.
+//!
+//! Both faults stay until commits have resumed. So a failover that needs the store fails these tests on any machine.
+
+use std::ops::ControlFlow;
+use std::process::Child;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant, SystemTime};
+
+use epochwright_infra::{Cluster, get};
+use epochwright_local::{Role, processes, wait_until};
+use larkspur_bench::{Options, Phase, Workload};
+
+use crate::client::{Client, eventually};
+use crate::start;
+
+const WORKERS: usize = 6;
+const RATE: u64 = 1000;
+/// Less than the time after which a cluster without a store takes no more calls.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A node's zone follows from the number in its name.
+fn zone_of(node: &str) -> usize {
+    node.rsplit_once('-').unwrap().1.parse::<usize>().unwrap() % 3
+}
+
+/// Starts the workers again, each on a machine of its own.
+fn spread_over_zones(cluster: &Cluster) -> Vec<Child> {
+    let workers = || cluster.manifest().with_role(Role::Worker).cloned();
+    workers().for_each(|worker| cluster.kill(&worker.name).unwrap());
+    let spread = workers().map(|mut worker| {
+        let place =
+            [format!("--zone={}", zone_of(&worker.name)), format!("--machine={}", worker.name)];
+        worker.command.extend(place);
+        worker.spawn().unwrap()
+    });
+    spread.collect()
+}
+
+fn members(cluster: &Cluster) -> Vec<String> {
+    let status = Client::of(cluster, 0).get("/v1/status").body;
+    status["workers"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["name"].as_str().unwrap().into())
+        .collect()
+}
+
+fn is_settled(cluster: &Cluster) -> bool {
+    let ready = cluster.manifest().with_role(Role::Worker).map(|worker| {
+        let metrics = get(worker.metrics.as_ref()?, Duration::from_secs(1)).ok()?;
+        let mut lines = metrics.lines();
+        lines
+            .find_map(|it| it.strip_prefix("epochwright_worker_standbys_ready "))?
+            .parse::<u64>()
+            .ok()
+    });
+    let shares = Client::of(cluster, 0).shares();
+    shares.len() == WORKERS && ready.sum::<Option<u64>>() == Some(shares.iter().sum())
+}
+
+/// Stops a worker for two thirds of the time, until it has left the view.
+fn relieve(cluster: &Cluster, worker: &str) {
+    let pid = cluster.pid(worker).unwrap();
+    let has_left = || members(cluster).iter().all(|it| it != worker).then_some(());
+    thread::scope(|scope| {
+        let relief = scope.spawn(|| eventually("a relief", has_left));
+        while !relief.is_finished() {
+            for (signal, millis) in [("SIGSTOP", 12), ("SIGCONT", 6)] {
+                processes::signal(pid, signal.parse().unwrap());
+                sleep(Duration::from_millis(millis));
+            }
+        }
+    });
+}
+
+/// Loses each zone in turn, and so the log's leader and the writer of cuts too. The store hangs from the moment
+/// at which `prepare` returns.
+fn lose_each_zone(prepare: impl Fn(&Cluster, usize)) {
+    let workers = WORKERS.to_string();
+    let (_dir, mut cluster) = start(&["--replicated", "--no-restart", "--workers", &workers]);
+    let workers = spread_over_zones(&cluster);
+    let (committed, is_over) = (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
+    let sale = thread::spawn({
+        let (committed, is_over) = (committed.clone(), is_over.clone());
+        let mut options = Options::new(cluster.manifest().gateways.clone());
+        (options.rate, options.duration) = (RATE, Duration::from_secs(600));
+        options.scale.fans = Some(20_000);
+        move || {
+            larkspur_bench::run(Workload::Sale, &options, move |progress| {
+                if progress.phase == Phase::Load {
+                    committed.store(progress.committed, Relaxed);
+                }
+                if is_over.load(Relaxed) {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            })
+        }
+    });
+    let sells = |tickets, timeout| {
+        let goal = committed.load(Relaxed) + tickets;
+        wait_until(timeout, || committed.load(Relaxed) >= goal)
+    };
+
+    // The set-up takes as long as the machine needs, and gives up by itself.
+    while committed.load(Relaxed) == 0 && !sale.is_finished() {
+        sleep(Duration::from_millis(50));
+    }
+
+    let outages = [0, 1, 2].map(|zone| {
+        assert!(sells(RATE, 6 * PATIENCE), "the sale is not under way");
+        eventually("all replicas", || cluster.replicas_caught_up().then_some(()));
+        eventually("all standbys", || is_settled(&cluster).then_some(()));
+        let began = Instant::now();
+        let lost = cluster.manifest().processes.iter().filter(|node| match node.role {
+            Role::Worker | Role::Coordinator | Role::Log => zone_of(&node.name) == zone,
+            _ => node.name.starts_with("store-gateway"),
+        });
+        let lost = Vec::from_iter(lost.map(|node| cluster.pid(&node.name).unwrap()));
+        let signal =
+            |name: &str| lost.iter().for_each(|it| processes::signal(*it, name.parse().unwrap()));
+        prepare(&cluster, zone);
+        println!("zone {zone} is lost after {:?}", began.elapsed());
+        let from = SystemTime::now();
+        signal("SIGSTOP");
+        assert!(sells(3 * RATE, PATIENCE), "without zone {zone}, commits wait for the store");
+        let to = SystemTime::now();
+        signal("SIGCONT");
+        (from, to)
+    });
+    is_over.store(true, Relaxed);
+    let report = sale.join().unwrap().unwrap();
+    println!(
+        "{report}\npauses: {:?}",
+        outages.map(|(from, to)| report.longest_gap_between(from, to))
+    );
+    assert!(report.passed(), "{report}");
+    cluster.kill_everything().unwrap();
+    workers.into_iter().for_each(|mut worker| _ = worker.wait());
+}
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_settled_cluster_sells_without_a_zone_and_the_store() {
+    lose_each_zone(|_, _| {});
+}
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_cluster_sells_without_a_zone_and_the_store_just_after_a_relief() {
+    lose_each_zone(|cluster, zone| relieve(cluster, &format!("worker-{}", zone + 1)));
+}
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_cluster_sells_without_the_store_if_a_zone_goes_in_two_views_after_a_relief() {
+    lose_each_zone(|cluster, zone| {
+        relieve(cluster, &format!("worker-{}", zone + 1));
+        let first = format!("worker-{zone}");
+        for node in &cluster.manifest().processes {
+            if node.name == first || node.name.starts_with("store-gateway") {
+                processes::signal(cluster.pid(&node.name).unwrap(), "SIGSTOP".parse().unwrap());
+            }
+        }
+        eventually("the first view", || (!members(cluster).contains(&first)).then_some(()));
+    });
+}

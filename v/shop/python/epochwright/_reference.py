@@ -1,0 +1,133 @@
+"""References from one entity to another, and whether their callers use the results.
+
+A call whose result is dropped need not be waited for. That is known of a function declared
+`-> None`, and of a statement of the form `reference.name(...)`, which the caller's bytecode shows.
+Any other call counts as used, which costs time but is always right.
+"""
+
+import dis
+import sys
+from collections.abc import Callable, Collection
+from types import CodeType, FrameType, MethodType, NoneType
+from typing import TYPE_CHECKING, Any
+
+from ._native import call_with_full_limit
+from ._timer import timer_type
+
+if TYPE_CHECKING:
+    from ._declaration import Function
+
+_MAX_CACHED_CALLERS = 10_000
+JUMPS = {*dis.hasjrel, *dis.hasjabs}
+#: By `id`, since hashing code is slow. Holding the code keeps its `id` from being reused.
+_dropped_calls: dict[int, tuple[CodeType, dict[int, str]]] = {}
+
+
+class Reference:
+    __slots__ = ("key",)
+    _entity: type
+    _timer: Callable[[int, str | None, str], Any]
+
+    def __init__(self, key: str) -> None:
+        self.key = key
+
+    def __eq__(self, other: Any) -> bool:
+        """The entity's own `self` counts as a reference to it."""
+        return (
+            self.key == other.key if type(other) in (type(self), self._entity) else NotImplemented
+        )
+
+    def __hash__(self) -> int:
+        # A class hashes by its address, which would give a set another order in each process.
+        return hash((type(self).__name__, self.key))
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.key!r})"
+
+    def __getattr__(self, name: str) -> Any:
+        raise AttributeError(
+            f"{type(self).__name__} has no function `{name}`; another entity's fields and helpers "
+            "can be reached only through its functions"
+        )
+
+
+def reference_type(entity: type, functions: Collection["Function"]) -> type[Reference]:
+    methods = {
+        f.name: _caller(f, result_used=False) if f.result_type is NoneType else _Choice(f)
+        for f in functions
+    }
+    timer = timer_type(entity.__name__, {f.name: f.native for f in functions})
+    members = {"__slots__": (), "_entity": entity, "_timer": timer, **methods}
+    return type(entity.__name__, (Reference,), members)
+
+
+def _caller(function: "Function", result_used: bool) -> Callable[..., Any]:
+    call = function.native.call
+
+    def caller(reference: Reference, /, *args: Any, **kwargs: Any) -> Any:
+        return call(reference.key, args, kwargs, result_used)
+
+    return caller
+
+
+def is_call_between_entities(frame: FrameType) -> bool:
+    """This frame and those below it are missing when the callee's owner runs it alone."""
+    return frame.f_globals is globals() and frame.f_code.co_name == "caller"
+
+
+class _Choice:
+    """A method that is chosen by the instruction that looks it up.
+
+    Looking at the instruction that *calls* it would go wrong: in `results.extend(map(ref.f, xs))`
+    that is a call whose own result is dropped.
+    """
+
+    def __init__(self, function: "Function") -> None:
+        self._name = function.name
+        self._heard = _caller(function, result_used=True)
+        self._unheard = _caller(function, result_used=False)
+
+    def __get__(self, reference: Reference | None, owner: type) -> Any:
+        if reference is None:
+            return self._heard
+        frame = sys._getframe(1)
+        code = frame.f_code
+        if not (cached := _dropped_calls.get(code_id := id(code))):
+            if len(_dropped_calls) >= _MAX_CACHED_CALLERS:
+                _dropped_calls.clear()
+            cached = _dropped_calls[code_id] = (code, call_with_full_limit(dropped_calls, code))
+        dropped = cached[1].get(frame.f_lasti) == self._name
+        return MethodType(self._unheard if dropped else self._heard, reference)
+
+
+def dropped_calls(code: CodeType) -> dict[int, str]:
+    """The offset and name of each lookup of a method that is called only to discard the result."""
+    instructions = list(dis.get_instructions(code))
+    return {
+        lookup.offset: lookup.argval
+        for index, lookup in enumerate(instructions)
+        if looks_up_method(lookup) and _is_discarded(instructions, index + 1)
+    }
+
+
+def looks_up_method(instruction: dis.Instruction) -> bool:
+    pushes_self = instruction.opname == "LOAD_ATTR" and growth(instruction) == 1
+    return pushes_self or instruction.opname == "LOAD_METHOD"
+
+
+def _is_discarded(instructions: list[dis.Instruction], start: int) -> bool:
+    """Follows the stack from a method and its `self` until only the call's result is left."""
+    depth = 2
+    for index in range(start, len(instructions) - 1):
+        instruction = instructions[index]
+        if instruction.opcode in JUMPS:
+            return False
+        depth += growth(instruction)
+        if depth < 2:
+            is_call = instruction.opname in ("CALL", "CALL_KW")
+            return is_call and instructions[index + 1].opname == "POP_TOP"
+    return False
+
+
+def growth(instruction: dis.Instruction) -> int:
+    return dis.stack_effect(instruction.opcode, instruction.arg)

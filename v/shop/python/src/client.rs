@@ -1,0 +1,208 @@
+//! The Rust client, for `epochwright.client`.
+//!
+//! Its thread never enters the interpreter. Answers wait in a queue, which one Python thread
+//! empties in batches. The Python side bounds the number of requests in flight.
+//!
+//! Nothing here blocks. That thread waits for a descriptor, through Python's own library, because
+//! under gevent it is a greenlet, and a wait in native code would stop all the others.
+
+use std::io::{Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use epochwright::client::{Call, Client, Error, Options};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, watch};
+
+use crate::events::EventReader;
+
+/// A request's ticket, whether it succeeded, and the JSON of its answer or of its failure.
+type Answer = (u64, bool, String);
+
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct Connection {
+    /// `None` only while it is dropped.
+    runtime: Option<Runtime>,
+    /// A forked process has a copy of all this, but not the threads that use it.
+    process: u32,
+    client: Client,
+    /// `None` once closed. The queue ends when the requests in flight have dropped their clones
+    /// too.
+    sender: Mutex<Option<mpsc::UnboundedSender<Answer>>>,
+    is_closed: watch::Sender<bool>,
+    answers: Mutex<mpsc::UnboundedReceiver<Answer>>,
+    wakeup: Arc<Wakeup>,
+}
+
+/// A waker that makes a descriptor readable.
+struct Wakeup {
+    reader: UnixStream,
+    writer: UnixStream,
+}
+
+impl Wakeup {
+    fn new() -> std::io::Result<Self> {
+        let (reader, writer) = UnixStream::pair()?;
+        reader.set_nonblocking(true)?;
+        writer.set_nonblocking(true)?;
+        Ok(Self { reader, writer })
+    }
+
+    fn clear(&self) {
+        let _ = (&self.reader).read(&mut [0; 64]);
+    }
+}
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        // A socket that is full is readable already.
+        let _ = (&self.writer).write(&[0]);
+    }
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(
+        gateways: Vec<String>,
+        token: Option<String>,
+        ca: Option<PathBuf>,
+        timeout: Duration,
+        id_lifetime: Option<Duration>,
+    ) -> PyResult<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let client = {
+            let _inside = runtime.enter();
+            Client::with_options(
+                gateways,
+                Options { token, ca, timeout, id_lifetime, ..Options::default() },
+            )
+            .map_err(misuse)?
+        };
+        let (sender, answers) = mpsc::unbounded_channel();
+        Ok(Self {
+            runtime: Some(runtime),
+            process: std::process::id(),
+            client,
+            sender: Mutex::new(Some(sender)),
+            is_closed: watch::Sender::default(),
+            answers: answers.into(),
+            wakeup: Wakeup::new()?.into(),
+        })
+    }
+
+    fn call(
+        &self,
+        ticket: u64,
+        target: (String, String, String),
+        arguments: &[u8],
+        id: Option<String>,
+        is_read: bool,
+        traceparent: Option<String>,
+    ) -> PyResult<()> {
+        let (entity, key, function) = target;
+        let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
+        let call = self.client.prepare(&entity, &key, &function, &arguments).map_err(misuse)?;
+        let call = if is_read { call.into_read() } else { call };
+        let call = traceparent.into_iter().fold(call, Call::with_traceparent);
+        let (client, call) = (self.client.clone(), id.into_iter().fold(call, Call::with_id));
+        self.ask(ticket, async move { client.send(call).await })
+    }
+
+    fn request(&self, ticket: u64, id: String) -> PyResult<()> {
+        let client = self.client.clone();
+        self.ask(ticket, async move { client.request(&id).await })
+    }
+
+    fn events(&self, topic: &str, after: Option<String>, follow: bool) -> EventReader {
+        let events = self.client.events(topic).after(after);
+        EventReader::new(if follow { events } else { events.until_now() })
+    }
+
+    fn next_events(&self, ticket: u64, reader: &EventReader) -> PyResult<()> {
+        self.ask(ticket, reader.next_batch(self.is_closed.subscribe()))
+    }
+
+    fn backlog(&self, ticket: u64, topic: String, after: Option<String>) -> PyResult<()> {
+        let client = self.client.clone();
+        self.ask(ticket, async move { client.backlog(&topic, after.as_deref()).await })
+    }
+
+    fn status(&self, ticket: u64) -> PyResult<()> {
+        let client = self.client.clone();
+        self.ask(ticket, async move { client.status().await })
+    }
+
+    /// The answers so far, or `None` once the connection is closed and every request is answered.
+    fn answers(&self) -> Option<Vec<Answer>> {
+        self.wakeup.clear();
+        let (waker, mut answers) = (Waker::from(self.wakeup.clone()), Vec::new());
+        let context = &mut Context::from_waker(&waker);
+        let count = self.answers.lock().poll_recv_many(context, &mut answers, usize::MAX);
+        (count != Poll::Ready(0)).then_some(answers)
+    }
+
+    /// After `answers` has given an empty list, this becomes readable when it has more to tell.
+    fn fileno(&self) -> RawFd {
+        self.wakeup.reader.as_raw_fd()
+    }
+
+    fn close(&self) {
+        if self.process == std::process::id() {
+            self.sender.lock().take();
+            self.is_closed.send_replace(true);
+        }
+    }
+}
+
+impl Drop for Connection {
+    /// In a forked process, the runtime would wait for its thread for ever.
+    fn drop(&mut self) {
+        if self.process != std::process::id() {
+            std::mem::forget((self.runtime.take(), self.client.clone()));
+        }
+    }
+}
+
+impl Connection {
+    fn ask<T: Serialize>(
+        &self,
+        ticket: u64,
+        question: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> PyResult<()> {
+        let sender = self.sender.lock().clone().ok_or_else(|| misuse("the client is closed"))?;
+        self.runtime.as_ref().expect("it is not being dropped").spawn(async move {
+            sender.send(match question.await {
+                Ok(answer) => (ticket, true, serde_json::to_string(&answer).expect("it was JSON")),
+                Err(error) => (ticket, false, failure(&error).to_string()),
+            })
+        });
+        Ok(())
+    }
+}
+
+fn failure(error: &Error) -> Value {
+    match error {
+        Error::Rejected(problem) => json!(problem),
+        Error::Usage(message) => json!({"code": "bad_request", "message": message}),
+        Error::Unknown { id, .. } => {
+            let code = if error.is_id_expired() { "id_expired" } else { "unknown" };
+            json!({"code": code, "message": error.to_string(), "id": id})
+        }
+        _ => json!({"code": "unavailable", "message": error.to_string()}),
+    }
+}
+
+fn misuse(problem: impl ToString) -> PyErr {
+    PyValueError::new_err(problem.to_string())
+}

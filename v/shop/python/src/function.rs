@@ -1,0 +1,213 @@
+//! One Python function: how the engine runs it, and how other functions call it.
+
+use std::sync::OnceLock;
+
+use epochwright_engine::{Invocation, Json, Stop};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyTuple};
+use serde_json::value::RawValue;
+
+use crate::frame::{Frame, isolated};
+use crate::proof::Proof;
+
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct Function {
+    pub(crate) identity: epochwright_engine::Function,
+    read_only: bool,
+    /// What the method gets as `self`.
+    pub(crate) instance: Py<PyAny>,
+    /// Bound to `instance`.
+    method: Py<PyAny>,
+    /// The struct of its arguments, and what encodes those that the proof does not cover.
+    arguments_type: Py<PyAny>,
+    arguments_proof: Py<Proof>,
+    pass_arguments: Py<PyAny>,
+    /// From JSON to a struct, and from that to a tuple.
+    decode_arguments: Py<PyAny>,
+    unpack_arguments: Py<PyAny>,
+    encode_result: Py<PyAny>,
+    result_proof: Py<Proof>,
+    /// Encoding a result checks it, so this one is encoded even if nobody uses it.
+    is_result_constrained: bool,
+    decode_result: Py<PyAny>,
+    /// A gateway's stand-in for [`Function::check`], which raises if that takes too long.
+    pub(crate) limited_check: OnceLock<Py<PyAny>>,
+    pub(crate) arguments_shape: String,
+}
+
+#[pymethods]
+impl Function {
+    #[new]
+    #[pyo3(signature = (*, entity, name, internal, read_only, instance, method, arguments_type,
+                        arguments_proof, pass_arguments, decode_arguments,
+                        unpack_arguments, encode_result, result_proof, is_result_constrained,
+                        decode_result, arguments_shape))]
+    #[allow(clippy::too_many_arguments)]
+    fn new(
+        entity: String,
+        name: String,
+        internal: bool,
+        read_only: bool,
+        instance: Py<PyAny>,
+        method: Py<PyAny>,
+        arguments_type: Py<PyAny>,
+        arguments_proof: Py<Proof>,
+        pass_arguments: Py<PyAny>,
+        decode_arguments: Py<PyAny>,
+        unpack_arguments: Py<PyAny>,
+        encode_result: Py<PyAny>,
+        result_proof: Py<Proof>,
+        is_result_constrained: bool,
+        decode_result: Py<PyAny>,
+        arguments_shape: String,
+    ) -> Self {
+        let identity = epochwright_engine::Function { entity, name, internal };
+        Self {
+            identity,
+            read_only,
+            instance,
+            method,
+            arguments_type,
+            arguments_proof,
+            pass_arguments,
+            decode_arguments,
+            unpack_arguments,
+            encode_result,
+            result_proof,
+            is_result_constrained,
+            decode_result,
+            limited_check: OnceLock::new(),
+            arguments_shape,
+        }
+    }
+
+    /// What is wrong with these arguments, if anything.
+    pub(crate) fn check(&self, py: Python<'_>, arguments: &[u8]) -> Option<String> {
+        isolated(py, || self.parse(py, arguments).err())
+    }
+
+    fn limit_check(&self, stand_in: Py<PyAny>) {
+        self.limited_check.get_or_init(|| stand_in);
+    }
+
+    /// Calls it from the running function. The result is `None` unless it is used.
+    fn call(
+        this: &Bound<'_, Self>,
+        key: &str,
+        args: &Bound<'_, PyTuple>,
+        kwargs: &Bound<'_, PyDict>,
+        result_used: bool,
+    ) -> PyResult<Py<PyAny>> {
+        let (py, function) = (this.py(), this.get());
+        let arguments = function.encode_arguments(args, kwargs)?;
+        Frame::with(|frame| {
+            let id = frame.functions.id_of(this)?;
+            let json = frame.call(py, id, key, arguments.as_bytes(), result_used)?;
+            if !result_used {
+                return Ok(py.None());
+            }
+            let result = match function.decode_result.call1(py, (PyBytes::new(py, &json),)) {
+                Ok(_) if json.last() == Some(&epochwright_engine::ONLY_FOR_CLIENTS) => {
+                    Err("it would be read as another value".into())
+                }
+                result => result.map_err(|error| error.value(py).to_string()),
+            };
+            result.map_err(|problem| {
+                let epochwright_engine::Function { entity, name, .. } = &function.identity;
+                let message = format!("{entity}.{name} did not return what it declares: {problem}");
+                Stop::abort("unreadable_result", message)
+            })
+        })
+    }
+
+    /// Has the running function set a timer that calls it.
+    fn schedule(
+        this: &Bound<'_, Self>,
+        name: Option<&str>,
+        time: u64,
+        key: &str,
+        args: &Bound<'_, PyTuple>,
+        kwargs: &Bound<'_, PyDict>,
+    ) -> PyResult<()> {
+        let encoded = this.get().encode_arguments(args, kwargs)?;
+        let arguments = encoded.as_bytes();
+        Frame::with_engine(|frame| {
+            let function = frame.functions.id_of(this)?;
+            frame.has_effects = true;
+            frame.scope.schedule(
+                name,
+                time,
+                Invocation { function, key, arguments, result_used: false },
+            )
+        })
+    }
+}
+
+impl Function {
+    /// Aborts unless the callee can read all of them.
+    pub(crate) fn encode_arguments<'py>(
+        &self,
+        args: &Bound<'py, PyTuple>,
+        kwargs: &Bound<'py, PyDict>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let (py, kwargs) = (args.py(), Some(kwargs).filter(|it| !it.is_empty()));
+        let given = self.arguments_type.bind(py).call(args, kwargs).ok();
+        match given.and_then(|given| self.arguments_proof.get().encode(&given)) {
+            Some(proved) => Ok(proved),
+            None => Ok(self.pass_arguments.bind(py).call(args, kwargs)?.cast_into()?),
+        }
+    }
+
+    pub(crate) fn parse<'py>(
+        &self,
+        py: Python<'py>,
+        json: &[u8],
+    ) -> Result<Bound<'py, PyAny>, String> {
+        let parsed = self.decode_arguments.bind(py).call1((PyBytes::new(py, json),));
+        parsed.map_err(|error| error.value(py).to_string())
+    }
+
+    /// Runs the method, inside its frame.
+    pub(crate) fn run(&self, py: Python<'_>, invocation: Invocation<'_>) -> PyResult<Json> {
+        let arguments = match self.parse(py, invocation.arguments) {
+            Ok(arguments) => self.unpack_arguments.bind(py).call1((arguments,))?,
+            Err(problem) => {
+                let epochwright_engine::Function { entity, name, .. } = &self.identity;
+                let message = format!("wrong arguments for {entity}.{name}: {problem}");
+                return Frame::with(|_| Err(Stop::abort("unreadable_arguments", message)));
+            }
+        };
+        let result = self.method.bind(py).call1(arguments.cast::<PyTuple>()?)?;
+        Frame::with(|frame| {
+            frame.fields.save(py, frame.scope)?;
+            if self.read_only && (frame.has_effects || frame.fields.has_written) {
+                let epochwright_engine::Function { entity, name, .. } = &self.identity;
+                let message = format!("{entity}.{name} is `@read_only`, but it changed something");
+                return Err(Stop::abort("not_read_only", message));
+            }
+            Ok(())
+        })?;
+        if !invocation.result_used {
+            if self.is_result_constrained {
+                self.encode_result.bind(py).call1((result,))?;
+            }
+            return Ok(Json::new());
+        }
+        if let Some(json) = self.result_proof.get().encode(&result) {
+            return Ok(Json::from_slice(json.as_bytes()));
+        }
+        let json = self.encode_result.bind(py).call1((result,))?;
+        let json = json.cast::<PyBytes>()?.as_bytes();
+        if let Err(problem) = check_json(json) {
+            let epochwright_engine::Function { entity, name, .. } = &self.identity;
+            let message = format!("the result of {entity}.{name} is not JSON: {problem}");
+            return Frame::with(|_| Err(Stop::abort("unreadable_result", message)));
+        }
+        Ok(Json::from_slice(json))
+    }
+}
+
+/// msgspec copies a `Raw` into its output unchecked, and replies and events are built around that.
+pub(crate) fn check_json(text: &[u8]) -> serde_json::Result<()> {
+    serde_json::from_slice::<&RawValue>(text).map(drop)
+}

@@ -1,0 +1,54 @@
+"""The `import` command, on a running Python application."""
+
+from pathlib import Path
+
+from cluster import run, up
+from epochwright import Client
+
+SOURCE = """
+from decimal import Decimal
+from epochwright import Entity
+
+class Book(Entity):
+    lines: list[str] = list()
+
+    def pay(self, amount: {amount}, note: str = "", ref: str = "") -> None:
+        self.lines.append(f"{{amount}}|{{note}}|{{ref}}")
+
+    def get(self) -> list[str]:
+        return self.lines
+"""
+
+
+def test_a_row_runs_once_however_it_is_spelled_or_typed(tmp_path: Path) -> None:
+    app, older = tmp_path / "app.py", tmp_path / "older.py"
+    app.write_text(SOURCE.format(amount="Decimal"))
+    older.write_text(SOURCE.format(amount="int"))
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+
+        def load(text: str, *more: str, name: str = "a.csv", version: Path = app) -> str:
+            (tmp_path / name).write_bytes(text.encode())
+            options = ["--name", "a", "--entity", "book", "--function", "pay", *more]
+            done = run("import", version, tmp_path / name, "--dir", cluster.folder, *options)
+            return done.stdout + done.stderr
+
+        load('key,amount,note\nsaved,12.50,"a\nb"\nsaved,1,007\n')
+        saved = load('note;amount;key\r\n"a\r\nb";12.5;saved\r\n7;1;saved\r\n;2;saved\r\n')
+        load("key,amount\nupgraded,5\n", version=older)
+        load("key,amount\nupgraded,5\n")
+        load("key,amount,note\nalike,1,01\nalike,1,1\n")
+        load("key,amount,note\nalike,1,001\nalike,1,01\nalike,1,1\n")
+        load("key;amount\ndoubtful;1.000\n")
+        load('key,amount,note\nstray,1,"5 inch\nstray,2,\nstray,3,"x"\n')
+        load('{"key": "own", "amount": "1", "ref": "r1"}', "--id", "ref", name="a.ndjson")
+        expected = {
+            "saved": ["12.50|a\nb|", "1|007|", "2||"],
+            "upgraded": ["5||"],
+            "alike": ["1|01|", "1|1|"],
+            "doubtful": [],
+            "stray": [],
+            "own": ["1||r1"],
+        }
+        found = {key: client.entity("book", key).get() for key in expected}
+    assert found == expected
+    assert "2 refused" in saved and "id_reused" in saved

@@ -1,0 +1,160 @@
+# mypy: ignore-errors
+"""Pydantic's models work as they do elsewhere, in the kit and on a cluster."""
+
+import json
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
+from pathlib import Path
+from typing import Annotated, Literal
+
+import pytest
+from openapi_spec_validator import validate
+from pydantic import BaseModel, ConfigDict, Field, PositiveInt, RootModel
+from pydantic.alias_generators import to_camel
+
+from cluster import run, up
+from epochwright import Aborted, Client, Entity, Rejected
+from epochwright.testing import Kit
+
+
+class Card(BaseModel):
+    kind: Literal["card"] = "card"
+    number: str = Field(pattern=r"^\d+$")
+
+
+class Cash(BaseModel):
+    kind: Literal["cash"] = "cash"
+
+
+class Order(BaseModel):
+    model_config = ConfigDict(strict=True, extra="forbid", alias_generator=to_camel)
+    unit_price: Decimal = Field(gt=0)
+    paid_at: datetime | None = None
+    seats: set[str] = set()
+    notes: list[str] = []
+    parts: tuple["Order", ...] = ()
+    token: bytes = b""
+
+
+class Gift(Order):
+    to: str = "bo"
+
+
+class Sizes(RootModel[list[PositiveInt]]): ...
+
+
+BLANK = Order(unitPrice=Decimal(1))
+
+
+class Shop(Entity):
+    order: Order = BLANK
+    payments: list[Annotated[Card | Cash, Field(discriminator="kind")]] = []
+
+    def place(self, order: Order = BLANK) -> Order:
+        order.notes.append("placed")
+        self.order = order
+        return order
+
+    def forward(self, order: Order) -> Order:
+        return Shop("other").place(order)
+
+    def give(self) -> None:
+        Shop("other").place(Gift(unitPrice=Decimal(1)))
+
+    def given(self, order: Order) -> list[str]:
+        return sorted(order.model_dump(exclude_unset=True))
+
+    def reprice(self, price: Decimal) -> None:
+        self.order.unit_price = price
+
+    def pay(self, by: Annotated[Card | Cash, Field(discriminator="kind")]) -> list[Card | Cash]:
+        self.payments.append(by)
+        return self.payments
+
+    def total(self, sizes: Sizes) -> int:
+        self.emit("orders", self.order)
+        return sum(sizes.root)
+
+    def get(self) -> Order:
+        return self.order
+
+
+def test_a_model_travels_and_is_stored_whole():
+    shop = (kit := Kit(Shop)).entity(Shop, "a")
+    paid = datetime(2030, 1, 1, tzinfo=timezone(timedelta(hours=9)))
+    order = Order(
+        unitPrice=Decimal("1.50"), paidAt=paid, seats={"a", "b"}, parts=(BLANK,), token=b"abc"
+    )
+    placed = order.model_copy(update={"notes": ["placed"]})
+    assert shop.forward(order) == kit.entity(Shop, "other").get() == placed
+    assert shop.pay(Cash()) and shop.pay(Card(number="1")) == [Cash(), Card(number="1")]
+    assert shop.total(Sizes([1, 2])) == 3
+    assert kit.events("orders")[0].value["unitPrice"] == "1"
+    assert [kit.entity("shop", key).place()["notes"] for key in "xy"] == [["placed"]] * 2
+
+
+def test_a_callee_can_tell_which_members_were_given():
+    assert Kit(Shop).entity(Shop, "a").given(BLANK) == ["unit_price"]
+
+
+def test_a_change_in_place_is_validated_and_stored():
+    shop = Kit(Shop).entity(Shop, "a")
+    shop.reprice(Decimal(2))
+    with pytest.raises(Aborted, match="bad_field.*unitPrice: Input should be greater than 0"):
+        shop.reprice(Decimal(-1))
+    assert shop.get().unit_price == 2
+
+
+def test_what_a_subclass_adds_is_not_dropped_in_silence():
+    with pytest.raises(Aborted, match="no place for `Gift.to`"):
+        Kit(Shop).entity(Shop, "a").give()
+
+
+APP = """
+import enum
+from epochwright import Entity
+from pydantic import BaseModel, PositiveInt
+
+Size = enum.Enum("Size", "SMALL LARGE")
+
+class Line(BaseModel):
+    count: PositiveInt
+    size: Size
+    note: str = ""
+
+class Cart(Entity):
+    lines: list[Line] = []
+    debt: int = 0
+
+    def add(self, line: Line, price: PositiveInt) -> list[Line]:
+        self.lines.append(line)
+        self.debt -= price
+        return self.lines
+"""
+
+
+def test_on_a_cluster_and_through_upgrades(tmp_path: Path):
+    (app := tmp_path / "app.py").write_text(APP)
+    validate(document := json.loads(run("openapi", app).stdout))
+    assert json.dumps(document["paths"]).count('"exclusiveMinimum": 0') >= 1
+    assert document["components"]["schemas"]["Line"]["required"] == ["count", "size"]
+
+    line = {"count": 1, "size": 1, "note": "aisle"}
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        cart = client.entity("cart", "a")
+        assert cart.add(line=line, price=5) == [line]
+        for bad in [{"line": line, "price": -5}, {"line": line | {"count": 0}, "price": 5}]:
+            with pytest.raises(Rejected, match="bad_request.* 0"):
+                cart.add(**bad)
+        exported = run("export", app, "--dir", cluster.folder, "--entity", "cart").stdout
+        assert json.loads(exported.splitlines()[0])["fields"]["lines"] == [line]
+
+        for old, new, problem in [
+            ("debt: int = 0", "debt: PositiveInt = 1", "a value > 0"),
+            ('note: str = ""', "", "note"),
+            ("SMALL LARGE", "LARGE SMALL", "SMALL"),
+        ]:
+            (changed := tmp_path / "changed.py").write_text(APP.replace(old, new))
+            refused = run("upgrade", changed, "--dir", cluster.folder)
+            assert refused.returncode != 0 and problem in refused.stderr, refused.stderr
+        assert cart.add(line=line, price=5) == [line, line]

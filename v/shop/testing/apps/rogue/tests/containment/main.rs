@@ -1,0 +1,14 @@
+//! Bad code, damaged data and bad machines, on real processes.
+
+mod agreement;
+mod bad_calls;
+mod damage;
+mod diagnosis;
+mod leaks;
+mod outputs;
+mod poison;
+mod reads;
+mod replays;
+mod rig;
+mod slow_calls;
+mod wrong_clock;

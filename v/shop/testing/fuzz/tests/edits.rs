@@ -1,0 +1,74 @@
+//! Each target on random edits of its seeds: a few seconds of what libFuzzer does for hours.
+
+use std::cell::Cell;
+use std::sync::Once;
+
+use epochwright_fuzz::{EMBEDDED, HTTP, LOG, SNAPSHOT, Target, WIRE};
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::test_runner::{Config, TestRunner};
+
+thread_local! {
+    /// Records panics, because a runtime hides those of its tasks.
+    static PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+fn survives(target: &Target, cases: u32) {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            PANICKED.set(true);
+            report(panic);
+        }));
+    });
+    let seeds = Vec::from_iter((target.seeds)().into_iter().filter(|seed| (target.run)(seed)));
+    assert!(!seeds.is_empty(), "the format has changed, and no seed gets past its first check");
+
+    let byte = prop_oneof![0..4u8, any::<u8>(), Just(u8::MAX)];
+    let insertion =
+        prop_oneof![4 => prop::collection::vec(byte, 0..3), 1 => Just(vec![u8::MAX; 9])];
+    let edits = prop::collection::vec((any::<Index>(), insertion, prop::bool::weighted(0.7)), 1..4);
+    let input = (select(seeds), edits).prop_map(|(mut input, edits)| {
+        for (place, bytes, in_place) in edits {
+            let start = place.index(input.len() + 1);
+            let end = input.len().min(start + if in_place { bytes.len() } else { 1 });
+            input.splice(start..end, bytes);
+        }
+        input
+    });
+    let mut runner =
+        TestRunner::new(Config { cases, failure_persistence: None, ..Config::default() });
+    let outcome = runner.run(&input, |input| {
+        PANICKED.set(false);
+        (target.run)(&input);
+        prop_assert!(!PANICKED.get());
+        Ok(())
+    });
+    outcome.unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
+fn http() {
+    survives(&HTTP, 3_000);
+}
+
+#[test]
+fn wire() {
+    survives(&WIRE, 50_000);
+}
+
+#[test]
+fn log() {
+    survives(&LOG, 50_000);
+}
+
+#[test]
+fn embedded() {
+    survives(&EMBEDDED, 40);
+}
+
+#[test]
+fn snapshot() {
+    survives(&SNAPSHOT, 20_000);
+}

@@ -1,0 +1,53 @@
+//! The subcommands that make a program a launcher for `up --replicated`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use epochwright_local::launcher::{LauncherRequest, Prepared, SUBCOMMAND};
+
+use crate::{ceph, kafka, replicas, tools};
+
+#[derive(clap::Subcommand)]
+pub enum Launcher {
+    /// Run one node of a three-node Kafka cluster for tests and benchmarks, installing Kafka if needed
+    Kafka(kafka::KafkaArgs),
+    /// Run one node of a Ceph store for tests and benchmarks, installing Ceph if needed
+    #[command(subcommand)]
+    Ceph(ceph::CephNode),
+    /// Answer a request from `up`
+    #[command(name = SUBCOMMAND, hide = true)]
+    Answer { question: String },
+}
+
+impl Launcher {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Kafka(args) => match kafka::run(args)? {},
+            Self::Ceph(node) => ceph::run(&node),
+            Self::Answer { question } => answer(
+                serde_json::from_str(&question)
+                    .context("`up` and its launcher must be of the same version")?,
+            ),
+        }
+    }
+}
+
+fn answer(question: LauncherRequest) -> anyhow::Result<()> {
+    match question {
+        LauncherRequest::Prepare { tools, dir, gateways } => {
+            let tools = std::path::absolute(tools.map_or_else(tools::default_dir, PathBuf::from))?;
+            ceph::install(&tools)?;
+            let (tools, store) =
+                (tools.display().to_string(), ceph::store_address(&gateways, &dir)?);
+            println!("{}", serde_json::to_string(&Prepared { tools, store })?);
+        }
+        LauncherRequest::IsLogComplete { peers } => {
+            ensure!(replicas::kafka_caught_up(&peers), "a log replica is missing or behind");
+        }
+        LauncherRequest::IsStoreComplete { tools, dir, monitors } => {
+            let cli = ceph::CephCli::open(&tools, &dir, &monitors)?;
+            ensure!(cli.has_all_replicas(), "a store replica is missing");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,28 @@
+"""The open bugs. Each line names a bug, the script that shows it, and optionally what is special about it."""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class Bug:
+    number: str
+    script: str
+    #: It may pass by luck, so a pass says nothing.
+    is_intermittent: bool = False
+    needs_root: bool = False
+
+
+BUGS = [
+    Bug("L10", "own-kafka-trusts-an-old-disk.py"),
+    Bug("L10", "replica-goes-back-with-its-memory.py"),
+    Bug("U3", "stream-of-poison-starves-other-calls.py", is_intermittent=True),
+    Bug("W2", "crash-without-a-handler-is-not-set-aside.py"),
+    Bug("W2", "crash-in-a-pool-is-not-set-aside.py"),
+    Bug("H15", "replay-of-large-writes-on-one-worker.py", is_intermittent=True),
+    Bug("B5", "timers-of-one-function-need-many-topics.py"),
+    Bug("B20", "timers-wait-for-a-refused-topic.py"),
+    Bug("H30", "own-kafka-waits-for-a-slow-follower.py", is_intermittent=True),
+    Bug("H30", "unreachable-leader-is-alone-in-sync.py", is_intermittent=True, needs_root=True),
+    Bug("H34", "rewriting-leaves-ceph-full.py", is_intermittent=True),
+    Bug("B2", "long-chain-takes-many-epochs.py", is_intermittent=True),
+]

@@ -1,0 +1,95 @@
+//! Connections between workers. One that loses a frame is down until it has been made again.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use epochwright_cluster::Member;
+use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
+use epochwright_engine::WorkerIndex;
+
+use super::{Host, machine_of};
+use crate::network::{NetworkFault, Node};
+use crate::scheduler::Scope;
+
+#[derive(Default)]
+pub(super) struct Links {
+    by_index: BTreeMap<WorkerIndex, Rc<Link>>,
+}
+
+struct Link {
+    peer: Member,
+    machine: usize,
+    is_up: Cell<bool>,
+    scope: Rc<Scope>,
+}
+
+impl Links {
+    pub(super) fn keep(&mut self, host: &Host, peers: Vec<(WorkerIndex, Member)>) {
+        let mut former = Vec::from_iter(std::mem::take(&mut self.by_index).into_values());
+        for (index, peer) in peers {
+            let kept = former.extract_if(.., |link| link.peer == peer).next();
+            let link = kept.unwrap_or_else(|| {
+                let (machine, scope) = (machine_of(&peer), Scope::inside(&host.process.scope));
+                let link = Rc::new(Link { peer, machine, is_up: false.into(), scope });
+                link.connect(host);
+                link
+            });
+            self.by_index.insert(index, link);
+        }
+        former.iter().for_each(|link| link.scope.end());
+    }
+
+    pub(super) fn send(&self, host: &Host, frame: &PeerFrame) {
+        let mut bytes = Vec::new();
+        frame.encode(&mut bytes);
+        let frame = PeerFrame::decode(&bytes.into()).expect("a frame arrives as it left");
+        self.carry(host, frame.to, Event::Frame(frame));
+    }
+
+    pub(super) fn tell(&self, host: &Host, message: &PeerMessage) {
+        let message = PeerMessage::decode(&message.encode()).expect("a message arrives as it left");
+        self.carry(host, message.to, Event::PeerMessage(message));
+    }
+
+    fn carry(&self, host: &Host, to: WorkerIndex, event: Event) {
+        let link = &self.by_index[&to];
+        let peer = host.world.live_worker(link.machine);
+        let Some(peer) = peer.filter(|peer| link.is_up.get() && peer.member == link.peer) else {
+            return;
+        };
+        let ends = (host.process.node, peer.node);
+        let is_open = !host.world.has_trouble(NetworkFault::NoFrames(ends.0, ends.1));
+        let Some(time) = host.world.transit(ends.0, ends.1).filter(|_| is_open) else {
+            host.world.count("broken links");
+            return link.connect(host);
+        };
+        let crosses = peer.member.machine() != host.process.member.machine();
+        host.process.traffic.borrow_mut().crossings +=
+            u32::from(crosses && matches!(event, Event::Frame(_)));
+        let sender = Rc::clone(&host.process.scope);
+        host.world.scheduler.after(time, move || {
+            // So a worker that dies in mid-step has reached only some of its peers.
+            if !sender.has_ended() {
+                peer.inbox.unbounded_send(event).ok();
+            }
+        });
+    }
+}
+
+impl Link {
+    fn connect(self: &Rc<Self>, host: &Host) {
+        self.is_up.set(false);
+        let link = Rc::clone(self);
+        host.spawn(&self.scope, async move |host| {
+            let (here, there) = (host.process.node, Node::Worker(link.machine));
+            host.world.get_through(here, there).await;
+            host.world.get_through(there, here).await;
+            while host.world.has_trouble(NetworkFault::NoFrames(here, there)) {
+                host.world.sleep_random(20..200).await;
+            }
+            link.is_up.set(true);
+            host.tell(Event::Connected(link.peer.clone()));
+        });
+    }
+}

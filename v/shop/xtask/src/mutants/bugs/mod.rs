@@ -1,0 +1,59 @@
+//! The planted bugs, by area.
+
+mod actions;
+mod additions;
+mod checkpoints;
+mod commit;
+mod deletions;
+mod detection;
+mod escrow;
+mod events;
+mod handovers;
+mod indexes;
+mod jobs;
+mod large_values;
+mod log_lines;
+mod maps;
+mod outputs;
+mod predictions;
+mod protocol;
+mod recovery;
+mod replicas;
+mod restores;
+mod standbys;
+mod store;
+mod time;
+mod timer_queues;
+mod timers;
+mod transcripts;
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREAS: &[Area] = &[
+    protocol::AREA,
+    checkpoints::AREA,
+    recovery::AREA,
+    outputs::AREA,
+    large_values::AREA,
+    standbys::AREA,
+    maps::AREA,
+    additions::AREA,
+    time::AREA,
+    timers::AREA,
+    events::AREA,
+    actions::AREA,
+    jobs::AREA,
+    indexes::AREA,
+    deletions::AREA,
+    restores::AREA,
+    handovers::AREA,
+    commit::AREA,
+    escrow::AREA,
+    predictions::AREA,
+    log_lines::AREA,
+    timer_queues::AREA,
+    detection::AREA,
+    transcripts::AREA,
+    store::AREA,
+    replicas::AREA,
+];

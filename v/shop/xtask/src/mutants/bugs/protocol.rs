@@ -1,0 +1,91 @@
+//! Bugs in views, cuts and the input.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area =
+    Area { name: "protocol", finder: Finder::Seeds { flags: "", first: 0 }, mutants: MUTANTS };
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "replies leave before their cut is accepted",
+        edits: &[
+            ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
+            ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
+            (
+                "cluster/src/worker/epoch/running.rs",
+                "let outcome = Unconfirmed::new(",
+                "cx.effects.push_back(Effect::Reply(super::confirm::Replies(report.replies.clone(), epoch)));
+                 let outcome = Unconfirmed::new(",
+            ),
+        ],
+    },
+    Mutant {
+        bug: "an evicted worker's cut is accepted",
+        edits: &[("cluster/src/control/mod.rs", "cut.view == self.view_number() && ", "")],
+    },
+    Mutant {
+        bug: "a cut is accepted without naming the one before",
+        edits: &[("cluster/src/control/mod.rs", " && cut.previous == self.last_hash()", "")],
+    },
+    Mutant {
+        bug: "a reader believes the first announcement that it finds",
+        edits: &[("cluster/src/control/mod.rs", ".into_iter().skip(place)", ".into_iter()")],
+    },
+    Mutant {
+        bug: "a record from a hub is taken though the one before it is missing",
+        edits: &[(
+            "cluster/src/worker/checkpoint/history.rs",
+            "if offset != self.next_offset {",
+            "self.next_offset = self.next_offset.max(offset); if offset != self.next_offset {",
+        )],
+    },
+    Mutant {
+        bug: "a worker that hears from its hub stops reading the control log",
+        edits: &[(
+            "cluster/src/worker/control_relay.rs",
+            "from: cx.history.next_offset()",
+            "from: cx.history.next_offset() + (u64::from(slowly) << 40)",
+        )],
+    },
+    Mutant {
+        bug: "a cut does not wait for its input to be in the log",
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "shards.iter().find(", "shards.iter().take(1).find(")],
+    },
+    Mutant {
+        bug: "any record from the log is taken for the one that was previewed",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "it.bytes == bytes", "!it.bytes.is_empty()")],
+    },
+    Mutant {
+        bug: "a cut's end passes a record that a later epoch took",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "later.chain(first_waiting)", "later.take(0).chain(first_waiting)")],
+    },
+    Mutant {
+        bug: "a previewed record that is late never goes into its cut",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "it.late_at <= now", "it.late_at <= now && false")],
+    },
+    Mutant {
+        bug: "a replay leaves out the records that a cut holds",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "records.iter().map(|record| match", "records.iter().filter(|it| it.offset().is_some()).map(|record| match")],
+    },
+    Mutant {
+        bug: "a replay takes all of a record of which its epoch took a part",
+        edits: &[("cluster/src/worker/epoch/shard.rs", "part.clone().map(", "part.clone().filter(|_| false).map(")],
+    },
+    Mutant {
+        bug: "a late proposal is accepted as a view",
+        edits: &[("cluster/src/control/mod.rs", "view.number == self.view_number() + 1 && view.has", "view.has")],
+    },
+    Mutant {
+        bug: "a restarted worker carries on in its predecessor's view",
+        edits: &[("cluster/src/control/view.rs", "m == member", "m.name == member.name")],
+    },
+    Mutant {
+        bug: "a failed append is never repeated",
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "if attempt == self.attempt", "if false")],
+    },
+    Mutant {
+        bug: "only the last step is sent again on a new link",
+        edits: &[("cluster/src/exchange/mod.rs", "Some(frame.step) == previous", "false")],
+    },
+];

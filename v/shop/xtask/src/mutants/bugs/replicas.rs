@@ -1,0 +1,60 @@
+//! Bugs in the rules by which a replica of the embedded log returns, or is replaced.
+
+use super::{Area, Finder, Mutant};
+
+pub(super) const AREA: Area = Area {
+    name: "replicas",
+    finder: Finder::Tests("--package epochwright-log --lib"),
+    mutants: MUTANTS,
+};
+
+const GUARD: &str = "log/src/embedded/replica/guard.rs";
+const SEATS: &str = "log/src/embedded/replica/seats.rs";
+
+#[rustfmt::skip]
+const MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a returning replica asks its peers only once",
+        edits: &[(GUARD, ".max(second[it].last)", "")],
+    },
+    Mutant {
+        bug: "a returning replica compares itself with the peer that lags",
+        edits: &[(GUARD, "one.last.max(other.last)", "one.last.min(other.last)")],
+    },
+    Mutant {
+        bug: "a returning replica takes a longer journal for a newer one",
+        edits: &[(GUARD, "last >= self.0", "last.map(|it| it.index) >= self.0.map(|it| it.index)")],
+    },
+    Mutant {
+        bug: "a returning replica keeps its own vote",
+        edits: &[(GUARD, "vote: all.iter().fold(", "vote: all.iter().take(1).fold(")],
+    },
+    Mutant {
+        bug: "a returning replica waits for an entry that was never committed",
+        edits: &[(GUARD, "self.0.min(newer.0)", "self.0.max(newer.0)")],
+    },
+    Mutant {
+        bug: "the log goes on after the loss of two disks",
+        edits: &[(GUARD, ".count() > 1", ".count() > 2")],
+    },
+    Mutant {
+        bug: "three empty disks found no log",
+        edits: &[(GUARD, "if exists && all", "if all")],
+    },
+    Mutant {
+        bug: "the witness vouches for a disk that has lost entries",
+        edits: &[(GUARD, " && disk.1 >= noted.1", "")],
+    },
+    Mutant {
+        bug: "the witness vouches for a disk that has lost a vote",
+        edits: &[(GUARD, "disk.0 >= noted.0 && ", "")],
+    },
+    Mutant {
+        bug: "a replaced replica is still heard",
+        edits: &[(SEATS, "self.held[number] == *claim", "true")],
+    },
+    Mutant {
+        bug: "a replaced replica takes its seat back",
+        edits: &[(SEATS, "claim.generation > self", "claim.generation != self")],
+    },
+];

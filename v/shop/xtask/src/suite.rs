@@ -1,0 +1,114 @@
+//! What `cargo xtask test` runs, and in which order.
+
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use anyhow::ensure;
+use epochwright_infra::{ceph, kafka, tools};
+
+use crate::jobs::{self, Job, Pool};
+use crate::{known_bugs, programs, python, typescript};
+
+/// Jobs start in the order of the first of these that their names begin with, and others last. Long
+/// jobs come early, so that none is left to run alone at the end. Kafka's tests are the most
+/// sensitive to load, and come late, when the builds and the simulations are over.
+const ORDER: [&str; 12] = [
+    "python",
+    "crates/engine/tests/serializable.rs",
+    "cargo",
+    "xtask deploy",
+    "examples/",
+    "testing/",
+    "crates/",
+    "xtask",
+    "slow examples/",
+    "slow testing/",
+    "slow crates/snapshot/",
+    "slow crates/log/",
+];
+
+#[derive(clap::Args)]
+pub(crate) struct Suite {
+    /// Leave out the slow tests, and with them Kafka and Ceph
+    #[arg(long)]
+    quick: bool,
+    /// Run only the jobs whose names contain one of these texts
+    #[arg(long, value_name = "TEXT")]
+    only: Vec<String>,
+}
+
+impl Suite {
+    pub(crate) fn run(&self) -> anyhow::Result<()> {
+        let started = Instant::now();
+        let mut all = self.prepare()?;
+        let preparing = started.elapsed();
+        if !self.only.is_empty() {
+            jobs::keep(&mut all, |name| self.only.iter().any(|text| name.contains(text)));
+            ensure!(!all.is_empty(), "no job has such a name");
+        }
+        all.sort_by_key(|job| ORDER.iter().take_while(|it| !job.name.starts_with(**it)).count());
+        let result = jobs::run(all);
+        println!("\nIt took {:.0?}, with {preparing:.0?} to build the tests.", started.elapsed());
+        result.inspect(|()| println!("All checks passed."))
+    }
+
+    /// Builds and installs what the jobs share, and returns them.
+    fn prepare(&self) -> anyhow::Result<Vec<Job>> {
+        require_component("fmt", "rustfmt")?;
+        require_component("clippy", "clippy")?;
+        let installing = (!self.quick).then(|| std::thread::spawn(install_tools));
+        let programs = programs::build("");
+        installing.map(|it| it.join().expect("installing does not panic")).transpose()?;
+        let programs = programs?;
+
+        let xtask = std::env::current_exe()?;
+        let task = |pool, name| {
+            Job::new(format!("xtask {name}"), pool, &xtask).with("--prepared").with(name)
+        };
+        let cargo = |pool, line| Job::new(format!("cargo {line}"), pool, "cargo").with(line);
+        let mut all = vec![
+            cargo(Pool::Timed, "fmt --all --check"),
+            cargo(Pool::Cargo, "clippy --workspace --all-targets --locked -- -D warnings"),
+            cargo(Pool::Cargo, "test --workspace --locked --no-fail-fast --doc"),
+            task(Pool::Timed, "links"),
+        ];
+        all.extend(python::jobs(&programs, self.quick)?);
+        all.extend(programs.iter().map(|program| program.quick_tests()));
+        if !self.quick {
+            all.extend([
+                task(Pool::Timed, "deploy"),
+                task(Pool::Timed, "typescript"),
+                task(Pool::Timed, "known-bugs").taking(known_bugs::AT_ONCE).after(python::INSTALL),
+                task(Pool::Cargo, "packages"),
+                task(Pool::Cargo, "tutorial").after(python::INSTALL),
+            ]);
+            for program in &programs {
+                all.extend(program.slow_tests()?);
+            }
+        }
+        all.push(task(Pool::Cargo, "product"));
+        Ok(all)
+    }
+}
+
+fn install_tools() -> anyhow::Result<()> {
+    kafka::install(&tools::default_dir())?;
+    ceph::install(&tools::default_dir())?;
+    tools::nginx()?;
+    tools::program("npm", "npm")?;
+    typescript::chromium().map(drop)
+}
+
+fn require_component(subcommand: &str, component: &str) -> anyhow::Result<()> {
+    let mut probe = Command::new("cargo");
+    probe.args([subcommand, "--version"]).stdout(Stdio::null()).stderr(Stdio::null());
+    if probe.status()?.success() {
+        return Ok(());
+    }
+    let added = Command::new("rustup").args(["component", "add", component]).status();
+    ensure!(
+        added.is_ok_and(|status| status.success()),
+        "`cargo {subcommand}` is missing and rustup could not add it; install {component}"
+    );
+    Ok(())
+}
