@@ -42,12 +42,25 @@ One pass shows room for only one test. No test here reproduces those evictions.
 Smaller tests by all members would be simpler. But a slow store passes them, and a pass convicts the late worker. A suspect's own pass only acquits, so its test may shrink.
 Eight at a time with no pause would reach all 96 within a minute, and save nothing.
 
+## A zone in which only large uploads hang
+
+With 32 suspects, each test has 1 MiB. If only larger uploads hung, all of them passed, and no checkpoint ever completed.
+
+| option | |
+|---|---|
+| Evict suspects of one zone on a guess, like those of one machine. | Not built. If the fault begins in mid-checkpoint, only part of the zone is late, and the rest would need a second guess. |
+| Every suspect tries the full size in turn. | Not built. For 32 that takes over three minutes. |
+| One suspect of each machine tries it, in turn, and one pass clears them all. | An independent check found the flaw. The only pass by a healthy member was old, so a store that became busy after it would lose every late machine. |
+| **The same, and after each failure another healthy member must pass.** | Chosen. Failures and passes alternate, which a busy store is unlikely to do. |
+
+In the rig, a zone of four machines with parts of 70 MB goes in one view within 45 s, after 320 MiB of tests. It needs one healthy member more than there are such machines. We have not tried it on a real store.
+
 ## What it costs, and what is left
 
 - A frozen gateway delays a large request by 1.25 s more, and by that again for each frozen one that is pinged first. Small requests are hedged as before, and usually find such a gateway first.
 - A gateway that answers pings and hangs on large requests holds 8 MB for 12 s instead of 0.75 s, and 70 MB for 74 s. The worker may be evicted meanwhile.
 - If the first eight testers all have the late worker's fault, it stays for about 100 s more for each further eight. Clusters of up to nine workers never meet that limit.
-- Suspects on several machines stay if their uploads hang only above their share, which is 1 MiB for 32 of them. And a lone late worker still goes after one lucky pass by another.
+- A lone late worker still goes after one lucky pass by another.
 - The budget counts what heartbeats report, among the members that may test. So it can be exceeded if coordinators disagree, or testers become suspects.
 - A late checkpoint still makes the next one larger, up to 330 MB a worker in that load.
 - The model's gateways are equally slow. Real ones under overload differ, so some copies will go. We have not repeated the load on separate machines.

@@ -5,7 +5,7 @@
 //! not admit a worker that still cannot write.
 //!
 //! A coordinator may also ask for a test that is as large as a late part, and writes the same object on every
-//! worker. A member runs at most one of those for each checkpoint or recovery.
+//! worker. A member runs one of those for each checkpoint or recovery. After a pass, only a larger one can follow.
 
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ pub(super) struct StoreTests {
     last: Option<(bool, Duration)>,
     /// The last large test, and the view and the checkpoint, if any, during which it began.
     large: Option<(StoreTest, (ViewNumber, Option<Epoch>))>,
+    large_bytes: u64,
     /// When a failure of that test is forgotten, so that a coordinator can ask for another.
     large_failure_expires: Option<Duration>,
     /// The size of the large test that a coordinator has asked for since the last tick.
@@ -69,11 +70,15 @@ impl StoreTests {
     /// Returns the size of the large test to begin now, if any.
     pub(super) fn begin_large(&mut self, condition: Condition) -> Option<u64> {
         let (bytes, checkpoint) = (self.wanted_bytes.take()?, checkpoint_of(condition));
-        if self.large.is_some_and(|(test, during)| test == StoreTest::Open || during == checkpoint)
-        {
+        let is_needless = |(test, during)| match test {
+            StoreTest::Open => true,
+            StoreTest::Passed if bytes > self.large_bytes => false,
+            _ => during == checkpoint,
+        };
+        if self.large.is_some_and(is_needless) {
             return None;
         }
-        self.large = Some((StoreTest::Open, checkpoint));
+        (self.large, self.large_bytes) = (Some((StoreTest::Open, checkpoint)), bytes);
         Some(bytes)
     }
 

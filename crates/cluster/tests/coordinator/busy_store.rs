@@ -50,3 +50,38 @@ fn many_workers_whose_uploads_hang_share_the_budget_and_go_together() {
     assert!(evicts_within(&mut rig, 30));
     assert_eq!((rig.members(), tested_mib(&rig)), (Vec::from_iter(16..WORKERS), 2 * 32));
 }
+
+/// A third of 48 workers are late, so each one's share of a test is 2 MiB.
+fn with_a_late_zone(max_upload: impl Fn(usize) -> u64) -> Rig {
+    let mut rig = Rig::running_in_zones(48, 4, Some(3));
+    for (index, worker) in rig.workers.iter_mut().enumerate() {
+        let is_late = index / 4 % 3 == 0;
+        (worker.part_bytes, worker.has_saved) = (70_000_000, Some(!is_late));
+        if is_late {
+            worker.max_upload = max_upload(index);
+        }
+    }
+    rig
+}
+
+#[test]
+fn a_zone_in_which_only_large_uploads_hang_goes_after_one_full_test_on_each_machine() {
+    let mut rig = with_a_late_zone(|_| 8 << 20);
+    assert!(evicts_within(&mut rig, 45));
+    assert_eq!(rig.members(), Vec::from_iter((0..48).filter(|it| it / 4 % 3 > 0)));
+    assert_eq!(tested_mib(&rig), (2 + 2 * 4) * 32);
+}
+
+#[test]
+fn one_full_test_that_passes_clears_the_zone_although_most_of_its_small_ones_failed() {
+    let mut rig = with_a_late_zone(|index| if index == 0 { u64::MAX } else { 0 });
+    assert_eq!((rig.run(60_000), tested_mib(&rig)), (0, 3 * 32));
+}
+
+#[test]
+fn a_store_that_becomes_busy_after_one_member_has_passed_evicts_nobody() {
+    let mut rig = with_a_late_zone(|_| 8 << 20);
+    assert!((0..30).any(|_| rig.run(1000) == 0 && tested_mib(&rig) > 32));
+    rig.workers.iter_mut().for_each(|it| it.max_upload = 8 << 20);
+    assert_eq!(rig.run(60_000), 0);
+}

@@ -60,6 +60,8 @@ pub(crate) struct Worker {
     pub(crate) small_tests_hang: bool,
     /// Its large tests of the store run out of time.
     pub(crate) fails_large_tests: bool,
+    /// So do those of more bytes than this.
+    pub(crate) max_upload: u64,
     large_test_ends: Option<Duration>,
     holds: PartitionSet,
     /// The sizes of those that it has begun.
@@ -202,6 +204,7 @@ impl Rig {
             part_bytes: 0,
             small_tests_hang: false,
             fails_large_tests: false,
+            max_upload: u64::MAX,
             large_test_ends: None,
             holds: PartitionSet::default(),
             large_tests: Vec::new(),
@@ -351,13 +354,13 @@ impl Rig {
             let length = TUNING.detection.cpu_probe.div_f64(worker.cpu_probe_share);
             worker.cpu_probe_ends = Some(now + length.min(TUNING.detection.pulse));
         }
+        let hangs = |bytes| worker.fails_large_tests || bytes > worker.max_upload;
         if worker.large_test_ends.take_if(|end| *end <= now).is_some() {
-            worker.liveness.large_test_finished(!worker.fails_large_tests);
+            worker.liveness.large_test_finished(!hangs(*worker.large_tests.last().unwrap()));
         }
         if let Some(bytes) = tick.large_test {
             let (bytes, timeout) = TUNING.detection.large_test(bytes);
-            worker.large_test_ends =
-                Some(now + if worker.fails_large_tests { timeout } else { ROUND });
+            worker.large_test_ends = Some(now + if hangs(bytes) { timeout } else { ROUND });
             worker.large_tests.push(bytes);
         }
         if tick.store_test && !self.workers[i].small_tests_hang && self.reaches(me, Node::Store) {

@@ -5,6 +5,10 @@
 //! and read the one object that another member has just written. They go only if all of them fail there
 //! too. One that passes shows that objects hang, and then the tests of the rest may only have queued.
 //!
+//! Many suspects make small tests, which pass if only large uploads hang. So one that has passed on each machine
+//! then tries the full size, one machine at a time. If it fails, the passes of its machine no longer count.
+//! Nor do those of the other members, since the store may have become busy. So another of them must pass next.
+//!
 //! A worker can also have a fault that no test shows. So suspects that are alone, or alone with their machine,
 //! go without a test. That is a guess. Until a checkpoint shows that it has helped, or those
 //! workers have ended, there is no second guess.
@@ -13,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Case;
-use super::testers::{Testers, share_of_budget};
+use super::testers::{Testers, share_of_budget, with_large_test};
 use crate::coordinator::heartbeats::{ClusterHealth, Entry};
 use crate::tuning::TUNING;
 use crate::{Member, StoreTest, View};
@@ -26,6 +30,12 @@ pub(super) struct SameObject {
     unproved: Vec<u64>,
     /// The workers that were evicted on a guess since the last checkpoint.
     guessed: BTreeSet<u64>,
+    /// The suspect that has passed a test, and is asked for one of full size.
+    retested: Option<u64>,
+    /// The machines on which such a test has failed.
+    failed_in_full: BTreeSet<String>,
+    /// The other members whose tests began before the last such failure.
+    outdated: BTreeSet<u64>,
 }
 
 impl SameObject {
@@ -41,6 +51,7 @@ impl SameObject {
         self.large_tests.clear();
         self.unproved.clear();
         if !due_soon.keys().any(|(_, symptom)| symptom.is_about_own_objects()) {
+            self.forget_retests();
             return false;
         }
         // Symptoms differ in their timeouts, so the first to fall due may not be alone.
@@ -55,9 +66,26 @@ impl SameObject {
             let heard = members.iter().filter_map(|it| health.lately(it));
             Vec::from_iter(heard.filter(|it| it.heartbeat.self_check.reaches_store))
         };
-        let (tried, peers) = (testable(&suspects), testable(&others));
+        let (tried, mut peers) = (testable(&suspects), testable(&others));
+        let has_failed = |it: &Entry| it.large_test() == StoreTest::Failed;
+        let retested =
+            tried.iter().find(|it| Some(it.heartbeat.member.incarnation) == self.retested);
+        if let Some(suspect) = retested.filter(|it| has_failed(it))
+            && self.failed_in_full.insert(suspect.heartbeat.member.machine().into())
+        {
+            let earlier = peers
+                .iter()
+                .filter(|it| matches!(it.large_test(), StoreTest::Open | StoreTest::Passed));
+            self.outdated.extend(earlier.map(|it| it.heartbeat.member.incarnation));
+        }
+        peers.retain(|it| !self.outdated.contains(&it.heartbeat.member.incarnation));
         let works = peers.iter().any(|it| it.large_test() == StoreTest::Passed);
-        if tried.iter().all(|it| works && it.large_test() == StoreTest::Failed) {
+        let mut in_doubt = tried.clone();
+        in_doubt.retain(|it| {
+            !(works
+                && (has_failed(it) || self.failed_in_full.contains(it.heartbeat.member.machine())))
+        });
+        if in_doubt.is_empty() {
             return true;
         }
 
@@ -69,17 +97,33 @@ impl SameObject {
         if is_alone && !self.guessed.iter().any(|it| health.was_heard_after(*it, lately)) {
             return true;
         }
-        let sizes = tried.iter().map(|it| (it.heartbeat.member.incarnation, test_size(it)));
         if works {
-            let share = share_of_budget(tried.len());
-            self.large_tests.extend(sizes.map(|(suspect, bytes)| (suspect, bytes.min(share))));
-        } else if let Some(largest) = sizes.map(|(_, bytes)| bytes).max() {
+            self.ask(&in_doubt, share_of_budget(tried.len()));
+        } else if let Some(largest) = tried.iter().map(|it| test_size(it)).max() {
             self.large_tests.extend(testers.choose(&peers).into_iter().map(|it| (it, largest)));
         }
         false
     }
 
+    /// Asks each suspect for at most `share` bytes. Once all have passed, asks the largest part's owner for its size.
+    fn ask(&mut self, suspects: &[&Entry], share: u64) {
+        let case = |it: &Entry| (test_size(it), it.heartbeat.member.incarnation);
+        let untested = with_large_test(suspects, StoreTest::NotNeeded).map(case);
+        self.large_tests.extend(untested.map(|(bytes, suspect)| (suspect, bytes.min(share))));
+        if suspects.iter().all(|it| it.large_test() == StoreTest::Passed)
+            && let Some((bytes, suspect)) = suspects.iter().copied().map(case).max()
+        {
+            self.large_tests.insert(suspect, bytes);
+            self.retested = Some(suspect);
+        }
+    }
+
+    fn forget_retests(&mut self) {
+        (self.retested, self.failed_in_full, self.outdated) = Default::default();
+    }
+
     pub(super) fn view_changed(&mut self, view: &View) {
+        self.forget_retests();
         let is_evicted = |worker: &u64| view.members.iter().all(|it| it.incarnation != *worker);
         self.guessed.extend(self.unproved.drain(..).filter(is_evicted));
     }
