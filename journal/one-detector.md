@@ -72,3 +72,21 @@ After the fixes, 150 new seeds each of `--flaky` and `--stalls` passed, from 771
 - Reading found no way for a hot entity or a cluster of two to cause a relief. We did not try a machine that is only partly busy, where one of three workers may be relieved by chance.
   A relieved worker whose probes stay over 1.25 times the usual stays out, unless a member leaves or lacks memory.
 - Three more runs of [H55](bugs/H55.md)'s store that answers 24 workers in turn, two of them after these fixes, had no eviction and no gap over 0.6 s. The earlier gaps of 6.6 and 12.1 s came in two runs at the same time, with no eviction. That suggests the machine, but their logs were gone.
+
+## The last evictions on a flaky store
+
+In 200 new runs for each size, a flaky store evicted somebody in 4, 0, 0 and 1, with 2, 3, 4 and 8 workers. In one of those, a worker failed from the start while the other passed six probes in a row, which is exactly what a real cut shows.
+A timeout of 6 s instead of 1.5 for the store's probes gave none with two and three workers. We did not finish the larger sizes.
+
+That timeout is not in the tree. It fails at least four fault tests, of which two want a worker that alone has lost the store gone in 3.3 s. It would also take 7.5 s in all, so calls that need the store through that worker would pass their deadline of 5 s.
+A wrong eviction costs one swap, and the worker returns.
+
+## The 187 refusals when a zone was cut off
+
+We traced those of [the whole sale](whole-sale.md) in its timeline and metrics. The eviction was not the cause.
+
+- **181 came when the zone returned,** 30 s later, in one interval of 50 ms. A whole request got `unavailable`, which is what a gateway says while it has a backlog and no worker has answered it. Only the zone's own gateway was in that state. All were sent again, and answered within 136 ms.
+- **Six were sent in the first 3 s.** The store had lost a third of its disks too. For 10 s, one worker's lookups of old IDs rose from about 3 to up to 70 a second, and the two other gateways answered `retry` 1,330 times.
+  We infer that nearly all of those were the generator's deliberate repeats, whose replies are in the store, and that the six were new IDs whose hashes matched old ones. We did not trace single calls.
+
+We changed neither. A gateway that reaches nobody should send its clients elsewhere at once, and an ID that may be old must not run unchecked.

@@ -114,4 +114,10 @@ Now all relieved workers return, in a planned move, as soon as it exceeds half. 
 | Views in two minutes, with six workers on one crowded machine | 4, 4, 6 | 0 |
 | The same, if each is called a machine | 4, 4, 6 | 2 |
 
-So a moderately slow machine among noisy ones now stays longer. Among quiet ones it still goes within 3 s. The rig's moves take no time, and real ones took about half a second. None of this has run on real machines, so its effect on the p99 is unknown.
+So a moderately slow machine among noisy ones now stays longer. Among quiet ones it still goes within 3 s. The rig's moves take no time, and real ones took about half a second.
+
+**On real processes,** six workers of a debug build ran the sale at 5,000 calls a second, and three in turn were stopped for 12 ms in every 18. They were out after 1.6, 2.1 and 2.4 s, and back 4.8 to 4.9 s after they had recovered.
+With all six stopped like that for 8 s, no view changed. Nothing was refused, and the check passed. The machine was crowded, so that run had a higher priority, and its other workers lost 3 to 12% of their time.
+
+Without that priority, at load averages of 65 to 140, none of nine stopped workers was relieved within the 10 or 20 s that we waited. Nor were three under the old rules, at 140, where every worker lost 33 to 70%.
+A stopped worker shows only about 43%, so under either rule it stops standing out once the usual worker loses 14%.
