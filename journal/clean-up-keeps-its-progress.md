@@ -46,3 +46,15 @@ The test's limits, seeds and workload are unchanged. The simulator now also runs
 
 This has not been run at 300 GB. A new worker 0 starts over. What an abandoned view wrote stays until a later view's checkpoint has been superseded.
 A new view's first audit waits for the old one. Loads that follow each other across views can now hold clean-up for one whole load timeout, as they can within a view.
+
+## An independent check
+
+It read the code and found no way to delete an object that is needed. It added no test.
+
+- A deposed worker, a late listing and a repeated delete all remove only names that an announced checkpoint has left behind. Large values and stored replies are named by the same manifests.
+- A trim that is carried over reads the pins when it is made, and a worker that starts the control log afresh still finds every pin that stands.
+- A purge watches the store's listing and the log's bounds, and believes no report of the workers. So this change can delay it, but cannot end it early.
+- The simulator's host now cancels an audit exactly when the node does, and a loss in the audit's own view still fails the seed. Unlike the node, it does not repeat single requests, so only the tests of the `snapshot` crate cover that.
+- Three older scenarios now show an earlier trim, or one of an older checkpoint. None trims further than before.
+
+There is one new cost. If the store refuses every delete, each clean-up now asks for all of the garbage, without a pause. It used to stop at the first refusal.

@@ -121,3 +121,21 @@ With all six stopped like that for 8 s, no view changed. Nothing was refused, an
 
 Without that priority, at load averages of 65 to 140, none of nine stopped workers was relieved within the 10 or 20 s that we waited. Nor were three under the old rules, at 140, where every worker lost 33 to 70%.
 A stopped worker shows only about 43%, so under either rule it stops standing out once the usual worker loses 14%.
+
+So a moderately slow machine among noisy ones now stays longer. Among quiet ones it still goes within 3 s. The rig's moves take no time, and real ones took about half a second. None of this has run on real machines, so its effect on the p99 is unknown.
+
+## An independent check
+
+It found three faults in the coordinator's rig. Each now has a test in `tests/coordinator/relief.rs`, which failed before its fix.
+
+| fault | cause | before | after |
+|---|---|--:|--:|
+| A severe case that returned for its memory was relieved again, without end. | Members report their first load a second after a view, one by one. The size of the state was the sum of the newest view's reports, so for a moment it was one worker's share. The rig had hidden that by sending all reports at once. The view before now counts until all are in. Evictions use the same figure. | 43 views a minute | 1 |
+| A coordinator that could not hear a recovered worker relieved it as soon as it returned. | The severe debt shrank only while the worker was a member and was heard. | 4 views in 20 s | 1 |
+| Mild and severe cases together emptied two zones of three. | Each kind had its own third. Losing the last zone then left no member, and the next view came after 3.5 s. The mild ones now return first. | one zone | two |
+
+Three things remain:
+
+- Relief and the return for memory share one threshold. A state whose size keeps crossing it costs two views each time.
+- A coordinator that restarts has forgotten who was relieved, and lets them all return. With seven slow workers of twelve, the usual member was then slow, and nobody was relieved again.
+- Mild cases return for a severe one even if that will not make enough room.

@@ -25,10 +25,16 @@ pub(super) struct Entry {
     pub(super) read_at: Duration,
     /// When its present wait began.
     waits_since: Duration,
+    /// The last view before that of its load in which it reported one, and the bytes that it held then.
+    held_before: (ViewNumber, u64),
     hung_up: bool,
 }
 
 impl Entry {
+    fn held(&self) -> (ViewNumber, u64) {
+        (self.heartbeat.load.view, self.heartbeat.load.held_bytes)
+    }
+
     /// Whether its condition is up to date, and is about that view.
     pub(super) fn is_responsive_in(&self, view: ViewNumber) -> bool {
         self.heartbeat.self_check.engine == EngineState::Responsive
@@ -85,6 +91,9 @@ impl HeartbeatTable {
                 });
             let replayed =
                 if has_replayed { now } else { old.map_or(Duration::ZERO, |it| it.replayed) };
+            let held_before = old.map_or((0, 0), |old| {
+                if old.held().0 == heartbeat.load.view { old.held_before } else { old.held() }
+            });
             let entry = Entry {
                 heartbeat,
                 first_heard,
@@ -95,6 +104,7 @@ impl HeartbeatTable {
                 replayed,
                 read_at,
                 waits_since,
+                held_before,
                 hung_up: false,
             };
             self.entries.insert(entry.heartbeat.member.incarnation, entry);
@@ -242,6 +252,20 @@ impl<'a> ClusterHealth<'a> {
     pub(super) fn misses_checkpoint(&self) -> bool {
         let mut lately = self.members.iter().filter_map(|member| self.lately(member));
         lately.any(|it| it.heartbeat.condition.misses_checkpoint)
+    }
+
+    /// The size of the state. Reports from different views would count some partitions twice. A view's first
+    /// reports come one by one, so those of the view before count until all are in.
+    pub(super) fn held_bytes(&self) -> f64 {
+        let entries = || self.members.iter().filter_map(|it| self.entry(it));
+        let Some(newest) = entries().map(|it| it.held().0).max() else { return 0.0 };
+        let reports = || entries().flat_map(|it| [it.held(), it.held_before]);
+        let total = |view| reports().filter(|it| it.0 == view).map(|it| it.1 as f64).sum::<f64>();
+        if entries().all(|it| it.held().0 == newest) {
+            return total(newest);
+        }
+        let before = reports().map(|it| it.0).filter(|view| *view < newest).max();
+        total(newest).max(before.map_or(0.0, total))
     }
 
     /// Whether this worker could run that partition without the store. Ask only if it should have it.

@@ -35,6 +35,8 @@ pub(super) enum Severity {
 #[derive(Debug, Default)]
 struct Account {
     cost: f32,
+    /// As much of it as CPU probes show.
+    proven: f32,
     /// Its part in the moving average of the worst member's cost.
     part: f32,
     /// The seconds that it has cost beyond the present noise, and beyond `SEVERE`.
@@ -66,17 +68,19 @@ impl Lateness {
             *debt = (*debt + cost * elapsed.as_secs_f32()).clamp(0.0, MOVE);
         };
 
-        self.accounts.values_mut().for_each(|it| it.cost = 0.0);
+        self.accounts.values_mut().for_each(|it| (it.cost, it.proven) = (0.0, 0.0));
         for heard in &health.heard {
             let account = self.accounts.entry(heard.member.incarnation).or_default();
-            let proven = baseline.probe_cost(heard).min(MAX_COST);
+            account.proven = baseline.probe_cost(heard).min(MAX_COST);
             let seen = baseline.lost_time_cost(heard).max(waited(&heard.member));
-            account.cost = seen.max(proven).min(MAX_COST);
-            charge(&mut account.severe_debt, proven - SEVERE);
+            account.cost = seen.max(account.proven).min(MAX_COST);
         }
         let noise = (MARGIN * (baseline.lost_time + self.noise(elapsed)))
             .clamp(tuning.late / 2.0, MAX_NOISE);
-        self.accounts.values_mut().for_each(|it| charge(&mut it.debt, it.cost - noise));
+        for account in self.accounts.values_mut() {
+            charge(&mut account.debt, account.cost - noise);
+            charge(&mut account.severe_debt, account.proven - SEVERE);
+        }
         self.accounts.retain(|_, it| it.debt + it.severe_debt > 0.0 || it.part > f32::EPSILON);
 
         self.wants_cpu_probes = false;

@@ -60,8 +60,10 @@ impl Relief {
         self.out.retain(|worker, _| is_resting(*worker));
     }
 
-    fn mild(&self) -> BTreeSet<u64> {
-        self.out.iter().filter(|it| *it.1 == Severity::Mild).map(|it| *it.0).collect()
+    /// The mild cases that are out, and can be heard.
+    fn mild(&self, health: &ClusterHealth<'_>) -> BTreeSet<u64> {
+        let present = health.present().map(|it| it.member.incarnation);
+        present.filter(|it| self.out.get(it) == Some(&Severity::Mild)).collect()
     }
 
     pub(super) fn wants_cpu_probes(&self) -> bool {
@@ -81,7 +83,7 @@ impl Relief {
     ) -> Option<Vec<Member>> {
         // Steps wait for the worst, so nothing is gained by moving the others first.
         let ((worst, _), _) = self.slow.last_key_value()?;
-        self.without(*worst, now, health, resting).filter(|staying| have_room(staying, health))
+        self.without(*worst, now, health, resting).filter(|staying| self.suffice(staying, health))
     }
 
     /// The workers that must return, since the members have no room for the state, or for a severe case's work.
@@ -95,9 +97,16 @@ impl Relief {
             return self.out.keys().copied().collect();
         }
         match self.without(Severity::Severe, now, health, resting) {
-            Some(staying) if !have_room(&staying, health) => self.mild(),
+            Some(staying) if !self.suffice(&staying, health) => self.mild(health),
             _ => BTreeSet::new(),
         }
+    }
+
+    /// Mild and severe cases together could be two zones of three. Losing the last would then leave no member.
+    fn suffice(&self, staying: &[Member], health: &ClusterHealth<'_>) -> bool {
+        let spans_zones = |all: &[Member]| all.iter().any(|it| it.zone != all[0].zone);
+        have_room(staying, health)
+            && (spans_zones(staying) == spans_zones(health.members) || self.mild(health).is_empty())
     }
 
     /// The other members, if there are such cases, and not too many.
@@ -114,9 +123,7 @@ impl Relief {
         if leaving == 0 || now < self.paused_until {
             return None;
         }
-        let mild = self.mild();
-        let mild = health.present().filter(|it| mild.contains(&it.member.incarnation));
-        let milder = if severity == Severity::Severe { mild.count() } else { 0 };
+        let milder = if severity == Severity::Severe { self.mild(health).len() } else { 0 };
         (3 * (leaving + resting.saturating_sub(milder)) <= members + resting)
             .then(|| health.members.iter().filter(|it| !leaves(it)).cloned().collect())
     }

@@ -18,13 +18,7 @@ pub(super) enum Room {
 
 impl Room {
     pub(super) fn of(workers: &[Member], health: &ClusterHealth<'_>) -> Self {
-        let loads =
-            || health.members.iter().filter_map(|it| Some(&health.last_heartbeat(it)?.load));
-        // Reports from different views would count some partitions twice.
-        let newest = loads().map(|load| load.view).max();
-        let held =
-            loads().filter(|load| Some(load.view) == newest).map(|load| load.held_bytes as f64);
-        let state: f64 = held.sum();
+        let state = health.held_bytes();
         let memory = workers.iter().map(|worker| {
             health
                 .last_heartbeat(worker)

@@ -1,6 +1,7 @@
 //! A machine that makes its workers late hands their work to the others, and gets it back.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use epochwright_cluster::Activity;
 
@@ -226,4 +227,43 @@ fn relieved_workers_return_if_a_lost_zone_leaves_the_others_short_of_memory() {
     rig.frozen = [0, 3, 6, 9].map(Node::Worker).into();
     rig.run(3000);
     assert_eq!((rig.members(), rig.run(30_000)), (vec![1, 2, 4, 5, 7, 8, 10, 11], 0));
+}
+
+#[test]
+fn a_worker_that_returned_for_its_memory_stays_while_the_first_loads_of_that_view_come_in() {
+    let mut rig = Rig::running_on_machines(4, 1).quiet();
+    for (worker, millis) in rig.workers.iter_mut().zip([1200, 1000, 1200, 1200]) {
+        worker.load_delay = Duration::from_millis(millis);
+    }
+    give(&mut rig, 0..1, 0.35);
+    assert_eq!(rig.run(5000), 1);
+    rig.held_bytes = 3500 << 20;
+    assert_eq!((rig.run(20_000), rig.members().len()), (1, 4));
+}
+
+#[test]
+fn a_coordinator_that_cannot_hear_a_recovered_worker_does_not_relieve_it_again() {
+    let mut rig = Rig::running_on_machines(4, 1).quiet();
+    // It runs up its whole debt while the others have no room.
+    rig.held_bytes = 3500 << 20;
+    give(&mut rig, 0..1, 0.35);
+    assert_eq!(rig.run(5000), 0);
+    rig.held_bytes = 0;
+    assert_eq!(rig.run(1000), 1);
+    give(&mut rig, 0..1, 1.0);
+    rig.separate(&[Node::Coordinator(1)], &[Node::Worker(0)]);
+    assert_eq!((rig.run(20_000), rig.members().len()), (1, 4));
+}
+
+#[test]
+fn milder_cases_return_before_severe_ones_leave_the_members_in_one_zone() {
+    let mut rig = Rig::running_in_zones(6, 1, Some(3)).quiet();
+    for (worker, share) in [(1, 0.6), (4, 0.6), (2, 0.35), (5, 0.35)] {
+        give(&mut rig, worker..worker + 1, share);
+        rig.run(20_000);
+    }
+    let members = rig.members();
+    assert!(members.iter().any(|it| it % 3 == 1), "{members:?}");
+    assert!(members.iter().all(|it| it % 3 != 2), "{members:?}");
+    assert_eq!(rig.run(40_000), 0);
 }

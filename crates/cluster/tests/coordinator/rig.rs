@@ -38,6 +38,8 @@ pub(crate) struct Worker {
     pub(crate) cpu_probe_share: f64,
     /// The share of their time for which the hubs of other machines wait for it alone.
     pub(crate) lateness: f32,
+    /// How long after a view it first reports its load in that view.
+    pub(crate) load_delay: Duration,
     pub(crate) stuck: Option<Activity>,
     pub(crate) wait: Wait,
     pub(crate) leaving: bool,
@@ -191,6 +193,7 @@ impl Rig {
             engine_share: 1.0,
             cpu_probe_share: 1.0,
             lateness: 0.0,
+            load_delay: Duration::ZERO,
             stuck: None,
             wait: Wait::default(),
             leaving: false,
@@ -438,6 +441,7 @@ impl Rig {
             .coordinator_answered(Duration::from_millis(1) + worker.delay, wants_cpu_probe);
         if let Some(view) = self.log.view()
             && let Some(me) = view.index_of(&worker.member)
+            && now >= self.view_began + worker.load_delay
         {
             let owned = |work: &Vec<f32>| {
                 view.placement.owned_by(me).map(|id| (id, work[id as usize])).collect()
