@@ -194,6 +194,41 @@ def test_a_jobs_call_does_not_run_on_another_entitys_row():
     assert sorted(int(event.value) for event in kit.events("released")) == [*range(500)]
 
 
+LOOKUPS: list[tuple[bool, ...]] = []
+
+
+class Cloakroom(Entity):
+    coats: SortedMap[str, int]
+
+    def hang(self, coat: str) -> None:
+        self.coats[coat] = 1
+
+    def fetch(self, coat: str, looks_first: bool) -> None:
+        before = [coat in self.coats, coat in self.coats] if looks_first else []
+        self.coats.discard(coat)
+        LOOKUPS.append((*before,) if looks_first else (coat in self.coats,))
+        self.emit("fetched", coat)
+
+
+class Guest(Entity):
+    def leave(self, looks_first: bool) -> None:
+        Cloakroom(self.key).fetch(self.key, looks_first)
+
+
+@pytest.mark.parametrize(("looks_first", "seen"), [(True, (True, True)), (False, (False,))])
+def test_a_predicted_entry_stays_until_the_run_removes_it(looks_first, seen):
+    kit = predicting_kit(Cloakroom, Guest, workers=4)
+    for guest in map(str, range(100)):
+        kit.entity(Cloakroom, guest).hang(guest)
+    for guest in map(str, range(50)):
+        kit.entity(Guest, guest).leave(True)
+    LOOKUPS.clear()
+    calls = [kit.queue(Guest, str(guest)).leave(looks_first) for guest in range(50, 100)]
+    epochs = {call.position()[0] for call in calls}
+    assert set(LOOKUPS) == {seen}
+    assert len(epochs) == 1
+
+
 class Leader(Entity):
     ring: tuple[str, ...] = ()
 

@@ -78,13 +78,14 @@ impl Scope for Execution<'_, '_> {
     fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
         let TouchedEntity { copy, accesses, map_reads, function, origin, .. } =
             &mut self.run.touches[self.current];
-        let (copy, function) = (copy.as_ref().expect("a running entity"), *function);
+        let (copy, function) = (copy.as_mut().expect("a running entity"), *function);
         let scan = match copy.scan(span) {
             Ok(scan) => scan,
             Err(abort) => return Err(self.fail(abort)),
         };
         accesses.note(Operation::Scan(span, Bytes::new(scan.entries.packed())));
-        // Only the first lookup of a key finds it, since the visit may then remove it.
+        // An entry is predicted only if the run has not used its key yet. It then stays in the copy, so
+        // that `if key in map: del map[key]` sees one state.
         let typical = (*origin == Origin::Typical && span.is_one_key() && scan.entries.is_empty())
             .then(|| self.runner.predictions.entry(function, span.field))
             .flatten()
@@ -93,6 +94,7 @@ impl Scope for Execution<'_, '_> {
         let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
         if let Some(value) = typical {
             entries.push(span.low, value);
+            copy.row.edit_maps(|maps| maps.put(span.field, span.low, Some(value)));
             accesses.give_up();
         }
         self.map_reads += 1;
@@ -138,8 +140,11 @@ impl Scope for Execution<'_, '_> {
             Err(Stop::Pending) => return Err(self.ask_for_uncounted_timers()),
             Err(abort) => return Err(self.fail(abort)),
         };
-        if self.runner.guesses.is_counted(field) {
-            self.run.touches[self.current].map_reads.note_key(field, key);
+        let TouchedEntity { map_reads, function, origin, .. } = &mut self.run.touches[self.current];
+        let is_predicted =
+            *origin == Origin::Typical && self.runner.predictions.entry(*function, field).is_some();
+        if is_predicted || self.runner.guesses.is_counted(field) {
+            map_reads.note_key(field, key);
         }
         self.produce(bytes)
     }
