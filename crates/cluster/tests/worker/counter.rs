@@ -10,7 +10,7 @@ pub(crate) struct Counter {
     version: String,
     /// Workers that differ in this are an application that is not deterministic.
     stride: u8,
-    functions: [Function; 4],
+    functions: [Function; 5],
 }
 
 impl Counter {
@@ -20,7 +20,7 @@ impl Counter {
         Self {
             version,
             stride,
-            functions: ["add", "time", "add_later", "add_and_fill"].map(function),
+            functions: ["add", "time", "add_later", "add_and_fill", "add_entry"].map(function),
         }
     }
 }
@@ -48,6 +48,9 @@ impl Application for Counter {
         }
         if self.functions[usize::from(call.function.0)].name == "add_and_fill" {
             scope.write(FieldId::named("filling"), &[7; 10_000]);
+        }
+        if self.functions[usize::from(call.function.0)].name == "add_entry" {
+            scope.put_entry(FieldId::named("map"), b"key", Some(&[7; 1_000_000]))?;
         }
         let count = match scope.read(COUNT)? {
             Some(Stored::Small(&[count])) => count + self.stride,

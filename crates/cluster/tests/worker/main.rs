@@ -5,7 +5,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [standbys=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [inline=] [record-from=] [screening-ms=] [accept-through=] [standbys=] [state=]` | start workers, as new incarnations; without `standbys=true` a failover needs the store |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `go-back` | append the checkpoint's view again, as after a failed upgrade |
 //! | `intend W.. [ready=]` | append an intent for that view |
@@ -18,6 +18,7 @@
 //! | `read-time W` | send a worker a read of the cluster's time, which is in ms here |
 //! | `call-time ID [shard=]` | append a call that returns the cluster's time |
 //! | `call-later ID` | append a call that sets a timer, which adds as soon as it can |
+//! | `call-entry ID` | append a call that also puts 1 MB into a sorted map |
 //! | `busy` | from now on, workers count all the time that passes as work |
 //! | `call-large ID` | append a call that also writes 10 kB |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
@@ -63,6 +64,9 @@ impl Runner for World {
                         arguments.lookup_parse("screening-ms")?.unwrap_or(0),
                     ),
                     keeps_standbys: arguments.lookup_parse("standbys")?.unwrap_or(false),
+                    state_bytes: arguments
+                        .lookup_parse("state")?
+                        .unwrap_or(Settings::default().state_bytes),
                     record_bytes,
                     shard_record_bytes: record_bytes,
                     inline_output_bytes: arguments.lookup_parse("inline")?.unwrap_or(4000),
@@ -98,6 +102,7 @@ impl Runner for World {
                 self.call_other("time", arguments.lookup_parse("shard")?.unwrap_or(0), id)
             }
             ("call-later", [id]) => self.call_other("add_later", 0, id),
+            ("call-entry", [id]) => self.call_other("add_entry", 0, id),
             ("busy", []) => self.is_busy = true,
             ("call-large", [id]) => self.call_other("add_and_fill", 0, id),
             ("run", []) => self.pass(10),
@@ -170,6 +175,7 @@ scenarios! {
     lost_attachment
     all_workers_lost
     standbys
+    standby_too_large
     planned_move
     move_without_feeds
     newcomer_lists_the_store

@@ -24,6 +24,7 @@ mod roles;
 mod sweep;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, Standby};
@@ -47,6 +48,8 @@ pub(super) struct Replicas {
     allowance: Allowance,
     /// It holds all the standbys that the view gives it, or will.
     has_room: bool,
+    /// The standbys that it has dropped for lack of room, each with its bytes and until when those count.
+    too_large: BTreeMap<PartitionId, (usize, Duration)>,
     /// The planned view gives it standbys for which it has room.
     has_next_standbys: bool,
     /// How many of its partitions in the newest view were standbys.

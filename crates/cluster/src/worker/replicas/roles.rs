@@ -6,6 +6,7 @@
 //! relieved, gets its partitions back without the store.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use epochwright_engine::{Partition, PartitionId, Standby};
 
@@ -16,6 +17,9 @@ use crate::worker::Context;
 
 /// A new standby must leave this fraction of the memory for state free, or it would soon go again.
 const HEADROOM_DIVISOR: usize = 16;
+/// For so long, a standby that did not fit is taken to have kept its size. Judged by the average, it
+/// would be loaded and dropped again at every checkpoint.
+const KNOWN_SIZE_TTL: Duration = Duration::from_secs(300);
 
 /// What the worker's memory allows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,9 +113,12 @@ impl Replicas {
             None => all_held().filter(|_| cx.is_clusters_version()).collect(),
         };
         standbys.retain(|id| !roles.contains_key(id));
-        standbys.sort_by_key(|id| held(id).is_none());
+        self.too_large.retain(|_, (_, until)| *until > cx.now.elapsed);
+        let known = |id: &PartitionId| self.too_large.get(id).map(|(bytes, _)| *bytes);
+        standbys.sort_by_key(|id| (held(id).is_none(), known(id)));
         let (usual, limit) = (self.usual_bytes(cx).unwrap_or(0), cx.settings.state_bytes);
-        let bytes = |id: &PartitionId| held(id).map_or(usual, Partition::fixed_bytes);
+        let bytes =
+            |id: &PartitionId| held(id).map(Partition::fixed_bytes).or(known(id)).unwrap_or(usual);
         let mut used: usize =
             cx.engine.partitions().map(Partition::fixed_bytes).chain(roles.keys().map(bytes)).sum();
         let mut has_room = cx.settings.keeps_standbys && self.allowance.standbys && can_follow;
@@ -120,8 +127,13 @@ impl Replicas {
             used += bytes(&id);
             used < limit - headroom
         };
+        let mut too_large = Vec::new();
         for id in standbys {
-            has_room &= fits(id);
+            if !fits(id) {
+                has_room = false;
+                let size = (bytes(&id), cx.now.elapsed + KNOWN_SIZE_TTL);
+                too_large.extend(held(&id).map(|_| (id, size)));
+            }
             roles.extend(has_room.then_some((id, Role::Standby)));
         }
         for &id in planned.flat_map(|it| &it.standbys) {
@@ -129,6 +141,7 @@ impl Replicas {
                 roles.insert(id, Role::NextStandby);
             }
         }
+        self.too_large.extend(too_large);
         self.has_room = has_room;
         self.has_next_standbys = roles.values().any(|role| *role == Role::NextStandby);
         roles
