@@ -114,7 +114,7 @@ fn share(member: &Value) -> u64 {
 }
 
 /// The names of the workers that a coordinator has evicted although they were running.
-fn evicted_alive(cluster: &Cluster) -> Vec<String> {
+pub(crate) fn evicted_alive(cluster: &Cluster) -> Vec<String> {
     let coordinators = cluster.manifest().with_role(Role::Coordinator);
     let logs = String::from_iter(coordinators.map(|it| fs::read_to_string(&it.log_file).unwrap()));
     let evictions = logs.lines().filter_map(|line| line.split_once(": evicting "));

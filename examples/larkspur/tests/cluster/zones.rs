@@ -13,13 +13,15 @@ use epochwright_infra::{Cluster, get};
 use epochwright_local::{Role, processes, wait_until};
 use larkspur_bench::{Options, Phase, Workload};
 
-use crate::client::{Client, eventually};
+use crate::client::{Client, eventually, evicted_alive};
 use crate::start;
 
 const WORKERS: usize = 6;
 const RATE: u64 = 1000;
 /// Less than the time after which a cluster without a store takes no more calls.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// The share of its time that the median worker may lose on a machine where a relief is required.
+const QUIET: f64 = 0.05;
 
 /// A node's zone follows from the number in its name.
 fn zone_of(node: &str) -> usize {
@@ -49,31 +51,61 @@ fn members(cluster: &Cluster) -> Vec<String> {
         .collect()
 }
 
-fn is_settled(cluster: &Cluster) -> bool {
-    let ready = cluster.manifest().with_role(Role::Worker).map(|worker| {
+/// One value for each worker.
+fn gauge(cluster: &Cluster, name: &str) -> Option<Vec<f64>> {
+    let start = format!("epochwright_worker_{name} ");
+    let values = cluster.manifest().with_role(Role::Worker).map(|worker| {
         let metrics = get(worker.metrics.as_ref()?, Duration::from_secs(1)).ok()?;
-        let mut lines = metrics.lines();
-        lines
-            .find_map(|it| it.strip_prefix("epochwright_worker_standbys_ready "))?
-            .parse::<u64>()
-            .ok()
+        metrics.lines().find_map(|it| it.strip_prefix(&start))?.parse().ok()
     });
-    let shares = Client::of(cluster, 0).shares();
-    shares.len() == WORKERS && ready.sum::<Option<u64>>() == Some(shares.iter().sum())
+    values.collect()
 }
 
-/// Stops a worker for two thirds of the time, until it has left the view.
-fn relieve(cluster: &Cluster, worker: &str) {
-    let pid = cluster.pid(worker).unwrap();
-    let has_left = || members(cluster).iter().all(|it| it != worker).then_some(());
+fn await_standbys(cluster: &Cluster) {
+    eventually("all standbys", || {
+        let shares = Client::of(cluster, 0).shares();
+        let ready = gauge(cluster, "standbys_ready")?.iter().sum::<f64>() as u64;
+        (shares.len() == WORKERS && ready == shares.iter().sum::<u64>()).then_some(())
+    });
+}
+
+/// Stops a worker for two thirds of the time, until `watch` returns.
+fn while_slow<T: Send>(pid: u32, watch: impl FnOnce() -> T + Send) -> T {
     thread::scope(|scope| {
-        let relief = scope.spawn(|| eventually("a relief", has_left));
-        while !relief.is_finished() {
+        let watch = scope.spawn(watch);
+        while !watch.is_finished() {
             for (signal, millis) in [("SIGSTOP", 12), ("SIGCONT", 6)] {
                 processes::signal(pid, signal.parse().unwrap());
                 sleep(Duration::from_millis(millis));
             }
         }
+        watch.join().unwrap()
+    })
+}
+
+/// Slows a worker until it has left the view in a planned move. It is slow enough to be evicted instead, and is
+/// then slowed again once it is back.
+///
+/// No relief is due while all workers lose time. On so busy a machine, this may leave the cluster settled.
+fn relieve(cluster: &Cluster, worker: &str) {
+    let has_left = || members(cluster).iter().all(|it| it != worker);
+    eventually("a relief", || {
+        let (evictions, mut losses) = (evicted_alive(cluster).len(), Vec::new());
+        let is_out = while_slow(cluster.pid(worker).unwrap(), || {
+            (0..30).any(|_| {
+                if let Some(mut lost) = gauge(cluster, "lost_time") {
+                    losses.push(*lost.select_nth_unstable_by(WORKERS / 2, f64::total_cmp).1);
+                }
+                wait_until(Duration::from_secs(1), has_left)
+            })
+        });
+        if is_out && evicted_alive(cluster).len() == evictions {
+            return Some(());
+        }
+        let usual = losses.iter().sum::<f64>() / losses.len() as f64;
+        println!("{worker} was not relieved, and the usual worker lost {usual:.2} of its time");
+        await_standbys(cluster);
+        (usual > QUIET).then_some(())
     });
 }
 
@@ -115,7 +147,7 @@ fn lose_each_zone(prepare: impl Fn(&Cluster, usize)) {
     let outages = [0, 1, 2].map(|zone| {
         assert!(sells(RATE, 6 * PATIENCE), "the sale is not under way");
         eventually("all replicas", || cluster.replicas_caught_up().then_some(()));
-        eventually("all standbys", || is_settled(&cluster).then_some(()));
+        await_standbys(&cluster);
         let began = Instant::now();
         let lost = cluster.manifest().processes.iter().filter(|node| match node.role {
             Role::Worker | Role::Coordinator | Role::Log => zone_of(&node.name) == zone,
