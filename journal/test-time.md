@@ -40,6 +40,11 @@ A machine that is crowded for everyone [now relieves nobody](relief.md#weighing-
 Later the programs of the log, the gateway and the containment tests joined them, and Kafka's conformance test too. Each such job takes two slots, so two run at once on 32 cores.
 `other_calls_commit_while_hundreds_hang` shows why: at a load average of 540, a call waited for 41 s where 30 s are allowed.
 
+Two tests in `zones` need a relief before their fault, and stop a worker for two thirds of the time to get one. That failed in two ways. While the other workers lost a fifth of their time too,
+no relief was due. And a third of a CPU is exactly the threshold of an eviction: once that came first, after 27 s, so no standbys had been loaded and the failover waited for the store.
+Their set-up now waits for a planned move, and slows the worker again after an eviction. If none comes while the median worker loses over 5% of its time, it says so, and the zone is lost from a settled cluster.
+So a busy machine tests less. When a relief is due is checked in the coordinator's deterministic tests.
+
 ## Two tests that failed once
 
 **The idle runner did not answer its probe.** The first guess was that it started late, or gave up on its gateway. But a runner without actions is ready as soon as it listens.
