@@ -1,0 +1,116 @@
+//! The promises of `Log`. Each check starts from an empty log and uses a stream of its own.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_log::{Log, LogAddress, LogError, MAX_RECORD_BYTES, Record, Stream, connect};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::timeout;
+
+pub(crate) async fn check(address: &LogAddress) {
+    // Several clients find a new log at once, and must agree on it.
+    let clients = try_join_all((0..3).map(|_| connect(address))).await.unwrap();
+    let (log, other) = (&*clients[0], &*clients[1]);
+    for client in &clients {
+        assert_eq!(client.shards(), 8);
+        assert_eq!(client.bounds(Stream::Control).await, Ok(0..0));
+    }
+    appends_keep_the_order_of_their_calls(log, other, Stream::Control).await;
+    two_writers_share_one_order(log, other, Stream::Shard(0)).await;
+    an_append_does_not_need_its_future(log, Stream::Shard(1)).await;
+    records_of_every_size_come_back(log, Stream::Shard(2)).await;
+    a_reader_beyond_the_end_waits(log, Stream::Shard(3)).await;
+    a_trim_is_exact(log, other, Stream::Shard(4)).await;
+    a_reader_that_is_not_polled_is_overtaken_by_a_trim(log, Stream::Shard(5)).await;
+    assert_eq!(log.bounds(Stream::Shard(7)).await, Ok(0..0), "streams are separate");
+}
+
+pub(crate) fn numbered(number: u64) -> Bytes {
+    number.to_string().into()
+}
+
+pub(crate) async fn read(log: &dyn Log, stream: Stream, from: u64, count: usize) -> Vec<Record> {
+    let records = log.read(stream, from).take(count).try_collect();
+    timeout(Duration::from_secs(60), records).await.expect("records are missing").unwrap()
+}
+
+async fn appends_keep_the_order_of_their_calls(log: &dyn Log, other: &dyn Log, stream: Stream) {
+    let appends: Vec<_> = (0..2000).map(|n| log.append(stream, numbered(n))).collect();
+    for (n, append) in appends.into_iter().enumerate().rev() {
+        assert_eq!(append.await, Ok(n as u64));
+    }
+    assert_eq!(other.bounds(stream).await, Ok(0..2000));
+    for from in [0, 1234, 1999] {
+        let expected: Vec<_> =
+            (from..2000).map(|offset| Record { offset, bytes: numbered(offset) }).collect();
+        assert_eq!(read(other, stream, from, expected.len()).await, expected);
+    }
+}
+
+async fn two_writers_share_one_order(log: &dyn Log, other: &dyn Log, stream: Stream) {
+    let appends = (0..500).map(|n| [log, other][n as usize % 2].append(stream, numbered(n)));
+    let offsets = try_join_all(appends).await.unwrap();
+    let records = read(log, stream, 0, 500).await;
+    for (n, offset) in (0..).zip(offsets) {
+        assert_eq!(records[offset as usize].bytes, numbered(n));
+    }
+}
+
+async fn an_append_does_not_need_its_future(log: &dyn Log, stream: Stream) {
+    drop(log.append(stream, numbered(7)));
+    assert_eq!(read(log, stream, 0, 1).await[0].bytes, numbered(7));
+}
+
+async fn records_of_every_size_come_back(log: &dyn Log, stream: Stream) {
+    let sizes = [0, 1, MAX_RECORD_BYTES, 100_000, MAX_RECORD_BYTES, 0];
+    let sent = sizes.map(|size| (0..size).map(|i| (i % 251) as u8).collect::<Bytes>());
+    for record in &sent {
+        log.append(stream, record.clone()).await.unwrap();
+    }
+    assert!(read(log, stream, 0, sent.len()).await.iter().map(|record| &record.bytes).eq(&sent));
+}
+
+async fn a_reader_beyond_the_end_waits(log: &dyn Log, stream: Stream) {
+    let mut reader = log.read(stream, 5);
+    for n in 0..6 {
+        assert!(timeout(Duration::from_millis(100), reader.next()).await.is_err());
+        log.append(stream, numbered(n)).await.unwrap();
+    }
+    assert_eq!(reader.next().await, Some(Ok(Record { offset: 5, bytes: numbered(5) })));
+}
+
+async fn a_trim_is_exact(log: &dyn Log, other: &dyn Log, stream: Stream) {
+    try_join_all((0..10).map(|n| log.append(stream, numbered(n)))).await.unwrap();
+    log.trim(stream, 4).await.unwrap();
+    log.trim(stream, 2).await.expect("a late trim is harmless");
+    log.trim(stream, 11).await.expect_err("a trim beyond the end");
+    assert_eq!(other.bounds(stream).await, Ok(4..10));
+    assert_eq!(read(other, stream, 4, 1).await[0].bytes, numbered(4));
+    let too_early: Vec<_> = other.read(stream, 3).collect().await;
+    assert_eq!(too_early, [Err(LogError::Trimmed { wanted: 3, first: 4 })]);
+
+    log.trim(stream, 10).await.unwrap();
+    assert_eq!(other.bounds(stream).await, Ok(10..10));
+    assert_eq!(log.append(stream, numbered(10)).await, Ok(10));
+}
+
+/// If the reader buffered without bound, it would have everything before the trim.
+async fn a_reader_that_is_not_polled_is_overtaken_by_a_trim(log: &dyn Log, stream: Stream) {
+    let mut reader = log.read(stream, 0);
+    let megabyte = Bytes::from(vec![7; 1 << 20]);
+    for _ in 0..100 {
+        log.append(stream, megabyte.clone()).await.unwrap();
+    }
+    log.trim(stream, 99).await.unwrap();
+    let mut wanted = 0;
+    while let Some(item) = reader.next().await {
+        match item {
+            Ok(record) => assert_eq!(record.offset, wanted),
+            Err(error) => return assert_eq!(error, LogError::Trimmed { wanted, first: 99 }),
+        }
+        wanted += 1;
+        assert!(wanted < 99, "the reader buffered everything");
+    }
+    panic!("the reader ended without an error");
+}

@@ -1,0 +1,148 @@
+//! Reads what a method's signature promises, and refuses what the runtime cannot keep.
+
+use proc_macro2::TokenStream;
+use quote::{ToTokens, quote};
+use syn::ext::IdentExt;
+use syn::{
+    Attribute, Error, FnArg, GenericArgument, Ident, ImplItemFn, Pat, PatType, PathArguments,
+    PathSegment, ReturnType, Type, Visibility, parse_quote,
+};
+
+use crate::body::CONTEXT_METHODS;
+use crate::ordering::refuse_hash_order;
+
+/// A method that clients or other entities can call.
+pub(crate) struct Signature {
+    pub(crate) docs: Vec<Attribute>,
+    pub(crate) ident: Ident,
+    pub(crate) internal: bool,
+    pub(crate) parameters: Vec<Parameter>,
+    /// What it returns when it does not abort.
+    pub(crate) result: Type,
+    pub(crate) returns_result: bool,
+}
+
+pub(crate) struct Parameter {
+    pub(crate) ident: Ident,
+    pub(crate) ty: Type,
+}
+
+impl Signature {
+    /// `None` for a plain helper. Removes the method's `#[internal]`.
+    pub(crate) fn take(method: &mut ImplItemFn) -> syn::Result<Option<Self>> {
+        let ImplItemFn { attrs, vis, sig, .. } = method;
+        let refuse = |at: &dyn ToTokens, message: &str| Err(Error::new_spanned(at, message));
+        if sig.ident == "entity" || CONTEXT_METHODS.iter().any(|taken| sig.ident == taken) {
+            return refuse(&sig.ident, "every entity already has this method; choose another name");
+        }
+        if sig.asyncness.is_some() {
+            let message = "remove `async`: a call to another entity returns its result directly, \
+                           and a function can wait for nothing else";
+            return refuse(&sig.asyncness, message);
+        }
+        let internal = attrs.extract_if(.., |a| a.path().is_ident("internal")).count() > 0;
+        if !internal && !matches!(vis, Visibility::Public(_)) {
+            return Ok(None);
+        }
+        if !sig.generics.params.is_empty() {
+            return refuse(&sig.generics, "a function cannot be generic; a helper (not `pub`) can");
+        }
+        if sig.receiver().is_none_or(|receiver| receiver.reference.is_none()) {
+            let message = "a function takes `&self` or `&mut self`; remove `pub` from a helper";
+            return refuse(&sig.ident, message);
+        }
+        let parameters = sig.inputs.iter().filter_map(|input| match input {
+            FnArg::Receiver(_) => None,
+            FnArg::Typed(typed) => Some(Parameter::read(typed)),
+        });
+        let returned = match &sig.output {
+            ReturnType::Default => parse_quote!(()),
+            ReturnType::Type(_, ty) => (**ty).clone(),
+        };
+        refuse_hash_order(&returned)?;
+        let inner = inside_result(&returned);
+        let result = inner.unwrap_or(&returned).clone();
+        if let Type::Reference(_) = result {
+            return refuse(&result, "return an owned value: the caller may be on another machine");
+        }
+        Ok(Some(Self {
+            docs: attrs.iter().filter(|a| a.path().is_ident("doc")).cloned().collect(),
+            ident: sig.ident.clone(),
+            internal,
+            parameters: parameters.collect::<syn::Result<_>>()?,
+            result,
+            returns_result: inner.is_some(),
+        }))
+    }
+}
+
+impl Parameter {
+    fn read(typed: &PatType) -> syn::Result<Self> {
+        let Pat::Ident(pattern) = &*typed.pat else {
+            let message = "give this parameter a name: clients pass arguments by name";
+            return Err(Error::new_spanned(&typed.pat, message));
+        };
+        if matches!(&*typed.ty, Type::Reference(r) if r.mutability.is_some()) {
+            let message = "a function cannot change its caller's variable; return the new value";
+            return Err(Error::new_spanned(&typed.ty, message));
+        }
+        refuse_hash_order(&typed.ty)?;
+        Ok(Self { ident: pattern.ident.clone(), ty: (*typed.ty).clone() })
+    }
+
+    pub(crate) fn name(&self) -> String {
+        self.ident.unraw().to_string()
+    }
+
+    /// The field that holds this argument once it is parsed from JSON that lives for `'json`.
+    pub(crate) fn parsed_field(&self) -> TokenStream {
+        let Self { ident, ty } = self;
+        let Type::Reference(reference) = ty else { return quote!(#ident: #ty) };
+        match &*reference.elem {
+            // Only a string with escapes in it needs a copy.
+            text if is_named(text, "str") => {
+                quote!(#[serde(borrow)] #ident: ::std::borrow::Cow<'json, str>)
+            }
+            Type::Slice(syn::TypeSlice { elem, .. }) => quote!(#ident: ::std::vec::Vec<#elem>),
+            owned => quote!(#ident: #owned),
+        }
+    }
+
+    /// Passes that field of `arguments` to the method.
+    pub(crate) fn passed(&self) -> TokenStream {
+        let ident = &self.ident;
+        match self.ty {
+            Type::Reference(_) => quote!(&arguments.#ident),
+            _ => quote!(arguments.#ident),
+        }
+    }
+
+    /// The type that a typed reference takes, and the argument made from it.
+    pub(crate) fn sent(&self) -> (TokenStream, TokenStream) {
+        let Self { ident, ty } = self;
+        if is_named(ty, "Integer") {
+            (quote!(impl ::core::convert::Into<#ty>), quote!(#ident.into()))
+        } else {
+            (quote!(#ty), quote!(#ident))
+        }
+    }
+}
+
+pub(crate) fn last_segment(ty: &Type) -> Option<&PathSegment> {
+    match ty {
+        Type::Path(path) => path.path.segments.last(),
+        Type::Group(group) => last_segment(&group.elem),
+        _ => None,
+    }
+}
+
+fn is_named(ty: &Type, name: &str) -> bool {
+    last_segment(ty).is_some_and(|segment| segment.ident == name)
+}
+
+fn inside_result(ty: &Type) -> Option<&Type> {
+    let segment = last_segment(ty).filter(|segment| segment.ident == "Result")?;
+    let PathArguments::AngleBracketed(generics) = &segment.arguments else { return None };
+    let GenericArgument::Type(inner) = generics.args.first()? else { return None };
+    Some(inner)
+}

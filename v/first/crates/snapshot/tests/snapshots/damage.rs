@@ -1,0 +1,108 @@
+//! Damage is reported with the object's name, or lies in bytes that are not used.
+
+use bytes::Bytes;
+use epochwright_engine::Placement;
+use epochwright_snapshot::{Error, ObjectStore, Part, Settings};
+use futures::executor::block_on;
+
+use crate::cluster::Cluster;
+use crate::unreliable::Fate;
+
+/// A checkpoint that needs merged objects, an earlier checkpoint's object, and several slices.
+fn cluster() -> Cluster {
+    let mut cluster = Cluster::new(Settings::TINY, Placement::even(2, 2));
+    for round in 0..5 {
+        cluster.compact();
+        for key in 0..8 {
+            cluster.write(0, vec![b'f', round, key], Some(vec![key; 70]));
+            cluster.write(usize::from(key % 2), vec![b'r', key, round], Some(vec![round]));
+        }
+        cluster.checkpoint();
+    }
+    block_on(cluster.snapshots.clean(cluster.announced.last().unwrap())).unwrap();
+    cluster
+}
+
+fn objects(cluster: &Cluster) -> Vec<(String, Bytes)> {
+    let read = |name: String| {
+        let bytes = block_on(cluster.store.get(&name, Part::Last(u64::MAX))).unwrap();
+        (name, bytes)
+    };
+    block_on(cluster.store.list()).unwrap().into_iter().map(|object| read(object.name)).collect()
+}
+
+/// Says whether the load noticed.
+fn load_with(cluster: &Cluster, name: &str, bytes: Bytes) -> bool {
+    block_on(cluster.store.objects.put(name, bytes)).unwrap();
+    match cluster.load_newest() {
+        Ok(loaded) => assert_eq!(loaded, cluster.state),
+        Err(Error::Corrupt { object, .. }) if object == name => return true,
+        Err(error) => panic!("damage to {name} was reported as: {error}"),
+    }
+    false
+}
+
+#[test]
+fn no_flipped_bit_or_torn_end_changes_what_is_loaded() {
+    let cluster = cluster();
+    for (name, sound) in objects(&cluster) {
+        let mut noticed = 0;
+        for place in 0..sound.len() {
+            let mut flipped = sound.to_vec();
+            flipped[place] ^= 1 << (place % 8);
+            noticed += u32::from(load_with(&cluster, &name, flipped.into()));
+            load_with(&cluster, &name, sound.slice(..place));
+        }
+        assert!(noticed > 0, "{name} is not needed, and should have been cleaned up");
+        assert!(!load_with(&cluster, &name, sound));
+    }
+}
+
+#[test]
+fn one_object_cannot_pass_for_another() {
+    let cluster = cluster();
+    let objects = objects(&cluster);
+    for (name, sound) in &objects {
+        for (_, other) in objects.iter().filter(|(other, _)| other != name) {
+            assert!(load_with(&cluster, name, other.clone()));
+        }
+        assert!(!load_with(&cluster, name, sound.clone()));
+    }
+}
+
+#[test]
+fn a_missing_object_is_named() {
+    let cluster = cluster();
+    for (name, sound) in objects(&cluster) {
+        block_on(cluster.store.delete(&name)).unwrap();
+        assert_eq!(cluster.load_newest(), Err(Error::Missing { object: name.clone() }));
+        assert!(!load_with(&cluster, &name, sound));
+    }
+}
+
+#[test]
+fn a_later_format_is_refused_by_number() {
+    let cluster = cluster();
+    let (name, sound) =
+        objects(&cluster).into_iter().rfind(|(name, _)| name.contains("-e")).unwrap();
+    let mut later = sound.to_vec();
+    later[sound.len() - 5] = 2;
+    assert!(load_with(&cluster, &name, later.into()));
+    assert!(cluster.load_newest().unwrap_err().to_string().contains("format 2"));
+}
+
+#[test]
+fn clean_up_deletes_nothing_unless_it_has_read_every_manifest() {
+    let mut cluster = cluster();
+    cluster.checkpoint();
+    cluster.checkpoint();
+    let newest = cluster.announced.last().unwrap();
+    let before = objects(&cluster);
+    cluster.store.fates.lock().extend([Fate::Succeeds, Fate::Lost]);
+    assert!(block_on(cluster.snapshots.clean(newest)).unwrap_err().is_transient());
+    assert_eq!(objects(&cluster), before);
+
+    block_on(cluster.store.put("notes.txt", Bytes::new())).unwrap();
+    assert!(block_on(cluster.snapshots.clean(newest)).unwrap().objects > 0);
+    assert_eq!(objects(&cluster)[0].0, "notes.txt", "other people's objects stay");
+}
