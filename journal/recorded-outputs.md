@@ -62,7 +62,7 @@ The simulator's runs with poison always record. We first let half of them replay
 
 - Replay stays for the cuts of earlier releases. Half of the simulator's runs still make such cuts, since a replay also checks that the engine's heuristics change no outcome.
 - The added append is [now gone](one-append.md) on the embedded log. The longer pause could be hidden by keeping outputs in memory too.
-- A redo holds several copies of a round's outputs, so one small worker can still pass its memory limit when it recovers for many ([H15](bugs/H15.md)): 556 MiB under a limit of 512.
+- A redo holds several copies of a round's outputs, so one very large output can still take a small worker past its memory limit ([H15](bugs/H15.md)).
 
 ## The independent check
 

@@ -15,17 +15,14 @@ entities back to their owners. An owner drops what it fetched for the lane as so
 
 **Cost.** Such a replay takes more rounds, and may fetch a value twice.
 
-**Still open.** What the unsaved epochs *write* is bounded for each worker of the first run, and stays with its owners until a
-checkpoint has it. Far fewer workers may not have room for that, and then more must be started. A fix needs owners that can put
-values in the store in the middle of an epoch. `testing/known-bugs/replay-of-large-writes-on-one-worker.py` shows it.
-Two simpler ways would not do, so we have not built them. A checkpoint between the epochs of a replay does not help with one epoch, in which every worker may write 64 MiB.
-A limit on the unsaved writes of all workers together comes too late for the same reason, and would let a whole cluster load data no faster than one worker.
+**A second fix.** What the unsaved epochs *write* was bounded only for each worker of the first run, so far fewer workers had no room for it. A recovery now [stores those writes as it goes](../saving-ahead.md).
+`one_worker_recovers_more_unsaved_writes_than_it_has_memory_for` and the simulator's `--cramped` runs test that.
 
-We also read the code for a third way, and did not build it: a replay that keeps its large values in the worker's scratch folder. That would change no outcome, but only moves the peak to the first checkpoint after the replay.
-A worker's part of a checkpoint is one object, which `Writer::encode` builds in memory and stores with one request, and preloads and mirrors rely on that object holding all the changes. So the values would all be in memory again,
-unless they compress, as those of the script happen to. A redo holds its batches in memory in the same way. A fix therefore also needs checkpoints of several objects, which is a new format of snapshots.
+**Still open.** A redo takes one worker's output of one epoch whole, and needs about three times its size. With calls of 60 MB, an output can hold several, and a worker of 512 MiB then passes its limit.
+`testing/known-bugs/replay-of-large-writes-on-one-worker.py` shows it: five runs stopped at 515 to 702 MiB. Such calls do that without a recovery too, since the first workers took 334 to 583 MiB.
+A fix needs a bound on what one owner takes in an epoch, by its memory. The replay of an earlier release's crash, which has no outputs, also still holds all that it writes.
 
-**Evictions.** A coordinator [no longer evicts live workers](../one-detector.md#room) if the state, with its unsaved values, exceeds the memory of the rest. That does not help when the workers have died.
+**Evictions.** A coordinator [no longer evicts live workers](../one-detector.md#room) if the state, with its unsaved values, exceeds the memory of the rest.
 
 **Attacked.** An independent check tried writes instead of reads. One worker of 512 MiB passed its limit while it replayed 1.4 GB
 that eight had written, 480 MB of it in one epoch.

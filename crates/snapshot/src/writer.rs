@@ -39,10 +39,10 @@ pub(crate) struct State {
     pub stored: Option<Epoch>,
 }
 
-/// A checkpoint's object, ready to be stored.
+/// An object of changes, ready to be stored.
 pub struct Staged {
     writer: Writer,
-    epoch: Epoch,
+    name: ObjectName,
     object: Bytes,
     contents: Contents,
     segments: Vec<(StackId, Segment)>,
@@ -108,8 +108,25 @@ impl Writer {
             policy.time = changes.iter().map(|(_, it)| it.time).fold(policy.time, u64::max);
             manifest.drop_expired(policy.time, |segment| policy.is_expiring_input(segment));
         }
-        let writer = self.clone();
-        self.snapshots.spawner.run(move || writer.encode(epoch, &changes)).await
+        self.stage_as(Origin::Checkpoint { epoch }, changes).await
+    }
+
+    /// Encodes some of the changes of the view's first checkpoint, ahead of that. Store them before the next.
+    ///
+    /// To readers and to clean-up, the object is the output of a compaction that ended before the checkpoint.
+    pub async fn stage_ahead(&self, changes: Vec<(PartitionId, Changes)>) -> Staged {
+        let job = {
+            let mut state = self.state.lock();
+            assert_eq!(state.staged, None, "a checkpoint has overtaken these changes");
+            state.manifest.jobs_begun += 1;
+            state.manifest.jobs_begun - 1
+        };
+        self.stage_as(Origin::Compaction { job, part: 0 }, changes).await
+    }
+
+    async fn stage_as(&self, origin: Origin, changes: Vec<(PartitionId, Changes)>) -> Staged {
+        let (writer, name) = (self.clone(), self.name(origin));
+        self.snapshots.spawner.run(move || writer.encode(name, &changes)).await
     }
 
     /// What this worker's entities take in the store, garbage included. To be comparable with their
@@ -139,8 +156,7 @@ impl Writer {
         ObjectName { view: self.view, worker: self.worker, origin, salt: self.salt }
     }
 
-    fn encode(self, epoch: Epoch, changes: &[(PartitionId, Changes)]) -> Staged {
-        let name = self.name(Origin::Checkpoint { epoch });
+    fn encode(self, name: ObjectName, changes: &[(PartitionId, Changes)]) -> Staged {
         let entry_bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
         // A tombstone has the key of something that was deleted after the previous checkpoint.
         let previous = self.state.lock().policy.epoch;
@@ -167,12 +183,14 @@ impl Writer {
         };
         let (begun, whole) = (stacks(|it| &it.begun_kinds), stacks(|it| &it.whole_kinds));
         let staged =
-            Staged { writer: self, epoch, object: Bytes::new(), contents, segments, begun, whole };
-        let state = staged.writer.state.lock();
-        let (mut manifest, mut superseded) = (state.manifest.clone(), state.superseded.clone());
-        drop(state);
-        staged.add_to(&mut manifest, &mut superseded);
-        manifest.append_to(name, &mut object);
+            Staged { writer: self, name, object: Bytes::new(), contents, segments, begun, whole };
+        if let Origin::Checkpoint { .. } = name.origin {
+            let state = staged.writer.state.lock();
+            let (mut manifest, mut superseded) = (state.manifest.clone(), state.superseded.clone());
+            drop(state);
+            staged.add_to(&mut manifest, &mut superseded);
+            manifest.append_to(name, &mut object);
+        }
         let tuning = &staged.writer.snapshots.tuning;
         Staged { object: parity::protect(name, object, contents.bytes, tuning), ..staged }
     }
@@ -181,6 +199,10 @@ impl Writer {
 impl Staged {
     pub fn bytes(&self) -> usize {
         self.object.len()
+    }
+
+    pub fn name(&self) -> String {
+        self.name.to_string()
     }
 
     /// Returns the segments that are no longer needed.
@@ -193,16 +215,21 @@ impl Staged {
         dropped
     }
 
-    /// Makes this worker's share of the checkpoint durable. After an error, call it again.
+    /// Stores the object, and adds it to the writer's manifest. After an error, call it again.
     pub async fn store(&self) -> Result<(), Error> {
-        let name = self.writer.name(Origin::Checkpoint { epoch: self.epoch });
-        self.writer.snapshots.store.put(&name.to_string(), self.object.clone()).await?;
+        self.writer.snapshots.store.put(&self.name(), self.object.clone()).await?;
         let mut state = self.writer.state.lock();
-        if state.stored < Some(self.epoch) {
-            state.stored = Some(self.epoch);
-            let State { manifest, superseded, .. } = &mut *state;
-            self.writer.snapshots.value_indexes.remove(&self.add_to(manifest, superseded));
-            state.policy.count_checkpoint(self.epoch);
+        match self.name.origin {
+            Origin::Checkpoint { epoch } if state.stored < Some(epoch) => {
+                state.stored = Some(epoch);
+                let State { manifest, superseded, .. } = &mut *state;
+                self.writer.snapshots.value_indexes.remove(&self.add_to(manifest, superseded));
+                state.policy.count_checkpoint(epoch);
+            }
+            Origin::Compaction { .. } if !state.manifest.objects.contains_key(&self.name) => {
+                state.manifest.push(self.contents, &self.segments);
+            }
+            _ => {}
         }
         Ok(())
     }

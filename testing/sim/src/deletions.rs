@@ -157,7 +157,10 @@ fn audit(
     let ever = world.objects.ever.lock();
     let decode = |name: &String| decode_object(name, &ever[name]).expect("nothing damages objects");
     let epoch_of = |name: &str| name.strip_suffix(".checkpoint")?.rsplit_once('e')?.1.parse().ok();
-    allowed.extend(ever.keys().filter(|name| epoch_of(name) > Some(through)).flat_map(decode));
+    let ahead = world.objects.ahead.lock();
+    let is_later =
+        |name: &&String| epoch_of(name) > Some(through) || ahead.get(*name) >= Some(&through);
+    allowed.extend(ever.keys().filter(is_later).flat_map(decode));
     for name in names {
         if let Some(entry) = decode(name).iter().find(|entry| !allowed.contains(entry)) {
             return world

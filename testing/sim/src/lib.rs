@@ -86,6 +86,8 @@ pub use crate::upgrade::handovers;
 use crate::world::World;
 use epochwright_engine::testing::RandomApplication;
 
+/// In seeds with this bit, a recovery has room for very few writes, and so saves them ahead.
+pub const CRAMPED_SEEDS: u64 = 1 << 29;
 /// In seeds with this bit, most types are placed by a prefix of their keys.
 pub const PLACED_SEEDS: u64 = 1 << 30;
 /// In seeds with this bit, workers have the memory for standbys, and some faults aim at those.
@@ -128,6 +130,11 @@ pub fn run(seed: u64, trace: bool) -> Run {
 /// Runs one seed of a sequence that takes every kind of run and of application in turn.
 pub fn mixed(seed: u64, trace: bool) -> Run {
     mixed_from(0, seed, trace)
+}
+
+/// The same, with little room for the writes that a recovery redoes.
+pub fn cramped(seed: u64, trace: bool) -> Run {
+    mixed_from(CRAMPED_SEEDS, seed, trace)
 }
 
 /// The same, with each kind's seeds counted from `offset`.

@@ -76,6 +76,9 @@ struct Kind {
     /// As `--mixed`, but with the memory for standbys, and with faults that aim at them
     #[arg(long)]
     standbys: bool,
+    /// As `--mixed`, but with little room for the writes that a recovery redoes
+    #[arg(long)]
+    cramped: bool,
     /// Let one worker hold up the others for good, while its probes pass. `--mixed` leaves this out
     #[arg(long)]
     stalls: bool,
@@ -120,6 +123,7 @@ impl Kind {
             Self { restores: true, .. } => epochwright_sim::restores,
             Self { handovers: true, .. } => epochwright_sim::handovers,
             Self { standbys: true, .. } => epochwright_sim::standbys,
+            Self { cramped: true, .. } => epochwright_sim::cramped,
             Self { stalls: true, .. } => epochwright_sim::stalls,
             Self { flaky: true, .. } => epochwright_sim::flaky,
             Self { erasures: true, .. } => epochwright_sim::erasures,

@@ -33,7 +33,7 @@ pub(crate) async fn play(world: Rc<World>) {
     join(scenario::play(Rc::clone(&world)), lose_all_workers(&world)).await;
 }
 
-async fn lose_all_workers(world: &Rc<World>) {
+pub(crate) async fn lose_all_workers(world: &Rc<World>) {
     while world.is_fault_period() {
         world.sleep_random(500..1500).await;
         if !world.is_fault_period() {

@@ -7,7 +7,7 @@ use epochwright_cluster::overload::Tuning;
 use epochwright_cluster::worker::Settings;
 use epochwright_engine::Retention;
 use epochwright_engine::testing::{Oracle, SeededRng};
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all};
 
 use crate::checker::ClientRequest;
 use crate::fickle::Fickle;
@@ -57,6 +57,8 @@ pub(crate) struct RunConfig {
     pub(crate) extension: Option<crate::actions::Extension>,
     /// Memory is short only in a fault, so workers keep their [standbys](mod@crate::standbys).
     pub(crate) has_room: bool,
+    /// Half of the processes have room for very few unsaved writes, and all are lost now and then.
+    pub(crate) is_cramped: bool,
     /// How many zones the hosts are spread over, if they have any.
     pub(crate) zones: Option<usize>,
     pub(crate) feed_bytes: usize,
@@ -121,6 +123,7 @@ impl RunConfig {
             has_additions: false,
             extension: None,
             has_room: false,
+            is_cramped: false,
             zones: None,
             feed_bytes: usize::MAX,
             fickle_one_in: 0,
@@ -152,6 +155,15 @@ impl RunConfig {
         self.feed_bytes = pick(rng, &[2000, usize::MAX, usize::MAX]);
     }
 
+    /// Makes a redo take many rounds.
+    pub(crate) fn cramp(&mut self, rng: &mut SeededRng) {
+        self.settings.first_recorded_epoch = pick(rng, &[100, 0, 0, 0, 0, 0]);
+        (self.is_cramped, self.has_cheap_calls) = (true, true);
+        self.settings.unsaved_time = Duration::from_secs(2);
+        self.settings.shard_record_bytes = pick(rng, &[200, 1000]);
+        self.settings.inline_output_bytes = pick(rng, &[0, 0, 600]);
+    }
+
     /// Now and then enough for the exchange's grid, which costs as much as dozens of other seeds.
     pub(crate) fn draw_workers(rng: &mut SeededRng) -> usize {
         match rng.below(100) {
@@ -178,7 +190,10 @@ pub(crate) async fn play_and_then(world: Rc<World>, last_check: impl Future<Outp
         (0..if world.config.has_additions { 3 } else { 0 }).map(|_| world.act_as_reader(end));
     let clients = join(join(clients, world.send_hot_bursts(end)), join_all(readers));
     let faults = async {
-        nemesis::inject_faults(&world, end).await;
+        let losses = OptionFuture::from(
+            world.config.is_cramped.then(|| crate::pieces::lose_all_workers(&world)),
+        );
+        join(nemesis::inject_faults(&world, end), losses).await;
         nemesis::resize(&world, world.size.get());
         world.trace(format_args!("calm"));
         (world.scheduler.now(), start_watchdog(&world, REJOIN_TIMEOUT))

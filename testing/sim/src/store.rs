@@ -24,6 +24,8 @@ pub(crate) struct Objects {
     pub(crate) present: Arc<MemoryStore>,
     /// Everything that was ever stored, to catch a name that is used for two objects.
     pub(crate) ever: Mutex<BTreeMap<String, Bytes>>,
+    /// The objects that recoveries have saved ahead, each with the checkpoint that its changes follow.
+    pub(crate) ahead: Mutex<BTreeMap<String, epochwright_engine::Epoch>>,
 }
 
 impl World {

@@ -81,6 +81,9 @@ impl World {
             config.make_room(&mut aside);
         }
         config.draw_attaching(&mut aside);
+        if seed & crate::CRAMPED_SEEDS != 0 {
+            config.cramp(&mut aside);
+        }
         let application = match config.hot_calls {
             _ if seed >= crate::TINY_SEEDS => match rng.below(3) {
                 0 => RandomApplication::new(rng.roll()).with_tiny_limit(rng.roll()),

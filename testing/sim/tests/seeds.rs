@@ -422,3 +422,10 @@ fn a_few_seeds_redo_what_was_recorded_in_pieces() {
     assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
     assert!(survey.counts["redos from the log"] >= 8, "{:#?}", survey.counts);
 }
+
+#[test]
+fn recoveries_that_save_their_writes_ahead_keep_every_promise() {
+    let survey = survey_of(epochwright_sim::cramped, 0..45, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    assert!(survey.counts["saves ahead"] >= 45, "{:#?}", survey.counts);
+}

@@ -79,8 +79,13 @@ pub(crate) fn divide(whole: &[u8], record_bytes: usize) -> Vec<Bytes> {
 }
 
 /// The reverse of [`divide`] and [`compress`]. `None` if these are not its records.
-pub(crate) fn join<'a>(records: impl Iterator<Item = &'a Bytes>, seal: Seal) -> Option<Vec<u8>> {
-    decompress(&records.map(|it| piece_body(it)).collect::<Option<Vec<_>>>()?.concat(), seal)
+pub(crate) fn join(records: impl Iterator<Item: AsRef<[u8]>>, seal: Seal) -> Option<Vec<u8>> {
+    let records = Vec::from_iter(records);
+    let bodies = records.iter().map(|it| piece_body(it.as_ref()));
+    let whole = bodies.collect::<Option<Vec<_>>>()?.concat();
+    // An output can be a large part of a worker's memory.
+    drop(records);
+    decompress(&whole, seal)
 }
 
 /// `None` for a record of calls, and for a damaged record of either kind.

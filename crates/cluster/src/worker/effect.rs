@@ -107,6 +107,8 @@ pub enum Effect {
         from: Option<Checkpoint>,
     },
     Save(Snapshot),
+    /// Add these changes of accepted epochs to this view's snapshots, before its first `Save`.
+    SaveAhead(Vec<(PartitionId, Changes)>),
     /// Look for these IDs' replies in this view's snapshots.
     LookUpReplies(Vec<ReplyLookup>),
     /// Load partitions, without their large values. Loads outlive the view that asked for them.

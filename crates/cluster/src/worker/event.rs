@@ -157,6 +157,9 @@ pub enum Event {
         view: ViewNumber,
         epoch: Epoch,
     },
+    SavedAhead {
+        view: ViewNumber,
+    },
     /// Some of the lookups of `LookUpReplies`, with the replies that were found.
     RepliesLookedUp {
         view: ViewNumber,

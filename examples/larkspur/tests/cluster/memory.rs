@@ -137,6 +137,48 @@ fn a_worker_whose_partitions_do_not_fit_stays_within_its_limit_and_the_gateway_s
 }
 
 #[test]
+#[ignore = "slow: writes 600 MB, and reads it back"]
+fn one_worker_recovers_more_unsaved_writes_than_it_has_memory_for() {
+    const LIMIT_MIB: u64 = 512;
+    let dir = tempfile::tempdir().unwrap();
+    let up = |workers, setting| {
+        let options = ["--workers", workers, "--partitions", "16", "--no-restart"];
+        Cluster::start_with(*LARKSPUR, dir.path(), &options, &[setting]).unwrap()
+    };
+    let profile = |n: u32| json!({"profile": format!("{n:05}").repeat(50_000)});
+    let batch = |batch: u32, function: &str, args: &dyn Fn(u32) -> Value| {
+        String::from_iter((20 * batch..20 * (batch + 1)).map(|n| {
+            let (id, key, args) = (format!("{function}-{n:05}"), n.to_string(), args(n));
+            let call = json!({"id": id, "entity": "wallet", "key": key, "function": function, "args": args});
+            format!("{call}\n")
+        }))
+    };
+
+    let mut cluster = up("4", ("EPOCHWRIGHT_CHECKPOINT_GAP", "1h"));
+    let client = Client::of(&cluster, 0);
+    let replies =
+        Vec::from_iter((0..120).map(|n| sorted(client.batch(&batch(n, "set_profile", &profile)))));
+    cluster.kill_everything().unwrap();
+    drop(cluster);
+
+    let limit = LIMIT_MIB.to_string();
+    let cluster = up("1", ("EPOCHWRIGHT_MEMORY_LIMIT", &limit));
+    let client = Client::of(&cluster, 0);
+    for n in 0..120 {
+        let read = sorted(client.batch(&batch(n, "profile", &|_| json!({}))));
+        let written = (20 * n..20 * (n + 1)).map(profile);
+        assert!(
+            read.into_iter().map(|mut it| it["result"].take()).eq(written),
+            "batch {n} differs"
+        );
+    }
+    assert_eq!(sorted(client.batch(&batch(0, "set_profile", &profile))), replies[0]);
+    let peak = peak_mib(cluster.pid("worker-0").unwrap());
+    println!("the worker took {peak} MiB");
+    assert!(peak < LIMIT_MIB);
+}
+
+#[test]
 #[ignore = "slow: writes 1.5 GB, and reads it back"]
 fn values_four_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill() {
     const LIMIT_MIB: u64 = 320;

@@ -17,7 +17,7 @@ use futures::channel::mpsc;
 
 use super::links::Links;
 use super::monitor::{ErraticMonitor, tick_limit_micros};
-use super::snapshots::StoreTasks;
+use super::snapshots::{Save, StoreTasks};
 use super::{Host, feeds, machine_of};
 use crate::fickle::Fickle;
 use crate::log::{Stream, Trimmed};
@@ -61,8 +61,12 @@ impl Driver {
         let engine =
             Engine::new(crate::actions::extend(world, application.clone()), Box::new(monitor));
         let progress = process.liveness.borrow().progress();
+        let mut settings = world.config.settings.clone();
+        if world.config.is_cramped {
+            settings.unsaved_bytes = [50, 500, usize::MAX, usize::MAX][world.below(4)];
+        }
         Self {
-            worker: Worker::new(identity, world.config.settings.clone(), engine, progress),
+            worker: Worker::new(identity, settings, engine, progress),
             application,
             links: Links::default(),
             store_tasks: StoreTasks::new(&host),
@@ -202,7 +206,8 @@ impl Driver {
                 }
             }
             Effect::OpenSnapshots { view, me, from } => self.store_tasks.open(host, view, me, from),
-            Effect::Save(snapshot) => self.store_tasks.save(snapshot),
+            Effect::Save(snapshot) => self.store_tasks.save(Save::Checkpoint(snapshot)),
+            Effect::SaveAhead(changes) => self.store_tasks.save(Save::Ahead(changes)),
             Effect::LookUpReplies(lookups) => self.store_tasks.look_up_replies(lookups),
             Effect::Load { ticket, checkpoint, partitions, schema, rate: None } => {
                 self.store_tasks.load(host, ticket, checkpoint, partitions, schema.map(|_| check()))

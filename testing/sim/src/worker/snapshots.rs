@@ -22,13 +22,18 @@ const KINDS: [u8; 8] = [DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY,
 /// As on a real node, a worker says that it waits for the first worker's part after this long.
 const FIRST_WORKER_WAIT: Duration = Duration::from_secs(1);
 
+pub(super) enum Save {
+    Checkpoint(Snapshot),
+    Ahead(Vec<(PartitionId, Changes)>),
+}
+
 pub(super) struct StoreTasks {
     snapshots: Snapshots,
     loads: Rc<Scope>,
     audit: Rc<Scope>,
     /// All that belongs to the present view.
     writing: Rc<Scope>,
-    saves: Option<mpsc::UnboundedSender<Snapshot>>,
+    saves: Option<mpsc::UnboundedSender<Save>>,
     lookups: Option<mpsc::UnboundedSender<Vec<ReplyLookup>>>,
     fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
 }
@@ -195,7 +200,7 @@ impl StoreTasks {
         me: WorkerIndex,
         from: Option<Checkpoint>,
     ) {
-        let (saves, mut queue) = mpsc::unbounded::<Snapshot>();
+        let (saves, mut queue) = mpsc::unbounded();
         let (lookups, asked) = mpsc::unbounded();
         let (fetches, wanted) = mpsc::unbounded();
         (self.saves, self.lookups, self.fetches) = (Some(saves), Some(lookups), Some(fetches));
@@ -209,7 +214,20 @@ impl StoreTasks {
                 let (inner, reader) = (Rc::clone(&scope), writer.clone());
                 host.spawn(&scope, |host| fetch(host, inner, view.number, reader, wanted));
                 let mut is_shared = false;
-                while let Some(snapshot) = queue.next().await {
+                while let Some(save) = queue.next().await {
+                    let snapshot = match save {
+                        Save::Checkpoint(snapshot) => snapshot,
+                        Save::Ahead(changes) => {
+                            let staged = writer.stage_ahead(changes).await;
+                            let base = from.as_ref().map_or(0, |it| it.epoch);
+                            host.world.objects.ahead.lock().insert(staged.name(), base);
+                            let storing = persist(&host, async || staged.store().await);
+                            host.during("crashes in a save ahead", storing).await?;
+                            host.world.count("saves ahead");
+                            host.tell(Event::SavedAhead { view: view.number });
+                            continue;
+                        }
+                    };
                     let epoch = snapshot.epoch();
                     writer.purge(snapshot.purge_through());
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
@@ -233,8 +251,8 @@ impl StoreTasks {
         });
     }
 
-    pub(super) fn save(&self, snapshot: Snapshot) {
-        self.saves.as_ref().expect("snapshots were opened").unbounded_send(snapshot).ok();
+    pub(super) fn save(&self, save: Save) {
+        self.saves.as_ref().expect("snapshots were opened").unbounded_send(save).ok();
     }
 
     pub(super) fn look_up_replies(&self, lookups: Vec<ReplyLookup>) {

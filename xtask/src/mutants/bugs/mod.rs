@@ -20,6 +20,7 @@ mod protocol;
 mod recovery;
 mod replicas;
 mod restores;
+mod save_ahead;
 mod standbys;
 mod store;
 mod time;
@@ -36,6 +37,7 @@ pub(super) const AREAS: &[Area] = &[
     outputs::AREA,
     large_values::AREA,
     standbys::AREA,
+    save_ahead::AREA,
     maps::AREA,
     additions::AREA,
     time::AREA,

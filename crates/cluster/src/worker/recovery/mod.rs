@@ -136,7 +136,8 @@ impl Recovery {
     }
 
     pub(super) fn wait(&self, mailbox: &Mailbox<PeerSummary>, replicas: &Replicas) -> Option<Wait> {
-        let store = || (replicas.lacking() > 0).then_some(Wait::Store);
+        let store =
+            || (replicas.lacking() > 0 || replicas.is_saving_ahead()).then_some(Wait::Store);
         self.redo.wait().or_else(|| self.membership.wait(mailbox)).or_else(store)
     }
 

@@ -101,12 +101,16 @@ impl OutputReader {
         piece.or_else(|| self.attached.keys().next().copied().map(Wait::Attachment))
     }
 
-    /// The outputs, once all have been read.
-    pub(super) fn finish(&self) -> Result<Option<Vec<(Epoch, Writes)>>, Halt> {
+    /// The outputs, once all have been read. It keeps none of them.
+    pub(super) fn finish(&mut self) -> Result<Option<Vec<(Epoch, Writes)>>, Halt> {
+        self.wait().is_none().then(|| std::mem::take(self).into_outputs()).transpose()
+    }
+
+    fn into_outputs(mut self) -> Result<Vec<(Epoch, Writes)>, Halt> {
         let joined = self.in_pieces.iter().map(|(epoch, places, seal)| {
             let (shard, offset) = places[0];
-            let Some(encoded) = output::join(places.iter().map(|it| &self.pieces[it]), *seal)
-            else {
+            let pieces = places.iter().filter_map(|it| self.pieces.remove(it));
+            let Some(encoded) = output::join(pieces, *seal) else {
                 let detail = format!(
                     "it has lost acknowledged records, and holds others in place of what epoch \
                      {epoch} wrote from offset {offset}"
@@ -120,6 +124,6 @@ impl OutputReader {
                 || Halt::ControlLog(format!("what epoch {epoch} wrote fails its checksum"));
             Ok((*epoch, writes.clone().ok_or_else(damage)?))
         });
-        self.wait().is_none().then(|| joined.chain(detached).collect()).transpose()
+        joined.chain(detached).collect()
     }
 }

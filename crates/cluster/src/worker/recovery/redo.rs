@@ -4,15 +4,14 @@
 //! themselves. That is a standby which has missed its owner's last [outputs](crate::control::output), or a
 //! partition that is loaded from the checkpoint. Some members then fetch the outputs that those need.
 //!
-//! The members go through the epochs in *rounds*, which bounds their memory. A round takes two steps. In the
-//! first, each member sends every other a [`RedoBatch`]. In the second, each
+//! The members go through the outputs in *rounds*, which bounds their memory. A round may end within an
+//! epoch. It takes two steps. In the first, each member sends every other a [`RedoBatch`]. In the second, each
 //! broadcasts the difference between the hashes of what it sent and of what it received. Those cancel out
 //! only if every write has reached its owner unchanged. Otherwise the round is repeated.
 //!
 //! Left out: sending replies, which gateways ask for again.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use epochwright_engine::{Epoch, PartitionId, Writes};
@@ -37,16 +36,23 @@ type Gaps = BTreeMap<PartitionId, Epoch>;
 pub(crate) struct Redo {
     has_told_gaps: bool,
     gaps: Option<Gaps>,
-    /// Every partition has been given its writes up to this epoch.
-    filled: Epoch,
+    filled: Filled,
     round: Option<Round>,
     pub(crate) epochs: u64,
     /// Some round was repeated, because its writes failed their check.
     pub(crate) is_refused: bool,
 }
 
+/// How far the partitions have been given their writes.
+#[derive(Clone, Copy, Default)]
+struct Filled {
+    through: Epoch,
+    /// How many of the next epoch's logged outputs are done too.
+    outputs: usize,
+}
+
 struct Round {
-    epochs: RangeInclusive<Epoch>,
+    end: Filled,
     stage: Stage,
 }
 
@@ -97,11 +103,11 @@ impl Redo {
             let decode =
                 |it| postcard::from_bytes::<Vec<_>>(it).expect("bytes from another worker");
             let gaps = Gaps::from_iter(told.iter().flat_map(|it| decode(it)));
-            self.filled = gaps.values().copied().min().unwrap_or(target);
+            self.filled.through = gaps.values().copied().min().unwrap_or(target);
             self.gaps = Some(gaps);
         }
-        self.filled = self.filled.max(membership.epoch());
-        while self.filled < target {
+        self.filled.through = self.filled.through.max(membership.epoch());
+        while self.filled.through < target {
             if !self.advance_round(cx, mailbox, membership, replicas, target)? {
                 return Ok(false);
             }
@@ -120,22 +126,29 @@ impl Redo {
     ) -> Result<bool, Halt> {
         let gaps = self.gaps.as_ref().expect("the members have told them");
         let Some(round) = &mut self.round else {
-            if !replicas.has_applied(self.filled) {
+            let Filled { through, outputs } = self.filled;
+            if !replicas.has_applied(through) || (outputs > 0 && !replicas.has_applied_all()) {
                 return Ok(false);
             }
             let members = membership.view.members.len();
-            let (epochs, outputs) =
-                next_round(&cx.history, &cx.settings, members, gaps, self.filled + 1..=target);
+            let (end, outputs) =
+                next_round(&cx.history, &cx.settings, members, gaps, self.filled, target);
             if outputs.is_empty() {
-                self.finish_round(replicas, epochs);
+                self.finish_round(cx, replicas, end);
+            } else if !replicas.make_room(
+                membership.view.number,
+                cx.settings.unsaved_bytes,
+                &mut cx.effects,
+            ) {
+                return Ok(false);
             } else {
                 let reader =
                     OutputReader::open(&outputs, membership, cx.identity.shards, &mut cx.effects);
-                self.round = Some(Round { epochs, stage: Stage::Reading(reader) });
+                self.round = Some(Round { end, stage: Stage::Reading(reader) });
             }
             return Ok(true);
         };
-        if let Stage::Reading(reader) = &round.stage {
+        if let Stage::Reading(reader) = &mut round.stage {
             let Some(outputs) = reader.finish()? else { return Ok(false) };
             round.stage = Stage::Sending(send(cx, membership, gaps, &outputs));
             return Ok(true);
@@ -152,7 +165,7 @@ impl Redo {
             }
             Stage::Checking(batches) if cancel_out(&received) => {
                 batches.iter().for_each(|batch| accept(cx, replicas, batch));
-                self.finish_round(replicas, round.epochs);
+                self.finish_round(cx, replicas, round.end);
             }
             _ => {
                 tracing::error!(
@@ -165,10 +178,10 @@ impl Redo {
         Ok(true)
     }
 
-    fn finish_round(&mut self, replicas: &mut Replicas, epochs: RangeInclusive<Epoch>) {
-        self.filled = *epochs.end();
-        self.epochs += epochs.count() as u64;
-        replicas.filled_through(self.filled);
+    fn finish_round(&mut self, cx: &Context, replicas: &mut Replicas, end: Filled) {
+        self.epochs += end.through - self.filled.through;
+        self.filled = end;
+        replicas.filled_through(cx, end.through);
     }
 }
 
@@ -196,7 +209,13 @@ fn send(
             by_owner[owner].push((*epoch, id, serde_bytes::Bytes::new(part)));
         }
     }
-    let encode = |batch| Bytes::from(postcard::to_stdvec(batch).expect("a vector takes any write"));
+    let encode = |batch| {
+        // A vector that grows would hold a large output twice.
+        let bytes = postcard::experimental::serialized_size(batch).expect("bytes have a size");
+        Bytes::from(
+            postcard::to_io(batch, Vec::with_capacity(bytes)).expect("a vector takes any write"),
+        )
+    };
     let batches = Vec::from_iter(by_owner.iter().map(encode));
     let sent = sum_of_hashes(&batches);
     membership.begin_recovery_step(cx, batches);
@@ -207,31 +226,36 @@ fn sum_of_hashes(batches: &[Bytes]) -> u64 {
     batches.iter().map(|batch| xxh3_64(batch)).fold(0, u64::wrapping_add)
 }
 
-/// The first round of `epochs`, and the outputs that it needs. They are the same on every member.
+/// The end of the next round, and the outputs that it needs. They are the same on every member.
 fn next_round<'a>(
     history: &'a History,
     settings: &Settings,
     members: usize,
     gaps: &Gaps,
-    epochs: RangeInclusive<Epoch>,
-) -> (RangeInclusive<Epoch>, Vec<LoggedOutput<'a>>) {
+    from: Filled,
+    target: Epoch,
+) -> (Filled, Vec<LoggedOutput<'a>>) {
     let records = members.min(RECORDS_IN_A_ROUND);
     let room = settings.shard_record_bytes.saturating_mul(records);
     let (mut outputs, mut bytes) = (Vec::new(), 0);
-    for accepted in epochs.clone().map_while(|epoch| history.accepted(epoch)) {
+    for accepted in (from.through + 1..=target).map_while(|epoch| history.accepted(epoch)) {
         let cut = accepted.cut();
-        for (location, seal) in cut.logged_outputs() {
+        let done = if cut.epoch == from.through + 1 { from.outputs } else { 0 };
+        for (index, (location, seal)) in cut.logged_outputs().enumerate().skip(done) {
             let mut lacking = gaps.iter().filter(|(_, reach)| **reach < cut.epoch);
             if lacking.any(|(id, _)| history.may_have_written(cut, seal, *id)) {
+                if bytes >= room {
+                    return (Filled { through: cut.epoch - 1, outputs: index }, outputs);
+                }
                 outputs.push((accepted, location, seal));
                 bytes += seal.bytes;
             }
         }
         if bytes >= room {
-            return (*epochs.start()..=cut.epoch, outputs);
+            return (Filled { through: cut.epoch, outputs: 0 }, outputs);
         }
     }
-    (epochs, outputs)
+    (Filled { through: target, outputs: 0 }, outputs)
 }
 
 fn cancel_out(differences: &[Bytes]) -> bool {

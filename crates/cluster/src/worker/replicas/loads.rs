@@ -97,6 +97,7 @@ impl Replicas {
                 Some(replica) if replica.is_loading() && self.loads.current == Some(ticket) => {
                     let standby = Standby::new(partition, ticket.checkpoint, partitions);
                     replica.contents = Contents::Held(Box::new(standby));
+                    replica.is_loaded_as_owner = replica.role == Role::Owner;
                     if ticket.is_urgent {
                         progress.advance();
                     }

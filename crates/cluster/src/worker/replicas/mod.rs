@@ -8,6 +8,7 @@
 //! - `loads` fetches those that it lacks from the newest checkpoint.
 //! - `sweep` keeps them up to date while the engine has nothing to do.
 //! - A recovery brings those that the worker owns to the last cut, and promotes them into the engine.
+//! - `save_ahead` stores their writes meanwhile, if those are too many to hold.
 //!
 //! So a failover, a move and a restart differ only in how much the new owner already has. The invariants:
 //!
@@ -21,6 +22,7 @@ mod checks;
 mod loads;
 mod replica;
 mod roles;
+mod save_ahead;
 mod sweep;
 
 use std::collections::BTreeMap;
@@ -33,6 +35,7 @@ use self::checks::Checks;
 use self::loads::Loads;
 use self::replica::{Contents, Replica, Role};
 pub(super) use self::roles::Allowance;
+use self::save_ahead::SavedAhead;
 use self::sweep::{SWEEP_GAP, Sweep, URGENT_SLICE_BYTES};
 use super::checkpoint::history::History;
 use super::recovery::planned_view::PlannedView;
@@ -55,6 +58,7 @@ pub(super) struct Replicas {
     /// How many of its partitions in the newest view were standbys.
     promoted: usize,
     loads: Loads,
+    ahead: SavedAhead,
     checks: Checks,
     sweep: Sweep,
 }
@@ -79,6 +83,7 @@ impl Replicas {
     /// Call it for each view, once the control log has been read up to that.
     pub(super) fn view_changed(&mut self, cx: &mut Context) {
         self.take_from_engine(cx);
+        self.drop_unannounced(cx);
         let base = cx.history.base();
         // A replay needs all partitions at the same epoch.
         if !cx.history.cuts(base + 1..=Epoch::MAX).all(|cut| cut.can_be_redone_by(cx.application()))
@@ -150,9 +155,12 @@ impl Replicas {
         gaps.filter(|(_, reach)| *reach < cx.history.last_epoch()).collect()
     }
 
-    /// The owned partitions have been given all their writes up to `epoch`.
-    pub(super) fn filled_through(&mut self, epoch: Epoch) {
-        self.owned_mut().for_each(|replica| replica.reach = replica.reach.max(epoch));
+    /// The owned partitions have been given all their writes up to `epoch`, and some perhaps the next.
+    pub(super) fn filled_through(&mut self, cx: &Context, epoch: Epoch) {
+        for replica in self.owned_mut() {
+            replica.reach = replica.reach.max(epoch);
+            replica.extend_reach(&cx.history, cx.application());
+        }
     }
 
     /// How many owned partitions have yet to be loaded.
@@ -167,6 +175,11 @@ impl Replicas {
     /// Whether the owned partitions have applied every epoch up to this one, or need not.
     pub(super) fn has_applied(&self, epoch: Epoch) -> bool {
         self.owned().all(|replica| replica.at >= epoch)
+    }
+
+    /// Whether the owned partitions have applied all that they can.
+    pub(super) fn has_applied_all(&self) -> bool {
+        self.owned().all(|replica| replica.at >= replica.reach)
     }
 
     /// Applies some writes to the owned partitions, and returns whether there were any.
@@ -184,7 +197,11 @@ impl Replicas {
 
     /// Moves the owned partitions into the engine if they are all at `epoch`, and returns whether they were.
     pub(super) fn promote(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
-        if self.lacking() > 0 || !self.has_applied(epoch) || !self.checks.has_passed_all() {
+        if self.lacking() > 0
+            || self.is_saving_ahead()
+            || !self.has_applied(epoch)
+            || !self.checks.has_passed_all()
+        {
             return false;
         }
         let base = cx.history.base();

@@ -42,6 +42,8 @@ pub(super) struct Replica {
     id: PartitionId,
     pub(super) role: Role,
     pub(super) contents: Contents,
+    /// A recovery has loaded it, and it has had no other role since.
+    pub(super) is_loaded_as_owner: bool,
     /// The epoch of its contents. Without any, it collects the writes of later epochs.
     pub(super) at: Epoch,
     /// It has all that it needs to get to this accepted epoch.
@@ -63,6 +65,7 @@ impl Replica {
             id,
             role,
             contents: Contents::Absent,
+            is_loaded_as_owner: false,
             at,
             reach: at,
             wanted_reach: history.last_epoch(),

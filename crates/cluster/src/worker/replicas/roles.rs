@@ -72,6 +72,7 @@ impl Replicas {
                     let is_promotion = role == Role::Owner && replica.role != role;
                     self.promoted += usize::from(is_promotion && replica.is_held());
                     replica.role = role;
+                    replica.is_loaded_as_owner &= role == Role::Owner;
                     continue;
                 }
             }

@@ -91,6 +91,7 @@ impl World {
                 self.tell(name, Event::Audited { view, checkpoint: checkpoint.epoch, loss: None });
             }
             Effect::Save(snapshot) => self.save(name, snapshot),
+            Effect::SaveAhead(_) => panic!("no scenario redoes that much"),
             Effect::Load { ticket, checkpoint, partitions, schema, rate } => {
                 let what = if rate.is_some() { "standbys of " } else { "" };
                 let check = if schema.is_some() { ", with a check" } else { "" };

@@ -183,7 +183,8 @@ impl PartialEq for Large {
 /// A large value that is only in the store.
 ///
 /// While the current state [has it](crate::Engine::still_lacks), it has not changed since the newest
-/// announced checkpoint. So that checkpoint and every later one has it under its key.
+/// announced checkpoint. So that checkpoint and every later one has it under its key. Or else a recovery
+/// has [saved it ahead](crate::Standby::take_unsaved) of the next one.
 #[derive(Clone, Debug)]
 pub struct Absent {
     pub partition: PartitionId,

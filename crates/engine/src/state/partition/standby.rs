@@ -40,10 +40,7 @@ impl Standby {
         }
         let Self { mut partition, .. } = self;
         assert_eq!(partition.undo[0].epoch, checkpoint, "a standby has missed a checkpoint");
-        if partition.undo.len() > 1 {
-            partition.take_back_checkpoints();
-            partition.list_changed_values();
-        }
+        partition.join_unannounced();
         partition.forget_recent_changes();
         partition.set_savepoint(epoch, epoch);
         partition
@@ -81,10 +78,30 @@ impl Standby {
         self.partition.evict_replies(usize::MAX);
     }
 
+    /// Gives up all that has changed since the announced checkpoint, and from now on acts as if that had it.
+    /// So it is of use only beside snapshots to which these changes have been added.
+    pub fn take_unsaved(&mut self) -> Changes {
+        self.partition.join_unannounced();
+        let checkpoint = self.partition.undo[0].epoch;
+        let changes = self.partition.checkpoint(checkpoint, 0);
+        self.release(checkpoint);
+        changes
+    }
+
     /// Returns to the announced checkpoint, which it must have reached.
     pub fn roll_back(&mut self, checkpoint: Epoch) {
         self.release(checkpoint);
         self.partition.roll_back(checkpoint);
+    }
+}
+
+impl Partition {
+    /// Gives the next checkpoint the changes of those that were never announced.
+    fn join_unannounced(&mut self) {
+        if self.undo.len() > 1 {
+            self.take_back_checkpoints();
+            self.list_changed_values();
+        }
     }
 }
 

@@ -197,7 +197,8 @@ impl Partition {
         }
     }
 
-    pub(crate) fn unsaved_bytes(&self) -> usize {
+    /// The memory that an announced checkpoint of its present state would free.
+    pub fn unsaved_bytes(&self) -> usize {
         let undo = self.undo.iter().map(|undo| {
             let entries = undo.entries.len() + undo.shared_bytes;
             undo.stretch.bytes() + entries + size_of_val(&undo.written[..]) + undo.taken_bytes

@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::pacer::Pacer;
 use self::retry::Retry;
-use self::saver::Saver;
+use self::saver::{Save, Saver};
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 use crate::paced_store::PacedStore;
@@ -44,7 +44,7 @@ pub(super) struct Storage {
     compaction_rate: f64,
     metrics: Metrics,
     /// The saver of the current view, and its queue.
-    saver: Option<(Task, mpsc::Sender<Snapshot>)>,
+    saver: Option<(Task, mpsc::Sender<Save>)>,
     /// Tells the saver that it has work.
     needed: Arc<Notify>,
     /// The engine bounds the number of open lookups.
@@ -195,9 +195,17 @@ impl Storage {
     }
 
     pub(super) fn save(&self, snapshot: Snapshot) {
+        self.queue(Save::Checkpoint(snapshot));
+    }
+
+    pub(super) fn save_ahead(&self, changes: Vec<(PartitionId, Changes)>) {
+        self.queue(Save::Ahead(changes));
+    }
+
+    fn queue(&self, save: Save) {
         let (_, queue) = self.saver.as_ref().expect("a view opens its snapshots before it saves");
         // The queue is closed if the saver found corruption, which the worker is about to be told.
-        let is_full = matches!(queue.try_send(snapshot), Err(mpsc::error::TrySendError::Full(_)));
+        let is_full = matches!(queue.try_send(save), Err(mpsc::error::TrySendError::Full(_)));
         assert!(!is_full, "two checkpoints in flight");
         self.needed.notify_one();
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Event, Snapshot};
 use epochwright_cluster::{View, ViewNumber};
-use epochwright_engine::{Absent, Epoch, Found, ReplyLookup};
+use epochwright_engine::{Absent, Changes, Epoch, Found, PartitionId, ReplyLookup};
 use epochwright_snapshot::{Compaction, Error, Writer};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -20,6 +20,11 @@ use super::retry::Retry;
 use crate::tuning::TUNING;
 use crate::worker::inbox::Inbox;
 use crate::worker::metrics::Metrics;
+
+pub(super) enum Save {
+    Checkpoint(Snapshot),
+    Ahead(Vec<(PartitionId, Changes)>),
+}
 
 pub(super) struct Saver {
     pub(super) view: View,
@@ -122,15 +127,22 @@ impl Saver {
     pub(super) async fn run(
         &self,
         writer: &Writer,
-        mut queued: mpsc::Receiver<Snapshot>,
+        mut queued: mpsc::Receiver<Save>,
     ) -> Result<(), Error> {
         let mut compactions = JoinSet::new();
         let (backlog, mut changes) = watch::channel(Backlog::default());
         let (mut is_first, mut has_stopped_input) = (true, false);
         loop {
             tokio::select! {
-                snapshot = queued.recv() => {
-                    let Some(snapshot) = snapshot else { return Ok(()) };
+                save = queued.recv() => {
+                    let snapshot = match save {
+                        Some(Save::Checkpoint(snapshot)) => snapshot,
+                        Some(Save::Ahead(changes)) => {
+                            self.save_ahead(writer, changes).await?;
+                            continue;
+                        }
+                        None => return Ok(()),
+                    };
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
                     writer.purge(snapshot.purge_through());
                     let live_bytes = snapshot.live_bytes();
@@ -175,6 +187,22 @@ impl Saver {
                 self.inbox.tell(Event::CompactionBehind { view, is_behind }).await;
             }
         }
+    }
+
+    /// It is not paced, since a recovery waits for it.
+    async fn save_ahead(
+        &self,
+        writer: &Writer,
+        changes: Vec<(PartitionId, Changes)>,
+    ) -> Result<(), Error> {
+        let staged = writer.stage_ahead(changes).await;
+        self.retry.until_available(|| staged.store()).await?;
+        tracing::info!(
+            bytes = staged.bytes(),
+            "stored some recovered writes, to make room for more"
+        );
+        self.inbox.tell(Event::SavedAhead { view: self.view.number }).await;
+        Ok(())
     }
 
     /// Keeps a checkpoint from being announced if its parts are in different stores.
