@@ -22,8 +22,9 @@
 //! queue does not count while the cluster spends far more on another function, since it may be one batch.
 //!
 //! **One overloaded flow.** If a flow is offered several times what it gets while others get all
-//! that they ask for, it has little to lose. Its part of each epoch is then kept small. It is
-//! never less than the cluster did before, because retries make any flow look that large.
+//! that they ask for, it has little to lose. Its part of each epoch is then kept small, unless those
+//! others are very few. It is never less than the cluster did before, because retries make any flow
+//! look that large.
 //!
 //! The cut names the calls that an epoch took, and its plan names those that were shed. So a replay
 //! needs none of this.
@@ -124,13 +125,13 @@ impl Scheduler {
             && !queue.iter().any(|record| record.is_sorted());
 
         let mut selection = Selection::default();
-        if fits && !sizer.has_overloaded_flow(now) {
+        if fits && !sizer.has_overloaded_flow() {
             (self.backlogs, self.heavy) = Default::default();
             usage.started += queue.iter().map(|record| record.requests as u64).sum::<u64>();
             selection.parts.extend(queue.iter_mut().map(|record| vec![record.take_all()]));
         } else {
             queue.iter_mut().for_each(|record| record.sort(&mut self.hot_entities));
-            let limit = sizer.quota(sizer.has_overloaded_flow(now)) * part;
+            let limit = sizer.quota(sizer.has_overloaded_flow()) * part;
             let max_wait = if now < self.shedding_until { queue_wait } else { 2 * queue_wait };
             // A record is late if the next epoch would find that it has waited too long.
             let is_late = |record: &Waiting| now - record.read_at + sizer.last_epoch > max_wait;

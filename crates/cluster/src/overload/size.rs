@@ -24,6 +24,10 @@ pub(super) const KEPT: f64 = 0.875;
 const MIN_COST: f64 = 0.5e-6;
 /// The most runs that are charged to one call.
 const MAX_RUNS: f64 = 8.0;
+/// Holding a flood back costs it over half of its goodput, which a few calls' latency is not worth.
+/// So it takes this many other calls for each that the flood loses. Retries count as losses, so a
+/// flow that falls ever further behind is let go.
+const MIN_OTHER_CALLS: f64 = 1.0 / 5000.0;
 
 /// Every worker has one, and all of them hear the same [`Usage`].
 #[derive(Default)]
@@ -50,9 +54,10 @@ pub struct EpochSizer {
     least_runs: f64,
     /// Averages for each function: the seconds of its runs, and the calls that those finished.
     costs: BTreeMap<Flow, [f64; 2]>,
-    /// Over about the last [`Tuning::hold`]: the calls that ran, and those that were refused or
-    /// added to the queues.
+    /// Over about the last [`Tuning::hold`]: the calls that ran, those that passed a longer queue
+    /// instead, and those that were refused or added to the queues.
     served: f64,
+    other_calls: f64,
     excess: f64,
     queued: u64,
     /// Over the same time: the seconds spent on each function, and the most of those.
@@ -61,7 +66,6 @@ pub struct EpochSizer {
     /// The part of its time that the cluster has lately worked, or did before a flow was overloaded.
     busy: f64,
     heavy_flows: usize,
-    other_calls_until: Duration,
 }
 
 impl EpochSizer {
@@ -143,6 +147,7 @@ impl EpochSizer {
         self.wait = wait + (self.wait - wait) * if wait < self.wait { 0.5 } else { kept.sqrt() };
         let growth = usage.queued as f64 - std::mem::replace(&mut self.queued, usage.queued) as f64;
         self.served = self.served * kept + (usage.started - usage.other_calls) as f64;
+        self.other_calls = self.other_calls * kept + usage.other_calls as f64;
         self.excess = self.excess * kept + usage.refused as f64 + growth;
         self.spent.values_mut().for_each(|seconds| *seconds *= kept);
         self.most_spent = self.spent.values().copied().fold(0.0, f64::max);
@@ -151,9 +156,6 @@ impl EpochSizer {
             let busy = work / (usage.took + idle).as_secs_f64();
             self.busy = busy
                 + (self.busy - busy) * (-(took.min(usual) + idle).div_duration_f64(2 * hold)).exp();
-        }
-        if usage.other_calls > 0 {
-            self.other_calls_until = now + self.tuning.hold + 2 * took;
         }
     }
 
@@ -185,9 +187,11 @@ impl EpochSizer {
         (in_progress - self.deferred as f64).max(in_progress / 4.0).min(1e9)
     }
 
-    /// Whether one flow is offered several times what it gets, while other flows are served.
-    pub fn has_overloaded_flow(&self, now: Duration) -> bool {
-        self.heavy_flows <= 1 && self.has_excess() && now < self.other_calls_until
+    /// Whether one flow is offered several times what it gets, and enough other calls gain by holding it back.
+    pub fn has_overloaded_flow(&self) -> bool {
+        self.heavy_flows <= 1
+            && self.has_excess()
+            && self.other_calls > self.excess * MIN_OTHER_CALLS
     }
 
     pub(super) fn has_high_rate(&self, function: Flow) -> bool {

@@ -147,7 +147,7 @@ fn a_lookup_does_not_count_as_another_flow_and_is_never_shed() {
         usage.work = Duration::from_millis(10);
         usage.add_epoch(usage.work, [0; 2], &[], &[]);
         size.epoch_finished(&usage, usage.work, 0, now);
-        assert!(!size.has_overloaded_flow(now));
+        assert!(!size.has_overloaded_flow());
         share
     });
     assert!(shares[1].shed.len() > 80_000);

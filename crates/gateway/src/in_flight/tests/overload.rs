@@ -259,6 +259,22 @@ fn a_busy_flow_whose_calls_are_retried_recovers_from_a_slow_spell_beside_other_c
     }
 }
 
+/// Retries make the first load look as large as the second.
+#[test]
+fn a_few_other_calls_cost_an_overloaded_function_no_goodput() {
+    for (rate, retry_after) in [(24, Some(20)), (200, None)] {
+        let [alone, beside] = [0, 1].map(|others| {
+            let cluster = Cluster { first_cost: Some(1.0), retry_after, ..Cluster::new(20) };
+            let load = |time: usize| [rate, others * usize::from(time.is_multiple_of(200))];
+            Run::through([any_key; 2], cluster, 4000, 0..0, load)
+        });
+        let [best, served] = [&alone, &beside].map(|run| run.served(0, 2500..3500));
+        assert!(served > best * 9 / 10, "{served} against {best}, at {rate}");
+        assert_eq!(beside.total(0..4000, |seen| seen.refused_at[1] + seen.timed_out), 0);
+        assert!(beside.p99(1..2, 2000..3800) <= 250, "at {rate}");
+    }
+}
+
 /// The large calls take no more CPU time than the others, and the network carries four of them.
 #[test]
 fn calls_with_large_values_are_refused_instead_of_others_when_the_network_is_full() {
