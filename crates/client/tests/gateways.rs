@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::post;
 use epochwright_client::{Call, Client, Error, Options};
 use futures::future::join_all;
@@ -78,6 +78,24 @@ async fn only_unanswered_calls_are_sent_again_and_under_the_same_ids() {
     assert_eq!(batches.iter().map(Vec::len).collect::<Vec<_>>(), [3, 3, 3, 2]);
     let ids: BTreeSet<_> = batches.iter().flatten().map(|line| line["id"].to_string()).collect();
     assert_eq!(ids.len(), 3);
+}
+
+#[tokio::test]
+async fn a_retry_says_that_it_is_one() {
+    let marks = Arc::<Mutex<Vec<bool>>>::default();
+    let seen = marks.clone();
+    let handle = async move |headers: HeaderMap, body: String| {
+        let (mut seen, line) = (seen.lock(), serde_json::from_str::<Value>(&body).unwrap());
+        seen.push(headers.contains_key("Epochwright-Retry"));
+        if seen.len() == 1 { refuse(&line["id"], "retry", "overloaded") } else { echo(&line) }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new([format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/v1/batch", post(handle))).into_future(),
+    );
+    assert_eq!(call(&client, 7).await, Ok(7));
+    assert_eq!(marks.lock()[..2], [false, true]);
 }
 
 #[tokio::test]

@@ -25,8 +25,7 @@ const MIN_COST: f64 = 0.5e-6;
 /// The most runs that are charged to one call.
 const MAX_RUNS: f64 = 8.0;
 /// Holding a flood back costs it over half of its goodput, which a few calls' latency is not worth.
-/// So it takes this many other calls for each that the flood loses. Retries count as losses, so a
-/// flow that falls ever further behind is let go.
+/// So it takes this many other calls for each that the flood loses.
 const MIN_OTHER_CALLS: f64 = 1.0 / 5000.0;
 
 /// Every worker has one, and all of them hear the same [`Usage`].

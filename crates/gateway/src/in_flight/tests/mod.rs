@@ -84,7 +84,18 @@ fn submit(
 
 /// Submits valid calls as a connection thread does. Returns how many were accepted.
 fn submit_at(
+    calls: (fn() -> Key, u16, usize),
+    in_flight: &mut InFlight,
+    count: usize,
+    to: &mpsc::UnboundedSender<Chunk>,
+    now: Instant,
+) -> usize {
+    submit_attempt(calls, false, in_flight, count, to, now)
+}
+
+fn submit_attempt(
     (key, function, bytes): (fn() -> Key, u16, usize),
+    is_retry: bool,
     in_flight: &mut InFlight,
     count: usize,
     to: &mpsc::UnboundedSender<Chunk>,
@@ -98,7 +109,9 @@ fn submit_at(
         let key = key().to_le_bytes().map(|byte| byte & 0x7f);
         let key = str::from_utf8(&key).unwrap();
         let flows = Flows::of("e", key, name);
-        if in_flight.backpressure.throttle.gate().allows(flows, now) {
+        let mut gate = in_flight.backpressure.throttle.gate();
+        gate.has_retries = is_retry;
+        if gate.allows(flows, now) {
             let arguments = |text: &mut String| {
                 text.push_str(&"1".repeat(bytes));
                 Ok(Ok(FunctionId(function)))

@@ -37,6 +37,8 @@ pub(super) struct Cluster {
     pub(super) bandwidth: f64,
     /// If set, clients send each refused call again after this long.
     pub(super) retry_after: Option<usize>,
+    /// They say so when they do.
+    pub(super) marks_retries: bool,
     /// All clients use the first gateway, and are otherwise treated as if each had its own.
     pub(super) shares_gateway: bool,
 }
@@ -55,6 +57,7 @@ impl Cluster {
             first_bytes: 0,
             bandwidth: f64::INFINITY,
             retry_after: None,
+            marks_retries: false,
             shares_gateway: false,
         }
     }
@@ -240,14 +243,18 @@ impl Run {
             let retries = refused_at.map_or([0; 2], |earlier| run[earlier].refused_at);
             let (now, seen) = (start + millis(time), &mut run[time]);
             for (gateway, new) in load(time).into_iter().enumerate() {
-                let load = new + retries[gateway];
+                let marked = retries[gateway] * usize::from(state.cluster.marks_retries);
+                let load = new + retries[gateway] - marked;
                 let used = if state.cluster.shares_gateway { 0 } else { gateway };
                 let (in_flight, (sender, chunks)) = (&mut in_flights[used], mpsc::unbounded());
                 let function = u16::from(gateway == 0 && state.cluster.first_cost.is_some());
-                for count in (0..load).step_by(1000).map(|first| (load - first).min(1000)) {
+                let batches = |calls: usize, is_retry| {
+                    (0..calls).step_by(1000).map(move |first| ((calls - first).min(1000), is_retry))
+                };
+                for (count, is_retry) in batches(marked, true).chain(batches(load, false)) {
                     let bytes = usize::from(function) * state.cluster.first_bytes;
-                    let taken =
-                        submit_at((keys[gateway], function, bytes), in_flight, count, &sender, now);
+                    let calls = (keys[gateway], function, bytes);
+                    let taken = submit_attempt(calls, is_retry, in_flight, count, &sender, now);
                     seen.refused_at[gateway] += count - taken;
                 }
                 waiting.push((gateway, time, chunks));

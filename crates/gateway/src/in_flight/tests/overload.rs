@@ -259,19 +259,28 @@ fn a_busy_flow_whose_calls_are_retried_recovers_from_a_slow_spell_beside_other_c
     }
 }
 
-/// Retries make the first load look as large as the second.
 #[test]
-fn a_few_other_calls_cost_an_overloaded_function_no_goodput() {
-    for (rate, retry_after) in [(24, Some(20)), (200, None)] {
-        let [alone, beside] = [0, 1].map(|others| {
-            let cluster = Cluster { first_cost: Some(1.0), retry_after, ..Cluster::new(20) };
-            let load = |time: usize| [rate, others * usize::from(time.is_multiple_of(200))];
-            Run::through([any_key; 2], cluster, 4000, 0..0, load)
-        });
-        let [best, served] = [&alone, &beside].map(|run| run.served(0, 2500..3500));
-        assert!(served > best * 9 / 10, "{served} against {best}, at {rate}");
-        assert_eq!(beside.total(0..4000, |seen| seen.refused_at[1] + seen.timed_out), 0);
-        assert!(beside.p99(1..2, 2000..3800) <= 250, "at {rate}");
+fn a_few_other_calls_cost_a_flood_no_goodput() {
+    let [alone, beside] = [0, 1].map(|others| {
+        let cluster = Cluster { first_cost: Some(1.0), ..Cluster::new(20) };
+        let load = |time: usize| [200, others * usize::from(time.is_multiple_of(200))];
+        Run::through([any_key; 2], cluster, 4000, 0..0, load)
+    });
+    let [best, served] = [&alone, &beside].map(|run| run.served(0, 2500..3500));
+    assert!(served > best * 9 / 10, "{served} against {best}");
+    assert_eq!(beside.total(0..4000, |seen| seen.refused_at[1] + seen.timed_out), 0);
+    assert!(beside.p99(1..2, 2000..3800) <= 250);
+}
+
+#[test]
+fn marked_retries_do_not_turn_a_mild_overload_into_a_flood() {
+    for rate in [40, 60] {
+        let (first_cost, retry_after) = (Some(1.0), Some(50));
+        let cluster = Cluster { first_cost, retry_after, marks_retries: true, ..Cluster::new(20) };
+        let run = Run::through([any_key; 2], cluster, 4000, 0..0, |_| [rate, 1]);
+        let committed = run.total(2500..3500, |seen| seen.committed);
+        assert!(committed > 17_000, "{committed} at {rate}");
+        assert_eq!(run.total(0..4000, |seen| seen.refused_at[1] + seen.timed_out), 0);
     }
 }
 
