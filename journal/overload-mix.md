@@ -77,13 +77,15 @@ Now a queue counts only if its function's rate is at least a quarter of the high
 The first passed the failing test, but a few batches are a high rate for one reader of eight. Every worker already hears the cluster's costs, so the second needs no message. The test bed's figures for goodput and latency did not change.
 
 Two queues count whatever their rate. One is the longest so far, since the limit on a flood lowers its rate. The other has a call that has waited for 1.75 s, since calls that never run have no rate.
-So a batch that takes longer than that at its reader's fair share can still be shed. No test covers that bound, and none of this has been measured on a real cluster.
+So a batch that takes longer than that at its reader's fair share can still be shed. No test covers that bound.
+
+Three Python workers then got batches of 400 or 1,000 twice a second, beside a flood of 2.5 times their capacity. None of 57,600 such calls was refused in four runs. But the old rule refused none there either, so only the test bed shows the gain.
 
 ## What it leaves
 
 - **A load that begins above capacity keeps no mix**, since it cannot be told from a flood that begins together with its bystanders.
 - At ten times the capacity, the test bed kept the mix but served only 60% as much in the third and fourth second. We suspect that workers still take the first second's queue for a flood.
-- The cold shop still misses 100 ms by far, so the size was only one cause.
+- The cold shop still misses 100 ms by far, so the size was only one cause. Its collapse in overload [had another](retries-as-demand.md).
 - At 3.5 times the capacity, the test bed's fast cluster has a p99 of 322 ms in the first second. We blamed the removal of `work_per_wait` and put it back, which changed only the tenfold case, from 243 to 178 ms.
 - **The code is longer**, by about 190 lines. `Admission` gathers the reasons to stop input, but none of them went. The readers' own limit on shedding did, since their limit on bytes already bounds it.
   Two of 24 tuning values are now multiples of others, and the mix has two new constants.

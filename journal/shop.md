@@ -55,3 +55,15 @@ Decoding stays on the delivering thread: on the main thread, a Ctrl-C during it 
 
 **TypeScript** asked the system for each ID's bytes. A counter or a lasting pool would repeat in every copy of a process that is restored from a snapshot, and a counter can be guessed.
 So a pool lasts only until the event loop goes on. Against a scripted gateway, a call took 33.5, 34.8 and 32.9 µs before, and 18.5, 24.1 and 23.4 after.
+
+## The missed targets, against their rooflines
+
+The rooflines are arithmetic on measured costs. TPC-C's come from a model of the same protocol without sockets, logs or recovery, which took 49 to 78 µs a transaction on busy cores.
+
+| target, a second | reached | roofline | designs tried | bottleneck |
+|---|---|---|---|---|
+| the shop: 50,000 | 20,000, and [35,000 with refusals](retries-as-demand.md) | Python is 27% of 330 µs, so 20 workers that ran nothing else would do 220,000 | the serial lane, [predictions](predictions.md), and the cheaper operations above | A purchase costs the workers 430 to 530 µs, with a flat profile, and 20 workers in lockstep use only 15 cores |
+| TPC-C, 100 warehouses: 80,000 | about 30,000 | 250,000 to 400,000 on 20 workers | [retries at the root, a divided lane](tpcc.md#two-designs), [placement](placement.md), [larger epochs](overload-mix.md#the-size) | Two runs and 535,000 instructions a call, which is 18 times a call of the sale |
+| TPC-C, one warehouse: 15,000 | 5,000, and refusals at 10,000 | 13,000 to 20,000 on one core | spread over the workers, or [placed on one](placement.md#results) | Either way one worker runs nearly everything, so the target needs the model's own cost |
+
+[Slow calls](suspects.md#beside-the-shop) have their own entry.

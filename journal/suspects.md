@@ -58,3 +58,16 @@ The cost is that such a call now manages about seven runs, where it had 27. The 
 - *A pause of a hundred times each run.* The last row would take four minutes, and a call that waits loses its copies.
 
 What would meet it is to run a slow call on another thread, on copies, and to commit its writes if its reads still hold.
+
+### Beside the shop
+
+Three Python workers sold 500 tickets a second, open-loop, in one run of a release build at a load average of 70. The sale's usual p99 was 41 to 48 ms. These are its p99s in ms, beside one caller:
+
+| the call | its outcome | while it runs | while its ID is repeated | while new such calls follow |
+|---|---|--:|--:|--:|
+| sleeps for 0.6 s | committed in 0.7 s | 786 | 28 | **1,112** |
+| calls 30,000 entities | committed in 0.9 s | 933 | 65 | **1,339** |
+| sleeps, and follows a chain of 2,000 | `set_aside` in 5.4 s | **3,632** | 36 | **3,344** |
+
+So a repeat costs nothing, but each new call costs as much as the first. `/v1/suspects` listed the third call after 0.67 s. Cancelling it then ended it after 1.4 s in all, which was also the sale's longest wait.
+While functions run on the engine's thread, the least possible wait is one run, here 0.6 s, and the goal is 0.1 s. A longer rest for the function would spare the sale, but would stop that function's quick calls too, so we did not build it.
