@@ -126,13 +126,14 @@ So a moderately slow machine among noisy ones now stays longer. Among quiet ones
 
 ## An independent check
 
-It found three faults in the coordinator's rig. Each now has a test in `tests/coordinator/relief.rs`, which failed before its fix.
+It found four faults. Each now has a test in the coordinator's rig, which failed before its fix.
 
 | fault | cause | before | after |
 |---|---|--:|--:|
 | A severe case that returned for its memory was relieved again, without end. | Members report their first load a second after a view, one by one. The size of the state was the sum of the newest view's reports, so for a moment it was one worker's share. The rig had hidden that by sending all reports at once. The view before now counts until all are in. Evictions use the same figure. | 43 views a minute | 1 |
 | A coordinator that could not hear a recovered worker relieved it as soon as it returned. | The severe debt shrank only while the worker was a member and was heard. | 4 views in 20 s | 1 |
 | Mild and severe cases together emptied two zones of three. | Each kind had its own third. Losing the last zone then left no member, and the next view came after 3.5 s. The mild ones now return first. | one zone | two |
+| A stopped worker stayed while the others lost 10 to 20% of their time. A real test seems to have met this. | Its own 44% stood out only now and then, and in between its severe debt shrank faster than it had grown. That debt now stands still while its probes stay slow and it loses 15 points more than is usual. | over 60 s | 7 s |
 
 Three things remain:
 

@@ -35,7 +35,7 @@ pub(super) enum Severity {
 #[derive(Debug, Default)]
 struct Account {
     cost: f32,
-    /// As much of it as CPU probes show.
+    /// As much of it as CPU probes show. While those are in doubt, it leaves the severe debt as it is.
     proven: f32,
     /// Its part in the moving average of the worst member's cost.
     part: f32,
@@ -74,6 +74,9 @@ impl Lateness {
             account.proven = baseline.probe_cost(heard).min(MAX_COST);
             let seen = baseline.lost_time_cost(heard).max(waited(&heard.member));
             account.cost = seen.max(account.proven).min(MAX_COST);
+            if baseline.still_seems_slow(heard, 1.0 + SEVERE) {
+                account.proven = account.proven.max(SEVERE);
+            }
         }
         let noise = (MARGIN * (baseline.lost_time + self.noise(elapsed)))
             .clamp(tuning.late / 2.0, MAX_NOISE);

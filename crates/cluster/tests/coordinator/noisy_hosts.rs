@@ -102,3 +102,18 @@ fn noisy_hosts_cost_under_two_views_a_minute_and_a_stopped_machine_goes_within_t
 fn a_machine_that_is_crowded_for_everyone_relieves_nobody() {
     assert_eq!(views_in_a_crowd(6, 0), 0);
 }
+
+/// A real process that is stopped for two thirds of the time reports a loss of only 44%.
+#[test]
+fn a_stopped_worker_goes_although_its_loss_stands_out_only_now_and_then() {
+    let mut rig = Rig::running_on_machines(6, 1).quiet();
+    rig.workers.iter_mut().for_each(|it| it.engine_share = 0.8);
+    assert_eq!(rig.run(3000), 0);
+    (rig.workers[0].engine_share, rig.workers[0].cpu_probe_share) = (0.56, 0.35);
+    let seconds = [0.9, 0.8, 0.8].repeat(20).into_iter().position(|share| {
+        rig.workers[1..].iter_mut().for_each(|it| it.engine_share = share);
+        rig.run(1000) > 0
+    });
+    assert!(seconds.is_some_and(|it| it < 10), "{seconds:?}");
+    assert_eq!(rig.members(), Vec::from_iter(1..6));
+}

@@ -74,6 +74,12 @@ impl<'a> Baseline<'a> {
         probes.filter(|_| self.is_held_back(member)).map_or(0.0, |(own, usual)| own / usual - 1.0)
     }
 
+    /// Whether its probes take so many times the usual one, and it loses clearly more time than is usual.
+    pub(crate) fn still_seems_slow(&self, member: &Heartbeat, factor: f32) -> bool {
+        member.self_check.lost_time > TUNING.detection.lost_time + self.lost_time
+            && member.self_check.cpu_probe_slowdown > self.slowdown.map(|usual| usual * factor)
+    }
+
     /// Whether at least half of a machine's members lose much time.
     pub(crate) fn is_crowded(&self, machine: &[&Member]) -> bool {
         let heard = machine.iter().filter_map(|it| self.health.heard_from(it));
