@@ -44,3 +44,10 @@ With the first limit, 4,450 seeds of the simulator's `--cramped` run passed. The
 
 One output is still read whole. With calls of 60 MB on eight workers, an output can hold several. One worker took 808 MiB for 1,440 MB of those. We then removed two copies of each output, and it took 593 MiB for 480 MB.
 Those runs differ too much to say what that gained. [H15](bugs/H15.md) stays open for this case.
+
+## An independent check
+
+It read the code, ran nothing, and found no way to lose a write or to bring a deleted one back. It followed rounds that end within an epoch, a view that ends without a checkpoint, clean-up, purges and an upgrade's checks.
+The simulator's check of a purge now also allows objects that were saved ahead after the purged checkpoint. Those hold only later writes, so the check is as strict as before.
+
+It found that the first limit would have made an ordinary restart wait for a full store. A recovery above the present limit still needs a store that takes writes.

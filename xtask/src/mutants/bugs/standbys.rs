@@ -28,7 +28,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a promoted standby leaves out the changes of a checkpoint that was never announced",
-        edits: &[("engine/src/state/partition/standby.rs", "self.undo.len() > 1", "partition.undo.is_empty()")],
+        edits: &[("engine/src/state/partition/standby.rs", "self.undo.len() > 1", "self.undo.is_empty()")],
     },
     Mutant {
         bug: "a standby drops large values that the store does not have yet",
