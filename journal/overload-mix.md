@@ -81,6 +81,8 @@ So a batch that takes longer than that at its reader's fair share can still be s
 
 Three Python workers then got batches of 400 or 1,000 twice a second, beside a flood of 2.5 times their capacity. None of 57,600 such calls was refused in four runs. But the old rule refused none there either, so only the test bed shows the gain.
 
+An independent check read the rule that spares a quiet function's batches, and found no fault. Its test keeps the earlier cases and assertions. That check ran no load.
+
 ## What it leaves
 
 - **A load that begins above capacity keeps no mix**, since it cannot be told from a flood that begins together with its bystanders.
@@ -89,5 +91,3 @@ Three Python workers then got batches of 400 or 1,000 twice a second, beside a f
 - At 3.5 times the capacity, the test bed's fast cluster has a p99 of 322 ms in the first second. We blamed the removal of `work_per_wait` and put it back, which changed only the tenfold case, from 243 to 178 ms.
 - **The code is longer**, by about 190 lines. `Admission` gathers the reasons to stop input, but none of them went. The readers' own limit on shedding did, since their limit on bytes already bounds it.
   Two of 24 tuning values are now multiples of others, and the mix has two new constants.
-
-An independent check read the rule that spares a quiet function's batches, and found no fault. Its test keeps the earlier cases and assertions. That check ran no load.
