@@ -1,5 +1,7 @@
 //! What one worker sends another in one hop, and its form on the wire.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Malformed, WorkerIndex};
 use serde::de::DeserializeOwned;
@@ -44,7 +46,8 @@ pub struct Frame<F> {
     pub hop: Hop,
     pub from: WorkerIndex,
     pub to: WorkerIndex,
-    pub summary: F,
+    /// It is large, and all frames that a worker sends in one hop share it.
+    pub summary: Arc<F>,
     pub message_batches: Vec<MessageBatch>,
 }
 

@@ -20,6 +20,8 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+
 use epochwright_engine::{PeerBatch, WorkerIndex};
 
 pub use frame::{Frame, Hop, MessageBatch, StepId};
@@ -55,7 +57,7 @@ struct Waiting<F> {
     step: StepId,
     hop: Hop,
     message_batches: Vec<MessageBatch>,
-    summary: F,
+    summary: Arc<F>,
 }
 
 impl<F: Merge> Exchange<F> {
@@ -75,7 +77,7 @@ impl<F: Merge> Exchange<F> {
         let previous = self.sent.last().map(|frame| frame.step);
         self.sent.retain(|frame| Some(frame.step) == previous);
 
-        let from = self.routes.me();
+        let (from, summary) = (self.routes.me(), Arc::new(summary));
         let message_batches = message_batches.into_iter().filter(|(_, bytes)| !bytes.is_empty());
         let message_batches =
             message_batches.map(|(to, bytes)| MessageBatch { from, to, bytes }).collect();
@@ -107,7 +109,7 @@ impl<F: Merge> Exchange<F> {
         let mut message_batches =
             Vec::from_iter(held.message_batches.into_iter().map(|it| (it.from, it.bytes)));
         message_batches.sort_unstable_by_key(|(from, _)| *from);
-        Some(Delivery { message_batches, summary: held.summary })
+        Some(Delivery { message_batches, summary: Arc::unwrap_or_clone(held.summary) })
     }
 
     /// The frames that `peer` may still lack.
@@ -144,7 +146,7 @@ impl<F: Merge> Exchange<F> {
             match hop {
                 // The hub has already merged this worker's summary.
                 Hop::FromHub => held.summary = frame.summary,
-                _ => held.summary.merge(&frame.summary),
+                _ => Arc::make_mut(&mut held.summary).merge(&frame.summary),
             }
             held.message_batches.extend(frame.message_batches);
         }

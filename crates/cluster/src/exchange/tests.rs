@@ -146,7 +146,7 @@ fn frames_wait_for_their_view_unless_a_newer_one_is_seen() {
             hop: Hop::Row,
             from: 1,
             to: 0,
-            summary: Merged::new(),
+            summary: std::sync::Arc::new(Merged::new()),
             message_batches: Vec::new(),
         }
     };
