@@ -42,8 +42,8 @@ Later the programs of the log, the gateway and the containment tests joined them
 
 Two tests in `zones` need a relief before their fault, and stop a worker for two thirds of the time to get one. That failed in two ways. While the other workers lost a fifth of their time too,
 no relief was due. And a third of a CPU is exactly the threshold of an eviction: once that came first, after 27 s, so no standbys had been loaded and the failover waited for the store.
-Their set-up now waits for a planned move, and slows the worker again after an eviction. If none comes while the median worker loses over 5% of its time, it says so, and the zone is lost from a settled cluster.
-So a busy machine tests less. When a relief is due is checked in the coordinator's deterministic tests.
+Their set-up now waits for a planned move, and slows the worker again after an eviction.
+A first version went on without a relief if the machine was busy. An independent check called that weaker, so a relief is required again, and these tests need a quiet machine.
 
 ## Two tests that failed once
 

@@ -20,8 +20,6 @@ const WORKERS: usize = 6;
 const RATE: u64 = 1000;
 /// Less than the time after which a cluster without a store takes no more calls.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// The share of its time that the median worker may lose on a machine where a relief is required.
-const QUIET: f64 = 0.05;
 
 /// A node's zone follows from the number in its name.
 fn zone_of(node: &str) -> usize {
@@ -85,27 +83,16 @@ fn while_slow<T: Send>(pid: u32, watch: impl FnOnce() -> T + Send) -> T {
 
 /// Slows a worker until it has left the view in a planned move. It is slow enough to be evicted instead, and is
 /// then slowed again once it is back.
-///
-/// No relief is due while all workers lose time. On so busy a machine, this may leave the cluster settled.
 fn relieve(cluster: &Cluster, worker: &str) {
-    let has_left = || members(cluster).iter().all(|it| it != worker);
-    eventually("a relief", || {
-        let (evictions, mut losses) = (evicted_alive(cluster).len(), Vec::new());
-        let is_out = while_slow(cluster.pid(worker).unwrap(), || {
-            (0..30).any(|_| {
-                if let Some(mut lost) = gauge(cluster, "lost_time") {
-                    losses.push(*lost.select_nth_unstable_by(WORKERS / 2, f64::total_cmp).1);
-                }
-                wait_until(Duration::from_secs(1), has_left)
-            })
-        });
-        if is_out && evicted_alive(cluster).len() == evictions {
+    let has_left = || members(cluster).iter().all(|it| it != worker).then_some(());
+    eventually("a planned move", || {
+        let evictions = evicted_alive(cluster).len();
+        while_slow(cluster.pid(worker).unwrap(), || eventually("a relief", has_left));
+        if evicted_alive(cluster).len() == evictions {
             return Some(());
         }
-        let usual = losses.iter().sum::<f64>() / losses.len() as f64;
-        println!("{worker} was not relieved, and the usual worker lost {usual:.2} of its time");
         await_standbys(cluster);
-        (usual > QUIET).then_some(())
+        None
     });
 }
 
