@@ -85,4 +85,4 @@ It draws one shard, a slow log and epochs of one byte, so the cluster reads abou
 The audit then waited behind hundreds of those records. We first blamed the audit's own repeats, and then fetches of one value at a time, which changed nothing.
 
 With such epochs the enrolments now share one record, as they would at a gateway. No call, check or time limit has changed. With that draw forced on 60 seeds, 22 failed before and one fails now.
-In that one, calls resume a little over 30 s after the faults. We did not trace it further.
+In that one, calls resume a little over 30 s after the faults. [An independent check](promise-check.md#simulator-seeds) traced such a seed to the same queue of repeats.

@@ -479,3 +479,64 @@ The sale ran at 250,000 calls a second for 10 s, with 12 workers on the lone emb
 | the workers' CPU time for a call, µs | 42.7, 42.8, 42.3 | 46.5, 46.7, 46.9 |
 
 So a healthy cluster is slower than it was. The [append of outputs](recorded-outputs.md) adds about 5 ms. [Standbys](standbys.md) and overflow checks take more CPU time than [cheaper calls](call-boundary.md) save.
+
+## The newer promises together, at commits ddd5a903 to 51cbe272
+
+The Go recorder and `chaos` run only Larkspur, which has no action, index or job. The fault tests of those three use a lone log and no zones, and the simulator takes one of them at a time.
+So an independent check wrote one Python application that has them all, with timers, events, deletions and an indexed conversion. It is `testing/together` in commit 10c36f92.
+
+- **The cluster** has three zones, each with a replica of the log, a coordinator and two workers. There are also two gateways, two runners, a folder as the store, and a provider of payments that fails a quarter of its requests.
+- **The faults** come up to 8 s apart, to one node, a few, a zone or all: kills, SIGTERM, freezes, stutters, empty disks and old copies. Rebuilds and purges run beside them. Each minute an upgrade adds or drops two indexes, and a worker dies in it.
+- **The judge** runs the same application on plain dictionaries, in the order of positions. Each timer, continuation and call of a job emits an event, which gives its position. Every reply and every event must match.
+  It caught all 16 errors that were planted in a record.
+
+| promise, beyond those of 3d6868b | how it was checked |
+|---|---|
+| An action is tried only if its transaction committed, with one ID, and no more often than allowed. | Each request that the provider got, against the model's actions. |
+| One continuation commits, once. Until then the action is listed. | Each action had exactly one, or its entity had been deleted and it was stuck or had no effect. |
+| A refused action had no effect, and no result is lost. | The provider's own account. Each unknown failure was refunded. |
+| A query returns what a scan would, with its transaction's own changes. | Six indexes, from reads, calls and functions. At the end, every page. |
+| No transaction makes a duplicate, and an incomplete index answers nothing. | The model predicts each `duplicate`, also during builds. |
+| An edited conversion never leaves an index wrong. | 20,000 entities, of which the edit changed one with a long value. It was refused just after the first upgrade, after a purge and in a rebuild. Other edits were refused as a rollback and on a stopped cluster. No faults. |
+| A job calls each entity once, misses none that stays, and calls none after a cancellation. | Each call against the model's range, for maps and indexes. |
+| Its continuation comes last with exact counts, and each abort is reported. | Against the events and `failed_timers`. The model must abort there too. |
+| The replicated log survives one empty or old disk, also in a crash of everything. | The record, with all workers wiped before the last reads. |
+| A promoted standby has its owner's state, also when a zone is lost. | The record, with repeats of old IDs. |
+| An upgrade loses no pending action, job or timer. | The record, by the steps for separate machines. |
+
+These were left to the project's own tests: an action's `concurrency`; operators' commands on stuck work; a failover while the store is away; a replica's new address; moving the log;
+declared constraints and versions; functions that are not deterministic; old data; `import` and `feed`; the cluster's time; and restores, which [an earlier check](indexes-and-jobs-check.md) tried without actions. It cut no link and no power.
+
+**Every promise in the table held.** These were debug builds, offered 220 to 600 requests a second at load averages of 60 to 560. At 600, `buy` was overloaded throughout.
+
+| seed | faults | replies | actions | jobs | longest pause, s | latest timer, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 8 | 23,965 | 8,133 | 12 | 1.8 | 0 |
+| 2 | 70 | 115,370 | 44,200 | 95 | 6.8 | 13 |
+| 3 | 57 | 108,729 | 42,758 | 81 | 12.0, with all nodes down or starting for 10 | 10 |
+| 4 | 78 | 110,338 | 43,333 | 89 | 5.7 | 5 |
+| 5, with checkpoints 200 ms apart | 55 | 79,691 | 30,180 | 58 | 5.4 | 10 |
+
+All ran on ddd5a903, and seeds 3 to 5 had the first of these two fixes.
+
+| found | cause | fix |
+|---|---|---|
+| `if key in map: del map[key]` logged 2,056 warnings with `KeyError` in seed 2. No reply was wrong, but such a call lost an epoch. | A [predicted entry](jobs.md#what-limited-it) was there only for its first lookup. It was also there after the run had removed it unread. | The entry goes into the run's copy, and none is predicted for a key that the run has written. Seed 3 logged no such warning. |
+| A worker loaded and dropped one standby again and again, and made none of its later ones. | Once it was dropped, it was again taken to have the average size. | Its size is remembered for five minutes, and the others go first. |
+
+### Simulator seeds
+
+A seed took 0.5 s of CPU time on that machine, so **the planned 100,000 did not fit.** SEEDS
+None gave a wrong answer. The three that failed missed a time limit, and each kept every other promise when it was given more time. We changed no limit, so a long run still has such failures.
+
+| seed at ddd5a903 | missed | cause |
+|---|---|---|
+| 4001381 `--pieces` | The audit ended after about 95 s, of 60. | It draws a window of one byte for large values, so the audit's reads fetch one value an epoch. Epochs take 0.2 s, with outputs in records of 160 bytes. |
+| 2151492856 `--jobs` | The last call ended after 32 s, of 30. | Commits never stopped. Bursts of up to 600 slow calls at a hot key went through at 38 a second, in nine epochs a second. |
+| 17180135972 `--deletions` | A purge took 33 s, of 20. | Clean-up waits for up to two minutes while standbys are loading. The simulator keeps raising the pressure on memory after the faults, so they kept being dropped and loaded. |
+
+The last trace showed the second bug above, which we first took for the whole cause. With the fix that purge took 16 s, but the loads went on, so the seed is no test of it.
+
+**Seed 188 of `--indexes` hid no bug,** and [its lighter workload](indexes.md#checks) stays. With the old one, epochs of one record and a bound of 5 ms on unsaved work let the cluster read about five records a second.
+The clients repeat without backing off, and had left 370 in the log. The seed passed with more time, and also with clients that back off. The new workload has the same calls and checks, and two thirds of the seeds still send a record for each.
+With that draw forced, 1 of 490 seeds failed. It is 397, in which input is screened as well, and about 100 records queue. It passed in the same two ways.
