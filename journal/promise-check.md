@@ -526,8 +526,8 @@ All ran on ddd5a903, and seeds 3 to 5 had the first of these two fixes.
 
 ### Simulator seeds
 
-A seed took 0.5 s of CPU time on that machine, so **the planned 100,000 did not fit.** SEEDS
-None gave a wrong answer. The three that failed missed a time limit, and each kept every other promise when it was given more time. We changed no limit, so a long run still has such failures.
+A seed took 0.5 s of CPU time on that machine, so **the planned 100,000 did not fit.** 26,725 ran, over all kinds of run: 13,175 from 4,000,000 on ddd5a903, 6,275 from 4,100,000 with both fixes, and 7,275 from 4,200,000 on d97b8288.
+None gave a wrong answer. **Four missed a time limit.** Each of these three kept every other promise when it was given more time. We changed no limit, so a long run still has such failures.
 
 | seed at ddd5a903 | missed | cause |
 |---|---|---|
@@ -536,7 +536,20 @@ None gave a wrong answer. The three that failed missed a time limit, and each ke
 | 17180135972 `--deletions` | A purge took 33 s, of 20. | Clean-up waits for up to two minutes while standbys are loading. The simulator keeps raising the pressure on memory after the faults, so they kept being dropped and loaded. |
 
 The last trace showed the second bug above, which we first took for the whole cause. With the fix that purge took 16 s, but the loads went on, so the seed is no test of it.
+The fourth, 17180149479 `--deletions`, has the same cause, and fails on both ddd5a903 and d97b8288. We left that wait in place, since a purge that overrode it would delete what standbys are loading.
 
 **Seed 188 of `--indexes` hid no bug,** and [its lighter workload](indexes.md#checks) stays. With the old one, epochs of one record and a bound of 5 ms on unsaved work let the cluster read about five records a second.
 The clients repeat without backing off, and had left 370 in the log. The seed passed with more time, and also with clients that back off. The new workload has the same calls and checks, and two thirds of the seeds still send a record for each.
 With that draw forced, 1 of 490 seeds failed. It is 397, in which input is screened as well, and about 100 records queue. It passed in the same two ways.
+
+### Chaos
+
+Both runs took ten minutes, with the workloads `mixed`, `sale` and `hold`, on a release build of 48743cd8 with the two fixes.
+
+| run | load average | result |
+|---|---|---|
+| `--seed 4401 --replicated --read-rate 500` | 250 to 460 | **No verdict.** After seven rounds of faults, the last read of the topic `tickets` got 503 until `chaos` gave up, so the history was not checked. |
+| `--seed 4402 --rate 1k --read-rate 200 --fans 20k`, on the lone log | 70 to 340 | Every promise held through 82 rounds and 1.4 million requests. The longest wait for commits was 2.3 s. |
+
+The second is lighter, and does not stand in for the first. There, commits had stopped while all of Ceph's OSDs restarted. Epochs then had thousands of calls and late timers, and took 5 to 9 s each. A read with `follow=false` waits only 5 s for events.
+The last round lasted 30 s, so it may also have missed the promise that commits resume. A lack of CPU time is the likely cause, since encoding a checkpoint of 2 MB took 0.6 s, but **we have not shown that it was the only one.**
